@@ -39,6 +39,11 @@ enum class OpenMode {
   kUpdate,  // Read and write; the file must exist.
 };
 
+struct DiskSpace {
+  uint64_t used_bytes = 0;  // By the files directly in a directory.
+  uint64_t free_bytes = 0;  // In its file system, for an unprivileged user.
+};
+
 // Blocking, thread-safe file operations. A creation, rename or removal can be undone by a crash
 // until sync_directory returns for the parent directory.
 class FileSystem {
@@ -59,6 +64,9 @@ class FileSystem {
   virtual Status remove_path(const std::string& path) = 0;
 
   virtual Status sync_directory(const std::string& path) = 0;
+
+  // Files that are renamed or removed during the call may be omitted or counted twice.
+  virtual Result<DiskSpace> measure_disk_space(const std::string& directory) = 0;
 
   Result<std::string> read_file(const std::string& path);
 

@@ -149,6 +149,18 @@ class PosixFileSystem final : public FileSystem {
     ::close(descriptor);
     return status;
   }
+
+  Result<DiskSpace> measure_disk_space(const std::string& directory) override {
+    std::error_code error;
+    DiskSpace space{.free_bytes = std::filesystem::space(directory, error).available};
+    RETURN_IF_ERROR(convert_error(error, "measure the free space of", directory));
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+    for (const std::string& name : names) {
+      const uint64_t size = file_size(std::filesystem::path(directory) / name, error);
+      if (!error) space.used_bytes += size;
+    }
+    return space;
+  }
 };
 
 }  // namespace

@@ -1,12 +1,16 @@
 // A library for LD_PRELOAD that gives one process a failing disk. While the directory
 // $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; while it has one named "full",
-// pwrite fails with ENOSPC.
+// pwrite fails with ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a
+// file system of that size.
 
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <string>
 
 namespace {
@@ -16,7 +20,35 @@ bool is_fault_active(const char* name) {
   return directory != nullptr && access((std::string(directory) + "/" + name).c_str(), F_OK) == 0;
 }
 
+uint64_t get_free_bytes(const std::filesystem::path& directory) {
+  const char* disk_bytes = std::getenv("JOB_DISK_BYTES");
+  if (disk_bytes == nullptr || !directory.filename().string().starts_with("job-")) {
+    return uint64_t{1} << 40;
+  }
+  uint64_t free_bytes = std::stoull(disk_bytes);
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    std::error_code error;
+    const uint64_t size = entry.file_size(error);
+    if (!error) free_bytes -= std::min(free_bytes, size);
+  }
+  return free_bytes;
+}
+
+bool exceeds_free_space(int descriptor, uint64_t end_offset) {
+  std::error_code error;
+  const auto path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  const uint64_t size = file_size(path, error);
+  return !error && end_offset > size + get_free_bytes(path.parent_path());
+}
+
 }  // namespace
+
+extern "C" int statvfs(const char* path, struct statvfs* result) noexcept {
+  const uint64_t free_bytes = get_free_bytes(path);
+  *result = {.f_frsize = 1, .f_blocks = free_bytes, .f_bfree = free_bytes, .f_bavail = free_bytes};
+  return 0;
+}
 
 extern "C" int fdatasync(int descriptor) {
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
@@ -25,7 +57,9 @@ extern "C" int fdatasync(int descriptor) {
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
-  if (!is_fault_active("full")) return syscall(SYS_pwrite64, descriptor, data, size, offset);
+  if (!is_fault_active("full") && !exceeds_free_space(descriptor, offset + size)) {
+    return syscall(SYS_pwrite64, descriptor, data, size, offset);
+  }
   errno = ENOSPC;
   return -1;
 }

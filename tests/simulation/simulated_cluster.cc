@@ -45,9 +45,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
     coordinators.push_back({.name = address, .role = PeerRole::kCoordinator});
   }
   for (uint32_t index = 0; index < shape.server_count; ++index) {
-    servers.push_back({.name = fmt::format("server{}:1", index),
-                       .role = PeerRole::kServer,
-                       .disk = std::make_unique<SimulatedDisk>(simulator)});
+    servers.push_back(
+        {.name = fmt::format("server{}:1", index),
+         .role = PeerRole::kServer,
+         .disk = std::make_unique<SimulatedDisk>(simulator, shape.disk_capacity_bytes)});
   }
   for (uint32_t index = 0; index < shape.worker_count; ++index) {
     workers.push_back({.name = fmt::format("worker{}", index)});

@@ -19,6 +19,7 @@ struct ClusterShape {
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
   Duration compute_time = 100ms;
+  uint64_t disk_capacity_bytes = uint64_t{1} << 40;
   // The cluster sets names and addresses.
   ServerOptions server_options;
   CoordinatorOptions coordinator_options;

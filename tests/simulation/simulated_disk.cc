@@ -107,6 +107,16 @@ Status SimulatedDisk::remove_path(const std::string& path) {
   return {};
 }
 
+Result<DiskSpace> SimulatedDisk::measure_disk_space(const std::string& directory) {
+  DiskSpace space{.free_bytes = capacity_bytes_};
+  for (const auto& [path, inode] : entries_) {
+    if (!inode) continue;
+    space.free_bytes -= std::min<uint64_t>(space.free_bytes, inode->contents.size());
+    if (get_parent(path) == directory) space.used_bytes += inode->contents.size();
+  }
+  return space;
+}
+
 Status SimulatedDisk::sync_directory(const std::string& path) {
   RETURN_IF_ERROR(begin_modification());
   for (DirectoryChange& change : std::exchange(unsynced_changes_, {})) {

@@ -18,7 +18,9 @@ class SimulatedDisk final : public FileSystem {
   // Maps a path to its inode, or to null for a directory.
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
 
-  explicit SimulatedDisk(Simulator& simulator) : simulator_(simulator) {}
+  // capacity_bytes determines the reported free space only: writes beyond it succeed.
+  SimulatedDisk(Simulator& simulator, uint64_t capacity_bytes)
+      : simulator_(simulator), capacity_bytes_(capacity_bytes) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Status create_directories(const std::string& path) override;
@@ -26,6 +28,7 @@ class SimulatedDisk final : public FileSystem {
   Status rename_path(const std::string& source, const std::string& target) override;
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
+  Result<DiskSpace> measure_disk_space(const std::string& directory) override;
 
   // Keeps a random part of the unsynced sectors, and a prefix of each directory's unsynced changes.
   void lose_power();
@@ -55,6 +58,7 @@ class SimulatedDisk final : public FileSystem {
   void tear_unsynced_writes(Inode& inode);
 
   Simulator& simulator_;
+  const uint64_t capacity_bytes_;
   Entries entries_;
   Entries synced_entries_;
   std::vector<DirectoryChange> unsynced_changes_;

@@ -1,6 +1,9 @@
 #include "server/replication/storage_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace spotps {
 
@@ -54,26 +57,67 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
 }
 
 void StorageManager::run_maintenance() {
+  measure_capacity();
   release_wal_segments();
   start_operations();
 }
 
+void StorageManager::measure_capacity() {
+  if (!are_checkpoints_listed_ || std::exchange(is_measuring_capacity_, true)) return;
+  const auto space = std::make_shared<DiskSpace>();
+  context_.run_in_background(
+      [this, space]() -> Status {
+        ASSIGN_OR_RETURN(*space, context_.get_file_system().measure_disk_space(job_directory_));
+        return {};
+      },
+      [this, space] {
+        capacity_bytes_ = space->used_bytes + space->free_bytes;
+        is_measuring_capacity_ = false;
+      });
+}
+
+WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
+  StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    const uint64_t shard_bytes = replica->get_rows()->get_packed_bytes();
+    sizes.row_bytes += shard_bytes;
+    sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
+  }
+  const WalLimits limits = compute_wal_limits(context_.get_options(), sizes);
+  if (limits.is_limited_by_capacity && !std::exchange(has_logged_low_capacity_, true)) {
+    spdlog::warn(
+        "{} has only {} MiB of disk space for {} MiB of rows; checkpoints will be more frequent, "
+        "which can slow the job",
+        job_directory_, capacity_bytes_ >> 20, sizes.row_bytes >> 20);
+  }
+  return limits;
+}
+
 void StorageManager::release_wal_segments() {
+  const LogIndex last_index = replicas_.get_log().get_last_index();
   SegmentSet segments;
-  uint64_t row_bytes = 0;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     replica->collect_applied_segments(segments);
-    row_bytes += replica->get_rows()->get_packed_bytes();
   }
-  reclaimable_wal_bytes_ = wal_.count_closed_bytes(segments);
-  wal_limit_bytes_ = std::max(context_.get_options().checkpoint_wal_bytes, 2 * row_bytes);
-  if (reclaimable_wal_bytes_ > wal_limit_bytes_ && busy_shards_.empty()) {
-    wal_checkpoint_index_ = replicas_.get_log().get_last_index();
+  const uint64_t applied_bytes = wal_.count_closed_bytes(segments);
+  // One replica that is catching up retains whole segments, with the slices of all other shards.
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (replica->get_applied_index() < last_index) replica->collect_staged_segments(segments);
   }
+  const uint64_t committed_bytes = wal_.count_closed_bytes(segments);
   // Undecided slices are carried across checkpoints by keeping their segments.
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     replica->collect_staged_segments(segments);
   }
+  const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
+
+  const WalLimits limits = update_wal_limits(retained_bytes - committed_bytes);
+  if (applied_bytes > limits.checkpoint_bytes && busy_shards_.empty()) {
+    wal_checkpoint_index_ = last_index;
+  }
+  is_overloaded_ =
+      applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
+  wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
   wal_.release_segments(segments);
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/replication/replica_set.h"
+#include "server/replication/wal_limits.h"
 #include "server/storage/checkpoint_directory.h"
 #include "server/storage/write_ahead_log.h"
 
@@ -25,13 +26,16 @@ class StorageManager {
   // Starts the work that is due. Call it periodically.
   void run_maintenance();
 
-  // True while checkpoints lag so far behind that the WAL exceeds twice its limit.
-  bool is_overloaded() const { return reclaimable_wal_bytes_ > 2 * wal_limit_bytes_; }
+  // True while the WAL exceeds its limits. Checkpoints and catch-up end that without any grant;
+  // undecided slices might need one, and so do not count.
+  bool is_overloaded() const { return is_overloaded_; }
 
  private:
   struct CheckpointWrite;
 
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
+  void measure_capacity();
+  WalLimits update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
   void start_operations();
   std::shared_ptr<Replica> select_replica_to_checkpoint() const;
@@ -59,8 +63,10 @@ class StorageManager {
   const TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;
 
-  uint64_t reclaimable_wal_bytes_ = 0;  // In closed segments that wait for checkpoints.
-  uint64_t wal_limit_bytes_ = 0;
+  uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
+  bool is_measuring_capacity_ = false;
+  bool has_logged_low_capacity_ = false;
+  bool is_overloaded_ = false;
   // The WAL exceeded its limit at this log index, so every older checkpoint is due.
   LogIndex wal_checkpoint_index_ = 0;
 };

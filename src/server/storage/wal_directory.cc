@@ -92,6 +92,12 @@ Status WalDirectory::recycle_segment(SegmentNumber segment) {
                                   get_file_path(segment, kSpareSuffix));
 }
 
+Status WalDirectory::remove_spare_segment() {
+  const SegmentNumber segment = std::ranges::min(spare_segments_);
+  std::erase(spare_segments_, segment);
+  return file_system_.remove_path(get_file_path(segment, kSpareSuffix));
+}
+
 Status WalDirectory::start_segment() {
   const std::string path = get_file_path(++last_segment_, kSegmentSuffix);
   OpenMode mode = OpenMode::kCreate;

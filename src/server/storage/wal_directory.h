@@ -41,6 +41,11 @@ class WalDirectory {
   // Keeps the file of a closed segment for reuse: overwriting is faster than appending.
   Status recycle_segment(SegmentNumber segment);
 
+  // Deletes the lowest-numbered spare file. Requires two of them, so that the highest segment
+  // number stays on disk and is never reused.
+  Status remove_spare_segment();
+
+  size_t get_spare_count() const { return spare_segments_.size(); }
   SegmentNumber get_last_segment() const { return last_segment_; }
   uint64_t get_last_segment_bytes() const { return writer_.get_offset(); }
 

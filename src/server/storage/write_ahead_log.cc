@@ -85,8 +85,11 @@ Duration WriteAheadLog::get_stall_duration() const {
 }
 
 void WriteAheadLog::start_write(bool with_marker) {
-  if (write_start_time_ || (queue_.empty() && released_segments_.empty() && !with_marker)) return;
+  if (write_start_time_) return;
+  const bool removes_spare = directory_.get_spare_count() > max_spare_count_;
+  if (queue_.empty() && released_segments_.empty() && !with_marker && !removes_spare) return;
   const auto group = std::make_shared<Group>();
+  group->removes_spare = removes_spare;
   group->released_segments = std::exchange(released_segments_, {});
   group->has_marker = with_marker && queue_.empty();
   while (!queue_.empty()) {
@@ -107,6 +110,7 @@ Status WriteAheadLog::write_group(Group& group) {
   for (const SegmentNumber segment : group.released_segments) {
     RETURN_IF_ERROR(directory_.recycle_segment(segment));
   }
+  if (group.removes_spare) RETURN_IF_ERROR(directory_.remove_spare_segment());
   if (group.entries.empty() && !group.has_marker) return {};
   RETURN_IF_ERROR(directory_.append_entries(group.entries));
   group.closes_segment =

@@ -32,6 +32,11 @@ class WriteAheadLog {
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
 
+  // Recycled files beyond this size are deleted, one for each write.
+  void limit_spare_bytes(uint64_t max_bytes) {
+    max_spare_count_ = 1 + max_bytes / context_.get_options().wal_segment_bytes;
+  }
+
   // Returns the total size of those of segments that are closed.
   uint64_t count_closed_bytes(const SegmentSet& segments) const;
 
@@ -52,6 +57,7 @@ class WriteAheadLog {
     std::vector<DurableCallback> callbacks;
     uint64_t payload_bytes = 0;
     std::vector<SegmentNumber> released_segments;
+    bool removes_spare = false;
     bool has_marker = false;
     bool closes_segment = false;
   };
@@ -69,6 +75,7 @@ class WriteAheadLog {
   bool needs_marker_ = false;
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;
   std::vector<SegmentNumber> released_segments_;
+  size_t max_spare_count_ = SIZE_MAX;
 
   std::vector<SegmentNumber> unrecovered_segments_;
   size_t recovering_segment_count_ = 0;

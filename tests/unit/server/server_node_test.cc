@@ -17,6 +17,17 @@ class ServerNodeTest : public ServerFixture {
     options_.checkpoint_batch_count = 1;
   }
 
+  // Makes each stage a WAL segment of 8 KiB. Three of them are an overload.
+  void use_tiny_wal_limits() {
+    options_.wal_segment_bytes = 4 << 10;
+    options_.checkpoint_wal_bytes = 8 << 10;
+    options_.staged_bytes_budget = 4 << 10;
+  }
+
+  size_t count_job_files() const {
+    return get_posix_file_system().list_directory(get_job_directory())->size();
+  }
+
   void expect_exit_with_error(const std::string& text) {
     run_for(200ms);
     EXPECT_THAT(exit_status_.value_or(Status()).message(), HasSubstr(text));
@@ -145,9 +156,38 @@ TEST_F(ServerNodeTest, DiskUseDoesNotGrowWithTheJobsLength) {
     push_value(1);
     run_for(30ms);
   }
-  EXPECT_LE(get_posix_file_system().list_directory(get_job_directory())->size(), 8);
+  EXPECT_LE(count_job_files(), 8);
   start_server();
   EXPECT_EQ(pull_latest_value(), 200);
+}
+
+TEST_F(ServerNodeTest, SegmentsRetainedByAStalledReplicaCauseOverload) {
+  use_tiny_wal_limits();
+  start_server();
+  commit_attempt(make_attempt());
+  for (int count = 0; count < 20; ++count) push_value(1);
+  run_for(300ms);
+  EXPECT_LT(last_report_.staged_bytes(), options_.staged_bytes_budget);
+  EXPECT_TRUE(last_report_.overloaded());
+}
+
+// Deciding these attempts can take a backup attempt, and therefore a grant.
+TEST_F(ServerNodeTest, SegmentsOfUndecidedSlicesCauseNoOverloadAndAreDeletedLater) {
+  use_tiny_wal_limits();
+  start_server();
+  std::vector<AttemptId> attempt_ids(50);
+  for (AttemptId& attempt_id : attempt_ids) send_stage(attempt_id = make_attempt(), 1);
+  run_for(300ms);
+  EXPECT_FALSE(last_report_.overloaded());
+  EXPECT_EQ(count_job_files(), 50);
+  for (const AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
+  run_for(100ms);
+  EXPECT_TRUE(last_report_.overloaded());
+  run_for(300ms);
+  EXPECT_FALSE(last_report_.overloaded());
+  EXPECT_LE(count_job_files(), 6);
+  start_server();
+  EXPECT_EQ(pull_latest_value(), 50);
 }
 
 TEST_F(ServerNodeTest, CorruptWalStopsTheNode) {

@@ -1,0 +1,24 @@
+#include "server/replication/wal_limits.h"
+
+#include <algorithm>
+
+namespace spotps {
+
+WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes) {
+  const uint64_t unfinished_checkpoint_bytes =
+      std::min(sizes.row_bytes, options.max_checkpoint_count * sizes.max_shard_bytes);
+  const uint64_t reserved_bytes =
+      sizes.row_bytes + unfinished_checkpoint_bytes + sizes.undecided_wal_bytes;
+  // The other half is for the units already granted, and for other users of the file system.
+  const uint64_t usable_bytes =
+      (sizes.capacity_bytes - std::min(sizes.capacity_bytes, reserved_bytes)) / 2;
+  const uint64_t preferred_bytes = 2 * std::max(options.checkpoint_wal_bytes, 2 * sizes.row_bytes);
+  const uint64_t max_applied_bytes = std::min(preferred_bytes, usable_bytes);
+  return {
+      .checkpoint_bytes = max_applied_bytes / 2,
+      .max_applied_bytes = max_applied_bytes,
+      .max_committed_bytes = std::min(preferred_bytes + options.staged_bytes_budget, usable_bytes),
+      .is_limited_by_capacity = usable_bytes < preferred_bytes};
+}
+
+}  // namespace spotps

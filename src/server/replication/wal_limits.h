@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "server/server_options.h"
+
+namespace spotps {
+
+// The inputs of compute_wal_limits.
+struct StorageSizes {
+  uint64_t row_bytes = 0;  // Of all replicas, packed as in checkpoints.
+  uint64_t max_shard_bytes = 0;
+  // WAL segments that only undecided slices retain.
+  uint64_t undecided_wal_bytes = 0;
+  // The job's files plus the free space of their file system.
+  uint64_t capacity_bytes = std::numeric_limits<uint64_t>::max();
+};
+
+struct WalLimits {
+  // Checkpoints start when the segments with applied slices exceed this size.
+  uint64_t checkpoint_bytes = 0;
+  // The server is overloaded when those segments exceed this size. Spare files fill up to it.
+  uint64_t max_applied_bytes = 0;
+  // It is also overloaded when they and the segments of lagging replicas exceed this size.
+  uint64_t max_committed_bytes = 0;
+  bool is_limited_by_capacity = false;
+};
+
+WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes);
+
+}  // namespace spotps
