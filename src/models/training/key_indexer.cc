@@ -1,15 +1,18 @@
 #include "models/training/key_indexer.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps {
 namespace {
 
-constexpr size_t kChunkSize = 1024;
-constexpr size_t kBlockSize = 128;
+constexpr size_t kChunkSize = 2048;
+constexpr size_t kBlockSize = 256;  // An offset within a block fits a byte.
 
 // A bijection, so equal hashes mean equal keys.
 inline uint64_t hash_key(uint64_t key) { return (key ^ (key >> 29)) * 0x9e3779b97f4a7c15; }
@@ -58,9 +61,85 @@ SPOTPS_VECTORIZED void compute_probes(SlotTable table, std::span<const uint64_t>
   }
 }
 
-// Most keys are already in their home slots. For each block, a first pass finds those without a
-// branch, so its loads overlap, and prefetches the next block's slots. A second pass probes for the
-// others, whose slots are still in the L1 cache. Returns the new number of distinct keys.
+// For each mask of 8 bits, the positions of its set bits, one per byte.
+constexpr auto kBitPositions = [] {
+  std::array<uint64_t, 256> table{};
+  for (size_t mask = 0; mask < table.size(); ++mask) {
+    for (int bit = 7; bit >= 0; --bit) {
+      if (mask >> bit & 1) table[mask] = table[mask] << 8 | bit;
+    }
+  }
+  return table;
+}();
+
+// Stores the offsets of the flags that are 1 without a branch, and returns their number. The other
+// flags are 0, up to the next multiple of 8.
+[[gnu::always_inline]] inline size_t list_set_flags(const uint8_t* flags, size_t flag_count,
+                                                    uint8_t* offsets) {
+  size_t count = 0;
+  for (size_t offset = 0; offset < flag_count; offset += 8) {
+    uint64_t word = 0;
+    std::memcpy(&word, flags + offset, sizeof(word));
+    const uint64_t mask = word * 0x0102040810204080 >> 56;
+    word = kBitPositions[mask] + offset * 0x0101010101010101;
+    std::memcpy(offsets + count, &word, sizeof(word));
+    count += std::popcount(mask);
+  }
+  return count;
+}
+
+// Prefetches the byte_count bytes that follow the next byte_count. They need not be allocated.
+inline void prefetch_next_output(const void* output, size_t byte_count) {
+  for (size_t offset = byte_count; offset < 2 * byte_count; offset += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(output) + offset, /*rw=*/1);
+  }
+}
+
+// Handles the keys in three passes, each with predictable branches: those in their home slots,
+// those whose home slots are empty, and the few others. Prefetches the slots of the next
+// kBlockSize elements of home_slots. Returns the new number of distinct keys.
+[[gnu::always_inline]] inline size_t insert_block(SlotTable table, std::span<const uint64_t> keys,
+                                                  const uint32_t* home_slots, const uint64_t* tags,
+                                                  uint32_t* __restrict indexes,
+                                                  uint64_t* distinct_keys, size_t key_count) {
+  // A store that misses the cache delays all later ones.
+  prefetch_next_output(indexes, kBlockSize * sizeof(uint32_t));
+  prefetch_next_output(distinct_keys + key_count, kBlockSize / 4 * sizeof(uint64_t));
+  uint64_t slots[kBlockSize];
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < keys.size(); ++offset) {
+    __builtin_prefetch(table.slots + home_slots[offset + kBlockSize]);
+    slots[offset] = table.slots[home_slots[offset]];
+  }
+  uint8_t is_empty[kBlockSize] = {};
+  uint8_t has_other_key[kBlockSize] = {};
+  for (size_t offset = 0; offset < keys.size(); ++offset) {
+    const uint64_t index = (slots[offset] ^ tags[offset]) - 1;
+    indexes[offset] = index;
+    is_empty[offset] = slots[offset] == 0;
+    has_other_key[offset] = (index >= table.get_index_limit()) - is_empty[offset];
+  }
+  uint8_t new_offsets[kBlockSize];
+  uint8_t collision_offsets[kBlockSize];
+  const size_t new_count = list_set_flags(is_empty, keys.size(), new_offsets);
+  size_t collision_count = list_set_flags(has_other_key, keys.size(), collision_offsets);
+  for (const uint8_t offset : std::span(new_offsets, new_count)) {
+    uint64_t& slot = table.slots[home_slots[offset]];
+    if (slot != 0) [[unlikely]] {
+      collision_offsets[collision_count++] = offset;
+      continue;
+    }
+    indexes[offset] = key_count;
+    distinct_keys[key_count++] = keys[offset];
+    slot = tags[offset] | key_count;
+  }
+  for (const uint8_t offset : std::span(collision_offsets, collision_count)) {
+    indexes[offset] = table.find_or_insert(keys[offset], distinct_keys, key_count);
+  }
+  return key_count;
+}
+
+// Returns the new number of distinct keys.
 SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t> keys,
                                       uint32_t* indexes, uint64_t* distinct_keys,
                                       size_t key_count) {
@@ -72,20 +151,9 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
     __builtin_prefetch(table.slots + home_slots[offset]);
   }
   for (size_t begin = 0; begin < keys.size(); begin += kBlockSize) {
-    const size_t end = std::min(begin + kBlockSize, keys.size());
-    uint32_t miss_offsets[kBlockSize];
-    size_t miss_count = 0;
-#pragma GCC unroll 4
-    for (size_t offset = begin; offset < end; ++offset) {
-      __builtin_prefetch(table.slots + home_slots[offset + kBlockSize]);
-      const uint64_t index = (table.slots[home_slots[offset]] ^ tags[offset]) - 1;
-      indexes[offset] = index;
-      miss_offsets[miss_count] = offset;
-      miss_count += index >= table.get_index_limit();
-    }
-    for (const uint32_t offset : std::span(miss_offsets, miss_count)) {
-      indexes[offset] = table.find_or_insert(keys[offset], distinct_keys, key_count);
-    }
+    key_count = insert_block(table, keys.subspan(begin, std::min(kBlockSize, keys.size() - begin)),
+                             home_slots + begin, tags + begin, indexes + begin, distinct_keys,
+                             key_count);
   }
   return key_count;
 }

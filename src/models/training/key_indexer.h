@@ -8,7 +8,8 @@
 
 namespace spotps {
 
-// Numbers distinct keys from 0 in order of first occurrence. Keeps its memory across clear.
+// Numbers distinct keys consecutively from 0. The new keys of one insertion are numbered in a
+// deterministic but unspecified order. Keeps its memory across clear.
 class KeyIndexer {
  public:
   KeyIndexer();

@@ -11,20 +11,21 @@
 namespace spotps {
 namespace {
 
-TEST(KeyIndexerTest, NumbersKeysByFirstOccurrenceThroughGrowthAndReuse) {
+TEST(KeyIndexerTest, NumbersKeysConsecutivelyThroughGrowthAndReuse) {
   std::mt19937_64 random(1);
   KeyIndexer indexer;
   for (const uint64_t stride : {uint64_t{1}, uint64_t{1} << 44, uint64_t{0x9e3779b97f4a7c15}}) {
     indexer.clear();
     std::map<uint64_t, uint32_t> expected_indexes;
-    for (const size_t batch_size : {0, 1, 1023, 1024, 1025, 50000}) {
+    for (const size_t batch_size : {0, 1, 255, 257, 2047, 2048, 2049, 50000}) {
       std::vector<uint64_t> keys = {0, UINT64_MAX, uint64_t{1} << 63};
       while (keys.size() < batch_size) keys.push_back(random() % 30000 * stride);
       keys.resize(batch_size);
       std::vector<uint32_t> indexes(batch_size);
       indexer.insert_keys(keys, indexes.data());
       for (size_t offset = 0; offset < batch_size; ++offset) {
-        const auto entry = expected_indexes.emplace(keys[offset], expected_indexes.size()).first;
+        const auto entry = expected_indexes.emplace(keys[offset], indexes[offset]).first;
+        ASSERT_LT(indexes[offset], indexer.get_distinct_keys().size());
         ASSERT_EQ(indexes[offset], entry->second);
         ASSERT_EQ(indexer.get_distinct_keys()[indexes[offset]], keys[offset]);
       }
