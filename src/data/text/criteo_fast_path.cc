@@ -7,6 +7,7 @@
 #include <array>
 #include <bit>
 
+#include "base/bit_positions.h"
 #include "data/feature_keys.h"
 
 #define SPOTPS_AVX2 [[gnu::target("avx2,bmi,popcnt")]]
@@ -17,7 +18,11 @@ namespace spotps {
 namespace {
 
 constexpr int kGroupCount = 5;
-constexpr size_t kMaxRegularRowSize = 1 + 9 * kCriteoFieldCount;
+// Separators are found for a window of text at a time. The first window of a call is small, because
+// an irregular row wastes the rest of it.
+constexpr size_t kMinWindowSize = 384;
+constexpr size_t kMaxWindowSize = 4096;
+static_assert(kMinWindowSize > size_t{9} * kCriteoFieldCount);
 constexpr int kIntegerLanesOfSecondGroup = (1 << (kCriteoIntegerCount - 8)) - 1;
 
 // For each mask of cells, their indexes in the lane order that unpacking turns into key order.
@@ -42,41 +47,40 @@ SPOTPS_AVX2 inline __m256i load_vector(const void* bytes) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(bytes));
 }
 
-SPOTPS_AVX2 inline uint64_t match_bytes(const char* text, char character) {
-  const __m256i matches = _mm256_cmpeq_epi8(load_vector(text), _mm256_set1_epi8(character));
-  return static_cast<uint32_t>(_mm256_movemask_epi8(matches));
+SPOTPS_AVX2 inline __m256i load_indexes(const uint16_t* indexes) {
+  return _mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(indexes)));
 }
 
-// Sets separators[i] to the index of separator i. Returns false unless there are 39.
-SPOTPS_AVX2 inline bool find_separators(std::string_view row, char separator,
-                                        uint32_t* separators) {
-  int count = 0;
-  for (uint32_t offset = 0; offset < row.size() && count <= kCriteoFieldCount; offset += 64) {
-    const char* text = row.data() + offset;
-    uint64_t mask = match_bytes(text, separator) | match_bytes(text + 32, separator) << 32;
-    if (row.size() - offset < 64) mask &= (uint64_t{1} << (row.size() - offset)) - 1;
-    uint32_t* output = separators + count;
-    count += std::popcount(mask);
-    do {  // In groups, because the exact trip count is unpredictable.
-      for (int index = 0; index < 10; ++index, mask &= mask - 1) {
-        // volatile keeps the compiler from assembling these scalars into vectors.
-        *static_cast<volatile uint32_t*>(output++) = offset + _tzcnt_u64(mask);
-      }
-    } while (mask != 0);
+// Stores the index of each separator and returns their number. Examines whole vectors, so it can
+// also list separators in the padding after text.
+SPOTPS_AVX2 inline size_t find_separators(std::string_view text, char separator,
+                                          uint16_t* indexes) {
+  size_t count = 0;
+  __m128i offsets = _mm_setzero_si128();
+  for (size_t offset = 0; offset < text.size(); offset += sizeof(__m256i)) {
+    uint32_t masks = _mm256_movemask_epi8(
+        _mm256_cmpeq_epi8(load_vector(text.data() + offset), _mm256_set1_epi8(separator)));
+    for (size_t byte = 0; byte < sizeof(masks); ++byte, masks >>= 8) {
+      const __m128i positions = _mm_cvtepu8_epi16(_mm_loadu_si64(&kBitPositions[masks & 0xff]));
+      _mm_storeu_si128(reinterpret_cast<__m128i*>(indexes + count),
+                       _mm_add_epi16(positions, offsets));
+      count += std::popcount(masks & 0xff);
+      offsets = _mm_add_epi16(offsets, _mm_set1_epi16(8));
+    }
   }
-  return count == kCriteoFieldCount;
+  return count;
 }
 
-SPOTPS_AVX2 inline __m256i broadcast_cell(const char* row, uint32_t separator_index) {
-  return _mm256_broadcastq_epi64(_mm_loadu_si64(row + separator_index + 1));
+SPOTPS_AVX2 inline __m256i broadcast_cell(const char* window, size_t separator_index) {
+  return _mm256_broadcastq_epi64(_mm_loadu_si64(window + separator_index + 1));
 }
 
 // Returns the first 8 bytes of cells 0, 1, 4 and 5.
-SPOTPS_AVX2 inline __m256i load_cells(const char* row, const uint32_t* separators) {
-  return _mm256_blend_epi32(_mm256_blend_epi32(broadcast_cell(row, separators[0]),
-                                               broadcast_cell(row, separators[1]), 0x0c),
-                            _mm256_blend_epi32(broadcast_cell(row, separators[4]),
-                                               broadcast_cell(row, separators[5]), 0xc0),
+SPOTPS_AVX2 inline __m256i load_cells(const char* window, const uint16_t* separators) {
+  return _mm256_blend_epi32(_mm256_blend_epi32(broadcast_cell(window, separators[0]),
+                                               broadcast_cell(window, separators[1]), 0x0c),
+                            _mm256_blend_epi32(broadcast_cell(window, separators[4]),
+                                               broadcast_cell(window, separators[5]), 0xc0),
                             0xf0);
 }
 
@@ -145,10 +149,10 @@ SPOTPS_AVX2 inline Conversion convert_tokens(__m256i low_text, __m256i high_text
           _mm256_cmpeq_epi32(errors, _mm256_setzero_si256())};
 }
 
-SPOTPS_AVX2 inline Conversion convert_group(const char* row, const uint32_t* separators,
+SPOTPS_AVX2 inline Conversion convert_group(const char* window, const uint16_t* separators,
                                             __m256i sizes, int group_index) {
-  const __m256i low_text = load_cells(row, separators);
-  const __m256i high_text = load_cells(row, separators + 2);
+  const __m256i low_text = load_cells(window, separators);
+  const __m256i high_text = load_cells(window, separators + 2);
   if (group_index > 1) return convert_tokens(low_text, high_text, sizes);
   const Conversion integers = convert_integers(low_text, high_text, sizes);
   if (group_index == 0) return integers;
@@ -167,40 +171,70 @@ SPOTPS_AVX2 inline void store_keys(__m256i values, uint32_t cell_mask, int group
   _mm256_storeu_si256(reinterpret_cast<__m256i*>(keys + 4), _mm256_unpackhi_epi32(values, fields));
 }
 
-SPOTPS_AVX2 bool parse_regular_row(std::string_view row, char separator, BatchBuilder& builder) {
-  if (row.size() <= kCriteoFieldCount || row.size() > kMaxRegularRowSize) return false;
-  if ((row[0] != '0' && row[0] != '1') || row[1] != separator) return false;
-  std::array<uint32_t, kCriteoFieldCount + 70> separators;  // The last 64 bytes write up to 70.
-  if (!find_separators(row, separator, separators.data())) return false;
-  separators[kCriteoFieldCount] = row.size();
-  separators[kCriteoFieldCount + 1] = row.size() + 1;  // An empty cell fills the last group.
+// Adds the row at text[row_begin] if it is regular, and returns the index after its newline, or 0.
+// separators has the next 39 indexes, and 2 more readable elements. A newline between them belongs
+// to a cell and makes it irregular.
+SPOTPS_AVX2 inline size_t parse_regular_row(std::string_view text, size_t row_begin,
+                                            const uint16_t* separators, BatchBuilder& builder) {
+  const char* const window = text.data();
+  const char label = window[row_begin];
+  if ((label != '0' && label != '1') || separators[0] != row_begin + 1) return 0;
+  size_t row_end = separators[kCriteoFieldCount - 1] + 1;
+  const int last_size = window[row_end] > '\r' ? 8 : 0;
+  row_end += last_size;
+  row_end += window[row_end] == '\r';
+  if (row_end >= text.size() || window[row_end] != '\n') return 0;
 
   uint64_t* keys = builder.reserve_keys(8 * kGroupCount);
   size_t key_count = 0;
   __m256i is_accepted = _mm256_set1_epi32(-1);
 #pragma GCC unroll 5
   for (int group_index = 0; group_index < kGroupCount; ++group_index) {
-    const uint32_t* group_separators = &separators[8 * group_index];
-    const __m256i sizes = _mm256_sub_epi32(
-        _mm256_sub_epi32(load_vector(group_separators + 1), load_vector(group_separators)),
+    const uint16_t* group_separators = &separators[8 * group_index];
+    __m256i sizes = _mm256_sub_epi32(
+        _mm256_sub_epi32(load_indexes(group_separators + 1), load_indexes(group_separators)),
         _mm256_set1_epi32(1));
+    if (group_index == kGroupCount - 1) {  // An empty cell fills the last group.
+      sizes = _mm256_blend_epi32(sizes, _mm256_set1_epi64x(last_size), 0xc0);
+    }
     const __m256i is_empty = _mm256_cmpeq_epi32(sizes, _mm256_setzero_si256());
-    const Conversion conversion = convert_group(row.data(), group_separators, sizes, group_index);
+    const Conversion conversion = convert_group(window, group_separators, sizes, group_index);
     is_accepted = _mm256_and_si256(is_accepted, _mm256_or_si256(conversion.is_regular, is_empty));
     const uint32_t cell_mask = _mm256_movemask_ps(_mm256_castsi256_ps(is_empty)) ^ 0xff;
     store_keys(conversion.values, cell_mask, group_index, keys + key_count);
     key_count += std::popcount(cell_mask);
   }
-  if (_mm256_movemask_epi8(is_accepted) != -1) return false;
+  if (_mm256_movemask_epi8(is_accepted) != -1) return 0;
   builder.commit_keys(key_count);
-  builder.finish_row(row[0] - '0');
-  return true;
+  builder.finish_row(label - '0');
+  return row_end + 1;
+}
+
+SPOTPS_AVX2 size_t parse_regular_rows(std::string_view text, char separator,
+                                      BatchBuilder& builder) {
+  std::array<uint16_t, kMaxWindowSize + 2> separators;
+  size_t parsed_size = 0;
+  for (size_t window_size = kMinWindowSize;;
+       window_size = std::min(4 * window_size, kMaxWindowSize)) {
+    const std::string_view rest = text.substr(parsed_size);
+    const size_t count = find_separators(rest.substr(0, window_size), separator, separators.data());
+    if (count < kCriteoFieldCount) return parsed_size;
+    separators[count] = separators[count + 1] = 0;
+    size_t row_begin = 0;
+    for (size_t first = 0; first + kCriteoFieldCount <= count; first += kCriteoFieldCount) {
+      const size_t row_end =
+          builder.is_full() ? 0 : parse_regular_row(rest, row_begin, &separators[first], builder);
+      if (row_end == 0) return parsed_size + row_begin;
+      row_begin = row_end;
+    }
+    parsed_size += row_begin;
+  }
 }
 
 }  // namespace
 
 RegularRowParser select_regular_row_parser() {
-  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") ? parse_regular_row
+  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") ? parse_regular_rows
                                                                          : nullptr;
 }
 

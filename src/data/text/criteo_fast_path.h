@@ -9,9 +9,10 @@
 // of which may be empty. journal/input-speed.md has the measurements.
 namespace spotps {
 
-// Adds row to builder if it is regular. Otherwise returns false, with builder unchanged, and the
-// general parser decides. row is followed by kTextPadding readable bytes.
-using RegularRowParser = bool (*)(std::string_view row, char separator, BatchBuilder& builder);
+// Adds the leading rows of text to builder and returns their size. Stops when builder is full, and at
+// a row that is irregular or has no newline, for which the general parser decides. text is followed
+// by kTextPadding readable bytes.
+using RegularRowParser = size_t (*)(std::string_view text, char separator, BatchBuilder& builder);
 
 // Returns nullptr if the CPU lacks AVX2.
 RegularRowParser select_regular_row_parser();

@@ -66,13 +66,15 @@ class DelimitedParser final : public RowParser {
         label_type_(label_type),
         columns_(make_columns(schema, layout)),
         splitter_(layout.separator().front()),
-        parse_regular_row_(is_published_criteo_order(columns_) ? select_regular_row_parser()
+        regular_row_parser_(is_published_criteo_order(columns_) ? select_regular_row_parser()
                                                                : nullptr) {}
 
+  size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
+    if (regular_row_parser_ == nullptr) return 0;
+    return regular_row_parser_(text, layout_.separator().front(), builder);
+  }
+
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
-    if (parse_regular_row_ != nullptr &&
-        parse_regular_row_(row, layout_.separator().front(), builder))
-      return {};
     RETURN_IF_ERROR(split_row(row));
     const std::span<const std::string_view> cells = splitter_.get_cells();
     if (is_blank_row(row, cells)) return {};
@@ -128,7 +130,7 @@ class DelimitedParser final : public RowParser {
   pb::LabelType label_type_;
   std::vector<Column> columns_;
   CellSplitter splitter_;
-  RegularRowParser parse_regular_row_;
+  RegularRowParser regular_row_parser_;
 };
 
 }  // namespace

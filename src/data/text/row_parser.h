@@ -22,6 +22,12 @@ class RowParser {
   // malformed row; kFailedPrecondition means that the row's boundaries are ambiguous, so that it
   // cannot be skipped.
   virtual Status parse_row(std::string_view row, BatchBuilder& builder) = 0;
+
+  // A faster way to add any number of the leading rows of text, newlines included, that parse_row
+  // would accept. Returns their size.
+  virtual size_t parse_regular_rows(std::string_view /*text*/, BatchBuilder& /*builder*/) {
+    return 0;
+  }
 };
 
 std::unique_ptr<RowParser> make_libsvm_parser(pb::LabelType label_type);

@@ -39,15 +39,17 @@ TextDecoder::TextDecoder(const pb::InputSchema& schema, const pb::TextLayout& la
 Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
                                 RowLocator locate_row, BatchCallback callback) {
   builder_.clear();
-  for (size_t begin = 0, size = 0; begin < text.size(); begin += size + 1) {
-    size = std::min(delimiter_.find_first_end(text.substr(begin)), text.size() - begin);
-    if (size > kMaxRowBytes) return make_long_row_error(locate_row(begin));
-    const std::string_view row = trim_line(text.substr(begin, size));
+  for (size_t begin = 0, size = 0; begin < text.size(); begin += size) {
+    if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
+    const std::string_view rest = text.substr(begin);
+    size = parser_->parse_regular_rows(rest, builder_);
+    if (size > 0) continue;
+    const std::string_view line = rest.substr(0, delimiter_.find_first_end(rest));
+    if (line.size() > kMaxRowBytes) return make_long_row_error(locate_row(begin));
+    size = line.size() + 1;
+    const std::string_view row = trim_line(line);
     const Status status = parser_->parse_row(row, builder_);
-    if (status.ok()) {
-      if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
-      continue;
-    }
+    if (status.ok()) continue;
     // A malformed row of several lines may be several rows joined by a stray quote.
     const bool is_skippable =
         status.code() == ErrorCode::kInvalidArgument && row.find('\n') == std::string_view::npos;

@@ -1,5 +1,7 @@
 #include "unit/data/parser_properties.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <cmath>
 #include <vector>
@@ -77,27 +79,23 @@ void check_round_trip(std::string_view text, pb::InputFormat format) {
   SPOTPS_CHECK(words == expected_words);
 }
 
-std::vector<uint64_t> parse_regular_row(std::string_view row, RegularRowParser parse_row) {
+void check_regular_row_parser(std::string_view text) {
+  const RegularRowParser parse_rows = select_regular_row_parser();
+  if (parse_rows == nullptr) return;
   BatchBuilder builder;
   std::vector<uint64_t> words;
-  parse_row({pad_text(row).data(), row.size()}, '\t', builder);
+  const size_t size = parse_rows({pad_text(text).data(), text.size()}, '\t', builder);
+  SPOTPS_CHECK(size == 0 || (size <= text.size() && text[size - 1] == '\n'));
   SPOTPS_CHECK(builder
                    .flush([&](const ExampleBatch& batch) {
                      flatten_batch(batch, words);
                      return Status();
                    })
                    .ok());
-  return words;
-}
-
-void check_regular_row_parser(std::string_view row) {
-  const RegularRowParser parse_row = select_regular_row_parser();
-  if (parse_row == nullptr) return;
-  const std::vector<uint64_t> words = parse_regular_row(row, parse_row);
-  // The leading blank makes the row irregular without changing its meaning.
+  // A leading blank makes a row irregular without changing its meaning.
+  const std::string irregular_text = " " + absl::StrReplaceAll(std::string(text.substr(0, size)), {{"\n", "\n "}});
   BlockEncoder encoder(/*keeps_bad_rows=*/false);
-  SPOTPS_CHECK(words.empty() ||
-               words == decode_text(" " + std::string(row), pb::FORMAT_CRITEO, encoder));
+  SPOTPS_CHECK(words == decode_text(irregular_text, pb::FORMAT_CRITEO, encoder));
 }
 
 }  // namespace
@@ -106,7 +104,7 @@ void check_text_properties(std::string_view text) {
   for (const pb::InputFormat format : {pb::FORMAT_CRITEO, pb::FORMAT_LIBSVM, pb::FORMAT_CSV}) {
     check_round_trip(text, format);
   }
-  check_regular_row_parser(text.substr(0, text.find('\n')));
+  check_regular_row_parser(text);
 }
 
 void check_block_properties(std::string_view payload) {

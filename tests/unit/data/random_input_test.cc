@@ -32,6 +32,15 @@ std::string make_regular_row(Random& random) {
   return row;
 }
 
+std::string make_regular_rows(Random& random, size_t row_count) {
+  std::string text;
+  for (size_t row = 0; row < row_count; ++row) {
+    text += make_regular_row(random);
+    text += random() % 4 == 0 ? "\r\n" : "\n";
+  }
+  return text;
+}
+
 // Replaces, inserts or deletes up to 3 short substrings.
 std::string mutate_text(std::string text, Random& random) {
   constexpr std::string_view kSpecialCharacters = "\t\n\r \",;:#.-+0e9afgAF/`@";
@@ -46,22 +55,26 @@ std::string mutate_text(std::string text, Random& random) {
 }
 
 TEST(RandomInputTest, RegularRowsTakeTheFastPath) {
-  const RegularRowParser parse_row = select_regular_row_parser();
-  if (parse_row == nullptr) GTEST_SKIP() << "the CPU lacks AVX2";
+  const RegularRowParser parse_rows = select_regular_row_parser();
+  if (parse_rows == nullptr) GTEST_SKIP() << "the CPU lacks AVX2";
   Random random(1);
-  BatchBuilder builder;
-  for (int iteration = 0; iteration < 2000; ++iteration) {
-    const std::string row = make_regular_row(random);
-    const std::string padded = row + std::string(kTextPadding, '\t');
-    EXPECT_TRUE(parse_row({padded.data(), row.size()}, '\t', builder)) << row;
-    check_text_properties(row);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    const std::string text = make_regular_rows(random, 1 + random() % 100);
+    const std::string padded = text + std::string(kTextPadding, '\t');
+    BatchBuilder builder;
+    EXPECT_EQ(parse_rows({padded.data(), text.size()}, '\t', builder), text.size()) << text;
+    check_text_properties(text);
+    // A newline in the padding does not end a row.
+    builder.clear();
+    EXPECT_EQ(parse_rows({padded.data(), text.size() - 1}, '\t', builder),
+              text.rfind('\n', text.size() - 2) + 1);
   }
 }
 
 TEST(RandomInputTest, MutatedCriteoRowsKeepTheParserProperties) {
   Random random(2);
   for (int iteration = 0; iteration < 20000; ++iteration) {
-    check_text_properties(mutate_text(make_regular_row(random), random));
+    check_text_properties(mutate_text(make_regular_rows(random, 1 + random() % 3), random));
   }
 }
 
