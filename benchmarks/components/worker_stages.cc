@@ -1,5 +1,6 @@
-// Measures the CPU time per example of a worker's deduplication and gradient, on synthetic clicks
-// with 39 features. Each figure is the median over the units.
+// Measures the CPU time per example of a worker's stages. Reading includes parsing and
+// deduplication. Each figure is the median over the units. The optional argument is an input of at
+// least 600,000 rows; the default is synthetic clicks with 39 features.
 
 #include <absl/container/flat_hash_map.h>
 
@@ -37,22 +38,25 @@ class StageTimer {
   std::vector<double> samples_;
 };
 
-Status measure_stages(const std::string& model, uint32_t unit_size) {
-  const JobOptions options = {.model = model, .input = {{"synthetic:rows=1e9"}}};
+Status measure_stages(const std::string& input, const std::string& model, uint32_t unit_size) {
+  const JobOptions options = {.model = model, .input = {{input}}};
   ASSIGN_OR_RETURN(const pb::JobSpec spec, plan_job(options, ""));
   ASSIGN_OR_RETURN(pb::Workload workload, parse_workload(spec.workload()));
   workload.mutable_layout()->clear_ramp_end_offsets();
-  UnitReader reader(workload, 1, workload.manifest().position_count() / unit_size);
+  UnitReader reader(workload, 1, workload.manifest().estimated_row_count() / unit_size);
   GradientComputer gradient(spec, workload);
   KeyIndexer indexer;
   absl::flat_hash_map<uint64_t, uint32_t> baseline_indexes;
   UnitExamples examples;
   std::vector<float> updates;
+  StageTimer read_timer;
   StageTimer baseline_timer;
   StageTimer indexer_timer;
   StageTimer gradient_timer;
   for (int clock = 0; clock < kUnitCount; ++clock) {
-    RETURN_IF_ERROR(reader.read_unit(0, clock, examples));
+    Status status;
+    read_timer.measure(unit_size, [&] { status = reader.read_unit(0, clock, examples); });
+    RETURN_IF_ERROR(status);
     std::vector<uint64_t> keys(examples.get_feature_count());
     for (size_t offset = 0; offset < keys.size(); ++offset) {
       keys[offset] = examples.keys[examples.key_indexes[offset]];
@@ -75,20 +79,23 @@ Status measure_stages(const std::string& model, uint32_t unit_size) {
     gradient_timer.measure(
         unit_size, [&] { SPOTPS_CHECK(gradient.compute_updates(examples, rows, updates).ok()); });
   }
-  fmt::print("{:5} {:9} {:12.1f} {:16.0f} {:10.0f} {:8.0f}\n", model, unit_size,
-             static_cast<double>(examples.keys.size()) / unit_size, baseline_timer.compute_median(),
-             indexer_timer.compute_median(), gradient_timer.compute_median());
+  fmt::print("{:5} {:9} {:12.1f} {:7.0f} {:16.0f} {:10.0f} {:8.0f}\n", model, unit_size,
+             static_cast<double>(examples.keys.size()) / unit_size, read_timer.compute_median(),
+             baseline_timer.compute_median(), indexer_timer.compute_median(),
+             gradient_timer.compute_median());
   return {};
 }
 
 }  // namespace
 }  // namespace spotps
 
-int main() {
-  fmt::print("model unit_size keys/example flat_hash_map_ns indexer_ns gradient_ns\n");
+int main(int argc, char** argv) {
+  const std::string input = argc > 1 ? argv[1] : "synthetic:rows=1e9";
+  fmt::print("model unit_size keys/example read_ns flat_hash_map_ns indexer_ns gradient_ns\n");
   for (const auto& [model, unit_size] :
        {std::pair("lr", 512), {"lr", 4096}, {"lr", 16384}, {"fm", 512}, {"fm", 6000}}) {
-    if (const spotps::Status status = spotps::measure_stages(model, unit_size); !status.ok()) {
+    if (const spotps::Status status = spotps::measure_stages(input, model, unit_size);
+        !status.ok()) {
       fmt::print(stderr, "{}\n", status.message());
       return 1;
     }

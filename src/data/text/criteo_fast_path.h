@@ -9,9 +9,9 @@
 // of which may be empty. journal/input-speed.md has the measurements.
 namespace spotps {
 
-// Adds the leading rows of text to builder and returns their size. Stops when builder is full, and at
-// a row that is irregular or has no newline, for which the general parser decides. text is followed
-// by kTextPadding readable bytes.
+// Adds the leading rows of text to builder and returns their size. Stops when builder is full, and
+// at a row that is irregular or has no newline, for which the general parser decides. text is
+// followed by kTextPadding readable bytes.
 using RegularRowParser = size_t (*)(std::string_view text, char separator, BatchBuilder& builder);
 
 // Returns nullptr if the CPU lacks AVX2.

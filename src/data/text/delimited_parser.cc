@@ -67,7 +67,7 @@ class DelimitedParser final : public RowParser {
         columns_(make_columns(schema, layout)),
         splitter_(layout.separator().front()),
         regular_row_parser_(is_published_criteo_order(columns_) ? select_regular_row_parser()
-                                                               : nullptr) {}
+                                                                : nullptr) {}
 
   size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
     if (regular_row_parser_ == nullptr) return 0;

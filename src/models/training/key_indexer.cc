@@ -151,9 +151,9 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
     __builtin_prefetch(table.slots + home_slots[offset]);
   }
   for (size_t begin = 0; begin < keys.size(); begin += kBlockSize) {
-    key_count = insert_block(table, keys.subspan(begin, std::min(kBlockSize, keys.size() - begin)),
-                             home_slots + begin, tags + begin, indexes + begin, distinct_keys,
-                             key_count);
+    key_count =
+        insert_block(table, keys.subspan(begin, std::min(kBlockSize, keys.size() - begin)),
+                     home_slots + begin, tags + begin, indexes + begin, distinct_keys, key_count);
   }
   return key_count;
 }

@@ -1,5 +1,6 @@
 #include "models/training/sparse_products.h"
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 #define SPOTPS_INLINE __attribute__((always_inline))
@@ -47,6 +48,29 @@ SPOTPS_INLINE inline void iterate_over_blocks(size_t factor_count, Function run)
   if (factor < factor_count) run(factor, FactorBlock<1, 1>());
 }
 
+// Returns the end of row's features. A unit's key indexes have left the cache while its pull was in
+// progress, so this prefetches as many later ones as the row has.
+SPOTPS_INLINE inline size_t start_row(const UnitExamples& examples, size_t row) {
+  constexpr size_t kPrefetchDistance = 1024;
+  const size_t end = examples.row_offsets[row + 1];
+  for (size_t offset = examples.row_offsets[row]; offset < end;
+       offset += kCacheLineBytes / sizeof(uint32_t)) {
+    __builtin_prefetch(examples.key_indexes.data() + offset + kPrefetchDistance);
+  }
+  return end;
+}
+
+// Prefetches the block of factors, and the element before it, of a later feature than offset.
+template <typename Block>
+SPOTPS_INLINE inline void prefetch_factors(std::span<const uint32_t> key_indexes, size_t offset,
+                                           const float* factors, size_t stride) {
+  constexpr size_t kPrefetchDistance = 128;
+  factors += key_indexes[std::min(offset + kPrefetchDistance, key_indexes.size() - 1)] * stride;
+  __builtin_prefetch(factors - 1);
+  __builtin_prefetch(reinterpret_cast<const float*>(Block::view(factors) + Block::kVectorCount) -
+                     1);
+}
+
 }  // namespace
 
 void add_product(const UnitExamples& examples, const float* key_values, float* row_values) {
@@ -56,7 +80,7 @@ void add_product(const UnitExamples& examples, const float* key_values, float* r
       return key_values[key_indexes[offset]] * get_value(offset);
     };
     for (size_t row = 0; row < examples.get_row_count(); ++row) {
-      const size_t end = examples.row_offsets[row + 1];
+      const size_t end = start_row(examples, row);
       size_t offset = examples.row_offsets[row];
       float sum = 0;
       for (; offset + 4 <= end; offset += 4) {
@@ -75,7 +99,7 @@ void add_transposed_product(const UnitExamples& examples, ValuePower power, cons
   dispatch_on_values(examples, power, [&](auto get_value) {
     for (size_t row = 0; row < examples.get_row_count(); ++row) {
       const float row_value = row_values[row];
-      const size_t end = examples.row_offsets[row + 1];
+      const size_t end = start_row(examples, row);
 #pragma GCC unroll 4
       for (size_t offset = examples.row_offsets[row]; offset < end; ++offset) {
         key_values[key_indexes[offset]] += row_value * get_value(offset);
@@ -88,7 +112,7 @@ void add_transposed_product(const UnitExamples& examples, ValuePower power, cons
 SPOTPS_VECTORIZED
 void add_factor_scores(const UnitExamples& examples, KeyRows<const float> parameters,
                        float* factor_sums, float* scores) {
-  const uint32_t* const key_indexes = examples.key_indexes.data();
+  const std::span key_indexes(examples.key_indexes.data(), examples.get_feature_count());
   const size_t factor_count = parameters.factor_count;
   dispatch_on_values(examples, ValuePower::kFirst, [=, &examples](auto get_value) SPOTPS_INLINE {
     iterate_over_blocks(
@@ -98,8 +122,9 @@ void add_factor_scores(const UnitExamples& examples, KeyRows<const float> parame
             typename Block::Vector sums[Block::kVectorCount] = {};
             typename Block::Vector squares[Block::kVectorCount] = {};
             float weight_sum = 0;
-            const size_t end = examples.row_offsets[row + 1];
+            const size_t end = start_row(examples, row);
             for (size_t offset = examples.row_offsets[row]; offset < end; ++offset) {
+              prefetch_factors<Block>(key_indexes, offset, factors, parameters.stride);
               const float* const key_factors = factors + key_indexes[offset] * parameters.stride;
               weight_sum += key_factors[-1] * get_value(offset);
               for (size_t index = 0; index < Block::kVectorCount; ++index) {
@@ -126,7 +151,7 @@ SPOTPS_VECTORIZED
 void add_factor_gradients(const UnitExamples& examples, const float* residuals,
                           const float* factor_sums, float decay, KeyRows<float> gradients,
                           float* self_scales) {
-  const uint32_t* const key_indexes = examples.key_indexes.data();
+  const std::span key_indexes(examples.key_indexes.data(), examples.get_feature_count());
   const size_t factor_count = gradients.factor_count;
   dispatch_on_values(examples, ValuePower::kFirst, [=, &examples](auto get_value) SPOTPS_INLINE {
     iterate_over_blocks(factor_count, [=, &examples]<typename Block>(size_t factor,
@@ -138,8 +163,9 @@ void add_factor_gradients(const UnitExamples& examples, const float* residuals,
         for (size_t index = 0; index < Block::kVectorCount; ++index) {
           terms[index] = Block::view(factor_sums + row * factor_count + factor)[index] * residual;
         }
-        const size_t end = examples.row_offsets[row + 1];
+        const size_t end = start_row(examples, row);
         for (size_t offset = examples.row_offsets[row]; offset < end; ++offset) {
+          prefetch_factors<Block>(key_indexes, offset, factors, gradients.stride);
           const size_t key = key_indexes[offset];
           const float value = get_value(offset);
           float* const key_factors = factors + key * gradients.stride;

@@ -93,7 +93,8 @@ void check_regular_row_parser(std::string_view text) {
                    })
                    .ok());
   // A leading blank makes a row irregular without changing its meaning.
-  const std::string irregular_text = " " + absl::StrReplaceAll(std::string(text.substr(0, size)), {{"\n", "\n "}});
+  const std::string irregular_text =
+      " " + absl::StrReplaceAll(std::string(text.substr(0, size)), {{"\n", "\n "}});
   BlockEncoder encoder(/*keeps_bad_rows=*/false);
   SPOTPS_CHECK(words == decode_text(irregular_text, pb::FORMAT_CRITEO, encoder));
 }
