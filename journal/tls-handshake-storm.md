@@ -52,5 +52,22 @@ is closed before it is established now drops its frames, which also spares the c
 handshake.
 
 That reading was at best incomplete. With the change, an integer run of 800 workers still counted 607
-revocations for about 170 real ones after a failover. Its longest stall was 3.1 s and it was exact. The cause
-of the remaining count is not established.
+revocations for about 170 real ones after a failover. Its longest stall was 3.1 s and it was exact.
+
+## Removing the storm from a failover
+
+The count was reproduced on one machine: 800 TLS workers, the three coordinators on one core with three busy
+loops, and SIGSTOP for the active one. A log line for each ended session showed that all 511 false revocations
+of one run were closed by the worker before its first report. In TLS 1.3 a client is established one flight before
+the server, so it has sent its hello while its certificate still waits in the coordinator's queue. Dropping the
+frames of unestablished connections could not stop those hellos.
+
+| Option | False revocations, one run each, on a busy machine |
+|---|---|
+| Before | 112; 243, with three resignations because servers' hellos timed out too |
+| An unanswered hello stays open for 8 s while the worker asks the others | 594, 568, 511. The queue was longer than 8 s, partly because each question to a standby cost a new handshake. |
+| Servers wait 8 s for a leader that a standby calls responsive (in the same runs) | Dropped: a leader that is cut off from the servers then failed its test of resigning within 10 s. |
+| Workers also connect to the standbys 4 to 12 s after they join, and reuse those connections | 8, 0, 0. Chosen. |
+
+The run with 8 had an unplanned second failover during the join. The price is two idle connections for each
+worker. A failover in the first seconds of a job still meets the storm.

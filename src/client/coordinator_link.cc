@@ -17,15 +17,15 @@ void CoordinatorLink::start() {
   process_nonce_ = executor_.generate_random();
   next_address_index_ = executor_.generate_random() % options_.coordinators.size();
   last_contact_time_ = executor_.now();
-  connect_candidate();
+  send_candidate_hello();
 }
 
 void CoordinatorLink::stop() {
   is_stopped_ = true;
   is_welcomed_ = false;
-  for (Peer* peer : {&session_, &candidate_}) {
-    if (peer->connection != 0) transport_.close(std::exchange(peer->connection, 0));
-  }
+  if (session_.connection != 0) transport_.close(std::exchange(session_.connection, 0));
+  for (const Peer& candidate : std::exchange(candidates_, {}))
+    transport_.close(candidate.connection);
 }
 
 void CoordinatorLink::send(pb::Message message) {
@@ -37,7 +37,8 @@ void CoordinatorLink::send(pb::Message message) {
 void CoordinatorLink::send_hello() { send(make_hello()); }
 
 bool CoordinatorLink::owns_connection(ConnectionId connection) const {
-  return connection == session_.connection || connection == candidate_.connection;
+  return connection == session_.connection ||
+         std::ranges::count(candidates_, connection, &Peer::connection) != 0;
 }
 
 void CoordinatorLink::handle_message(ConnectionId connection, const pb::Message& message) {
@@ -55,14 +56,7 @@ void CoordinatorLink::handle_message(ConnectionId connection, const pb::Message&
     transport_.close(connection);
     return drop_connection(connection, "its term has ended");
   }
-  if (connection == candidate_.connection) {
-    const Peer previous_session = std::exchange(session_, std::exchange(candidate_, {}));
-    is_welcomed_ = false;
-    if (previous_session.connection != 0) {
-      transport_.close(previous_session.connection);
-      listener_.handle_session_loss();
-    }
-  }
+  if (connection != session_.connection) accept_candidate(connection);
   last_contact_time_ = executor_.now();
   if (message.has_worker_welcome()) {
     is_welcomed_ = true;
@@ -83,7 +77,9 @@ void CoordinatorLink::handle_close(ConnectionId connection, const Status& reason
   if (is_denial && ++denial_count_ >= options_.coordinators.size()) {
     return listener_.handle_link_failure(reason);
   }
-  last_failed_address_ = (connection == session_.connection ? session_ : candidate_).address;
+  if (const Peer& peer = get_peer(connection); &peer == &session_ || peer.hello_time) {
+    last_failed_address_ = peer.address;
+  }
   drop_connection(connection, reason.message());
 }
 
@@ -94,52 +90,106 @@ void CoordinatorLink::check_timeouts() {
         fmt::join(options_.coordinators, ","), to_seconds(get_silence_duration()),
         last_failure_reason_));
   }
-  if (candidate_.connection != 0 && executor_.now() >= candidate_deadline_) {
-    transport_.close(candidate_.connection);
-    handle_close(candidate_.connection, {ErrorCode::kDeadlineExceeded, "no answer"});
-  }
-  schedule_candidate();
+  expire_hellos();
+  connect_to_standbys();
+  schedule_hello();
 }
 
 void CoordinatorLink::skip_pause(Duration pause_duration) {
   last_contact_time_ = std::min(executor_.now(), last_contact_time_ + pause_duration);
-  candidate_deadline_ += pause_duration;
+  for (Peer& candidate : candidates_) {
+    if (candidate.hello_time) candidate.hello_time = executor_.now();
+  }
 }
 
-bool CoordinatorLink::needs_candidate() const {
-  if (is_stopped_ || candidate_.connection != 0) return false;
+void CoordinatorLink::accept_candidate(ConnectionId connection) {
+  const Peer previous_session = std::exchange(session_, take_peer(connection));
+  // Another unanswered hello could start a second session.
+  std::erase_if(candidates_, [this](const Peer& candidate) {
+    if (candidate.hello_time) transport_.close(candidate.connection);
+    return candidate.hello_time.has_value();
+  });
+  is_welcomed_ = false;
+  if (previous_session.connection == 0) return;
+  transport_.close(previous_session.connection);
+  listener_.handle_session_loss();
+}
+
+void CoordinatorLink::expire_hellos() {
+  const auto expired = std::ranges::find_if(candidates_, [this](const Peer& candidate) {
+    return candidate.hello_time &&
+           executor_.now() - *candidate.hello_time >= options_.candidate_timeout;
+  });
+  if (expired == candidates_.end()) return;
+  transport_.close(expired->connection);
+  handle_close(expired->connection, {ErrorCode::kDeadlineExceeded, "no answer"});
+}
+
+void CoordinatorLink::connect_to_standbys() {
+  if (!is_welcomed_) return;
+  if (!standby_connect_time_) {
+    const Duration interval = options_.standby_connect_interval;
+    standby_connect_time_ =
+        executor_.now() + interval / 2 + Duration(executor_.generate_random() % interval.count());
+  }
+  if (executor_.now() < standby_connect_time_) return;
+  standby_connect_time_.reset();
+  // A connection needs a first frame to stay open, and a report without a session has no effect.
+  pb::Message message;
+  message.mutable_worker_report();
+  for (const std::string& address : options_.coordinators) {
+    if (address != session_.address &&
+        std::ranges::count(candidates_, address, &Peer::address) == 0) {
+      send_message(transport_, connect_candidate(address).connection, message);
+    }
+  }
+}
+
+bool CoordinatorLink::needs_hello() const {
+  const bool has_recent_hello = std::ranges::any_of(candidates_, [this](const Peer& candidate) {
+    return candidate.hello_time && executor_.now() - *candidate.hello_time < options_.hello_timeout;
+  });
+  if (is_stopped_ || has_recent_hello) return false;
   return session_.connection == 0 || get_silence_duration() >= options_.failover_timeout;
 }
 
-void CoordinatorLink::schedule_candidate() {
-  if (is_candidate_scheduled_ || !needs_candidate()) return;
-  is_candidate_scheduled_ = true;
+void CoordinatorLink::schedule_hello() {
+  if (is_hello_scheduled_ || !needs_hello()) return;
+  is_hello_scheduled_ = true;
   const Duration outage_duration = hinted_address_.empty() ? get_silence_duration() : Duration(0);
   executor_.post_after(compute_reconnect_delay(options_, outage_duration, executor_), [this] {
-    is_candidate_scheduled_ = false;
-    if (needs_candidate()) connect_candidate();
+    is_hello_scheduled_ = false;
+    if (needs_hello()) send_candidate_hello();
   });
 }
 
-void CoordinatorLink::connect_candidate() {
-  std::string address = choose_address();
+void CoordinatorLink::send_candidate_hello() {
+  const std::string address = choose_address();
   if (address.empty()) return;
-  candidate_ = {transport_.connect(address, PeerRole::kCoordinator), std::move(address)};
-  candidate_deadline_ =
-      executor_.now() +
-      std::clamp(get_silence_duration() / 4, options_.hello_timeout, 8 * options_.hello_timeout);
+  const auto entry = std::ranges::find(candidates_, address, &Peer::address);
+  Peer& candidate = entry == candidates_.end() ? connect_candidate(address) : *entry;
+  candidate.hello_time = executor_.now();
   pb::Message hello = make_hello();
-  hello.mutable_worker_hello()->set_has_silent_session(candidate_.address == session_.address);
-  send_message(transport_, candidate_.connection, hello);
+  hello.mutable_worker_hello()->set_has_silent_session(address == session_.address);
+  send_message(transport_, candidate.connection, hello);
+}
+
+CoordinatorLink::Peer& CoordinatorLink::connect_candidate(const std::string& address) {
+  return candidates_.emplace_back(
+      Peer{transport_.connect(address, PeerRole::kCoordinator), address});
 }
 
 bool CoordinatorLink::is_eligible(const std::string& address) const {
+  const auto candidate = std::ranges::find(candidates_, address, &Peer::address);
+  if (candidate != candidates_.end() && candidate->hello_time) return false;
   return address != session_.address || has_session_timed_out();
 }
 
 // Returns an empty address if no coordinator is eligible.
 std::string CoordinatorLink::choose_address() {
-  if (!hinted_address_.empty()) return std::exchange(hinted_address_, {});
+  if (std::string hint = std::exchange(hinted_address_, {}); !hint.empty() && is_eligible(hint)) {
+    return hint;
+  }
   for (size_t count = 0; count < options_.coordinators.size(); ++count) {
     const std::string& address =
         options_.coordinators[next_address_index_++ % options_.coordinators.size()];
@@ -148,29 +198,45 @@ std::string CoordinatorLink::choose_address() {
   return {};
 }
 
-void CoordinatorLink::drop_connection(ConnectionId connection, std::string reason) {
+// Requires owns_connection(connection).
+CoordinatorLink::Peer& CoordinatorLink::get_peer(ConnectionId connection) {
+  if (connection == session_.connection) return session_;
+  return *std::ranges::find(candidates_, connection, &Peer::connection);
+}
+
+CoordinatorLink::Peer CoordinatorLink::take_peer(ConnectionId connection) {
+  Peer peer = std::exchange(get_peer(connection), {});
+  std::erase_if(candidates_, [](const Peer& candidate) { return candidate.connection == 0; });
+  return peer;
+}
+
+void CoordinatorLink::drop_connection(ConnectionId connection, const std::string& reason) {
   const bool is_session = connection == session_.connection;
-  const Peer peer = std::exchange(is_session ? session_ : candidate_, {});
-  last_failure_reason_ = peer.address + ": " + std::move(reason);
+  last_failure_reason_ = take_peer(connection).address + ": " + reason;
   spdlog::debug("{} left coordinator {}", options_.name, last_failure_reason_);
   if (is_session) {
     is_welcomed_ = false;
     listener_.handle_session_loss();
   }
-  schedule_candidate();
+  schedule_hello();
 }
 
 void CoordinatorLink::handle_not_leader(ConnectionId connection, const pb::NotLeader& not_leader) {
+  constexpr const char* kReason = "not the active coordinator";
   // A standby's hint names the old coordinator until the takeover, and following it would waste a
   // hello_timeout. The rotation still reaches every configured address.
   const std::string& hint = not_leader.leader_address();
   const bool is_configured = std::ranges::count(options_.coordinators, hint) != 0;
   const bool has_failed = hint == last_failed_address_ || hint == session_.address;
-  if (is_eligible(hint) && hint != candidate_.address && (!has_failed || !is_configured)) {
-    hinted_address_ = hint;
+  if (is_eligible(hint) && (!has_failed || !is_configured)) hinted_address_ = hint;
+  if (connection == session_.connection) {
+    transport_.close(connection);
+    return drop_connection(connection, kReason);
   }
-  transport_.close(connection);
-  drop_connection(connection, "not the active coordinator");
+  Peer& candidate = get_peer(connection);
+  candidate.hello_time.reset();
+  last_failure_reason_ = candidate.address + ": " + kReason;
+  schedule_hello();
 }
 
 pb::Message CoordinatorLink::make_hello() const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "client/session_options.h"
 #include "net/transport.h"
@@ -10,9 +12,13 @@ namespace spotps {
 
 // Keeps a worker connected to the active coordinator.
 //
-// When the session's coordinator falls silent, the link asks the others over a candidate
-// connection, and after connection_timeout that coordinator too. It keeps the session until one of
-// them accepts, so a coordinator that is only slow or paused costs no leases.
+// When the session's coordinator falls silent, the link sends hellos to the others, and after
+// connection_timeout to that coordinator too. It keeps the session until one of them accepts, so a
+// coordinator that is only slow or paused costs no leases.
+//
+// A fleet's TLS handshakes keep a coordinator busy for seconds. So the link connects to the
+// standbys before it needs them, and keeps an unanswered hello open while it asks the next
+// coordinator.
 class CoordinatorLink {
  public:
   class Listener {
@@ -55,14 +61,21 @@ class CoordinatorLink {
   struct Peer {
     ConnectionId connection = 0;
     std::string address;
+    std::optional<TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
   };
 
-  bool needs_candidate() const;
-  void schedule_candidate();
-  void connect_candidate();
+  void accept_candidate(ConnectionId connection);
+  void expire_hellos();
+  void connect_to_standbys();
+  bool needs_hello() const;
+  void schedule_hello();
+  void send_candidate_hello();
+  Peer& connect_candidate(const std::string& address);
   bool is_eligible(const std::string& address) const;
   std::string choose_address();
-  void drop_connection(ConnectionId connection, std::string reason);
+  Peer& get_peer(ConnectionId connection);
+  Peer take_peer(ConnectionId connection);
+  void drop_connection(ConnectionId connection, const std::string& reason);
   void handle_not_leader(ConnectionId connection, const pb::NotLeader& not_leader);
   pb::Message make_hello() const;
 
@@ -72,12 +85,12 @@ class CoordinatorLink {
   Listener& listener_;
 
   Peer session_;
-  Peer candidate_;
+  std::vector<Peer> candidates_;  // The other connections, at most one for each address.
   bool is_welcomed_ = false;
-  bool is_candidate_scheduled_ = false;
+  bool is_hello_scheduled_ = false;
   bool is_stopped_ = false;
-  TimePoint candidate_deadline_;
   TimePoint last_contact_time_;
+  std::optional<TimePoint> standby_connect_time_;
   size_t next_address_index_ = 0;
   std::string hinted_address_;
   std::string last_failed_address_;

@@ -24,9 +24,12 @@ struct WorkerSessionOptions {
   // The delay before another connection is a quarter of the outage so far, within these limits.
   Duration min_reconnect_delay = std::chrono::milliseconds(40);
   Duration max_reconnect_delay = std::chrono::seconds(1);
-  // A coordinator that does not answer a hello is skipped after this long, or more in a long
-  // outage.
+  // When a hello has had no answer for this long, the worker also asks the next coordinator.
   Duration hello_timeout = std::chrono::seconds(1);
+  // The connection of an unanswered hello is closed after this long.
+  Duration candidate_timeout = std::chrono::seconds(8);
+  // The mean period at which a worker with a session opens its missing connections to the standbys.
+  Duration standby_connect_interval = std::chrono::seconds(8);
   // After this much silence the worker asks the other coordinators, and keeps its session.
   Duration failover_timeout = std::chrono::milliseconds(1500);
   // After this much silence a connection to a server is replaced. The session's coordinator gets no

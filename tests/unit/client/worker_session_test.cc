@@ -66,6 +66,37 @@ TEST_F(CoordinatorLinkTest, ReplacesASilentSessionOnlyWhenItsCoordinatorAcceptsA
   EXPECT_FALSE(network_.is_open(session.connection));
 }
 
+TEST_F(CoordinatorLinkTest, KeepsAnUnansweredHelloOpenWhileItAsksTheOthers) {
+  const SentMessage first_hello = wait_for_hello();
+  const SentMessage second_hello = wait_for_hello();
+  EXPECT_NE(second_hello.address, first_hello.address);
+  EXPECT_LT(network_.now(), TimePoint(2s));
+  network_.run_for(5s);
+  EXPECT_EQ(network_.get_connection_count(), 3);
+  welcome_worker(first_hello, /*term=*/1);
+  EXPECT_TRUE(network_.is_open(first_hello.connection));
+  EXPECT_FALSE(network_.is_open(second_hello.connection));
+  start_attempt(1);
+}
+
+TEST_F(CoordinatorLinkTest, ReplacesAConnectionThatStaysUnanswered) {
+  const SentMessage hello = wait_for_hello();
+  network_.run_for(10s);
+  EXPECT_FALSE(network_.is_open(hello.connection));
+  EXPECT_GT(network_.get_connection_count(), 3);
+}
+
+TEST_F(CoordinatorLinkTest, FailsOverWithoutANewConnection) {
+  join_job();
+  run_with_heartbeats(30s);
+  EXPECT_EQ(network_.get_connection_count(), 3);
+  EXPECT_THAT(network_.take_messages(Message::kWorkerHello), IsEmpty());
+  for (int count = 0; count < 3; ++count) send_reply(wait_for_hello(), "not_leader {}");
+  join_job(/*term=*/2);
+  EXPECT_LE(coordinator_.connection, 3);
+  start_attempt(1);
+}
+
 TEST_F(CoordinatorLinkTest, LeavesACoordinatorOfAnOlderTerm) {
   join_job(/*term=*/2);
   network_.break_connection(coordinator_.connection);
