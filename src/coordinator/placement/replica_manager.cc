@@ -275,8 +275,10 @@ std::string ReplicaManager::find_pause_reason() const {
           count_usable_machines(get_map(), list_availability(), is_holder.size()));
     }
     if (server.report.overloaded()) {
-      return fmt::format("waiting for overloaded server {}, which has {} MiB of staged updates",
-                         name, server.report.staged_bytes() >> 20);
+      return fmt::format(
+          "waiting for overloaded server {}, whose write-ahead log or staging memory ({} MiB used) "
+          "is full",
+          name, server.report.staged_bytes() >> 20);
     }
     const LogIndex applied_index = server.report.applied_index();
     if (is_synced[server_id] && applied_index > 0 &&
