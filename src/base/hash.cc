@@ -6,10 +6,23 @@
 #include <xxh_x86dispatch.h>  // Selects AVX2 or AVX-512 at run time; the values are the same.
 #endif
 
+#include "base/errors.h"
+
 namespace spotps {
 
 uint64_t hash_bytes(std::span<const std::byte> bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
+
+IncrementalHash::IncrementalHash()
+    : state_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {
+  SPOTPS_CHECK(XXH3_64bits_reset(state_.get()) == XXH_OK);
+}
+
+void IncrementalHash::add_bytes(std::span<const std::byte> bytes) {
+  XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+}
+
+uint64_t IncrementalHash::get_value() const { return XXH3_64bits_digest(state_.get()); }
 
 }  // namespace spotps

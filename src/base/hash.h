@@ -2,8 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
+
+struct XXH3_state_s;
 
 namespace spotps {
 
@@ -21,5 +24,17 @@ uint64_t hash_bytes(std::span<const std::byte> bytes, uint64_t seed = 0);
 inline uint64_t hash_bytes(std::string_view text, uint64_t seed = 0) {
   return hash_bytes(std::as_bytes(std::span(text)), seed);
 }
+
+// Computes hash_bytes of the concatenation of the added bytes, with seed 0.
+class IncrementalHash {
+ public:
+  IncrementalHash();
+
+  void add_bytes(std::span<const std::byte> bytes);
+  uint64_t get_value() const;
+
+ private:
+  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+};
 
 }  // namespace spotps

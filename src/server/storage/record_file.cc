@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "base/streaming_copy.h"
 
 namespace spotps {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
 constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kScanBytes = size_t{1} << 20;
+// A chunk is hashed while its copy has left it in the L2 cache.
+constexpr size_t kCopyChunkBytes = size_t{128} << 10;
 
 struct RecordHeader {
   uint32_t magic = kMagic;
@@ -45,6 +48,23 @@ std::span<std::byte> reserve_bytes(AlignedBuffer& buffer, size_t size) {
   return buffer.span().first(size);
 }
 
+// Fills payload with parts and then zeros, and returns its checksum.
+uint64_t write_payload(std::span<const Buffer> parts, std::span<std::byte> payload) {
+  IncrementalHash checksum;
+  for (const Buffer& part : parts) {
+    for (size_t offset = 0; offset < part.size(); offset += kCopyChunkBytes) {
+      const auto chunk =
+          part.span().subspan(offset, std::min(kCopyChunkBytes, part.size() - offset));
+      copy_bypassing_cache(chunk, payload.data());
+      checksum.add_bytes(chunk);
+      payload = payload.subspan(chunk.size());
+    }
+  }
+  std::ranges::fill(payload, std::byte{0});
+  checksum.add_bytes(payload);
+  return checksum.get_value();
+}
+
 }  // namespace
 
 void RecordWriter::start_file(std::unique_ptr<File> file, uint64_t file_id) {
@@ -59,10 +79,7 @@ Status RecordWriter::append_record(std::span<const Buffer> parts) {
   for (const Buffer& part : parts) header.payload_bytes += part.size();
   const std::span<std::byte> record =
       reserve_bytes(buffer_, get_record_bytes(header.payload_bytes));
-  std::byte* output = record.data() + sizeof(header);
-  for (const Buffer& part : parts) output = std::ranges::copy(part.span(), output).out;
-  std::fill(output, record.data() + record.size(), std::byte{0});
-  header.payload_checksum = hash_bytes(record.subspan(sizeof(header)));
+  header.payload_checksum = write_payload(parts, record.subspan(sizeof(header)));
   header.header_checksum = compute_header_checksum(header, file_id_, offset_);
   std::memcpy(record.data(), &header, sizeof(header));
   RETURN_IF_ERROR(file_->write_at(offset_, record));

@@ -55,6 +55,23 @@ TEST_F(WalTest, RestartNeverAppendsToAnOldSegment) {
   EXPECT_THAT(read_attempt_ids(1), ElementsAre(1, 2));
 }
 
+TEST_F(WalTest, RestoresEntriesOfAnySizeAndAlignment) {
+  std::vector<WalEntry> entries;
+  for (const size_t size : {0, 1, 63, 64, 65, 127, 4001, 131'072, 131'073, 400'007}) {
+    const Buffer payload(size);
+    for (size_t index = 0; index < size; ++index) {
+      payload.data()[index] = static_cast<std::byte>(mix64(size + index));
+    }
+    entries.push_back({size, payload});
+  }
+  ASSERT_TRUE(wal_.append_entries(entries).ok());
+  const std::vector<WalEntry> restored = *wal_.read_segment(1);
+  ASSERT_EQ(restored.size(), entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    EXPECT_TRUE(restored[index].payload.view() == entries[index].payload.view()) << index;
+  }
+}
+
 TEST_F(WalTest, TornTailLosesOnlyTheLastRecord) {
   append_records({1, 2});
   for (const uint64_t offset : {kRecordBytes, kRecordBytes + 40, 2 * kRecordBytes - 1}) {
