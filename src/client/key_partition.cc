@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "base/vectorize.h"
-#include "protocol/slice.h"
 
 namespace spotps {
 namespace {
@@ -19,23 +18,60 @@ void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count
 
 }  // namespace
 
-KeyPartition::KeyPartition(std::span<const uint64_t> keys, uint32_t shard_count)
-    : offsets_(shard_count + 1),
-      keys_(std::make_unique_for_overwrite<uint64_t[]>(keys.size())),
-      indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())),
-      key_width_(compute_key_width(keys)) {
+KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count)
+    : table_(table),
+      key_width_(compute_key_width(keys)),
+      offsets_(shard_count + 1),
+      indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())) {
   const auto shards = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
   compute_shards(keys.data(), keys.size(), shard_count, shards.get());
-  for (size_t index = 0; index < keys.size(); ++index) ++offsets_[shards[index] + 1];
+  for (size_t index = 0; index < keys.size(); ++index) {
+    ++offsets_[shards[index] + 1];
+    // The scatter below has more streams than the hardware prefetcher follows.
+    __builtin_prefetch(&indexes_[index]);
+  }
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   std::vector<uint32_t> positions = offsets_;
   for (size_t index = 0; index < keys.size(); ++index) {
     indexes_[positions[shards[index]]++] = static_cast<uint32_t>(index);
   }
-  // keys is in the cache and keys_ is not, so a gather is faster than a scatter.
-  for (size_t position = 0; position < keys.size(); ++position) {
-    keys_[position] = keys[indexes_[position]];
+  read_slices_ = encode_slices(Operation::kRead, 0, [&](ShardId shard, SliceWriter& writer) {
+    writer.gather_keys(0, keys, get_indexes(shard));
+  });
+}
+
+std::vector<Buffer> KeyPartition::encode_write_slices(Operation operation, uint32_t row_bytes,
+                                                      RowWriter write_rows) const {
+  return encode_slices(operation, row_bytes, [&](ShardId shard, SliceWriter& writer) {
+    writer.copy_keys(0, read_slices_[shard]);
+    write_rows(get_indexes(shard), writer.get_values(0));
+  });
+}
+
+std::vector<Buffer> KeyPartition::encode_slices(
+    Operation operation, uint32_t row_bytes,
+    absl::FunctionRef<void(ShardId, SliceWriter&)> write_block) const {
+  const size_t shard_count = offsets_.size() - 1;
+  BlockHeader header{table_, 0, row_bytes, operation, key_width_};
+  const auto list_headers = [&](ShardId shard) {
+    header.key_count = static_cast<uint32_t>(get_indexes(shard).size());
+    return std::span<const BlockHeader>(&header, header.key_count == 0 ? 0 : 1);
+  };
+  std::vector<size_t> byte_offsets(shard_count + 1);
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    byte_offsets[shard + 1] = byte_offsets[shard] + compute_slice_size(list_headers(shard));
   }
+  const Buffer storage(byte_offsets.back());
+  std::vector<Buffer> slices;
+  slices.reserve(shard_count);
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    const size_t size = byte_offsets[shard + 1] - byte_offsets[shard];
+    SliceWriter writer(shard, list_headers(shard), storage.slice(byte_offsets[shard], size));
+    if (header.key_count != 0) write_block(shard, writer);
+    slices.push_back(operation == Operation::kRead ? std::move(writer).finish_without_checksum()
+                                                   : std::move(writer).finish_with_checksum());
+  }
+  return slices;
 }
 
 }  // namespace spotps

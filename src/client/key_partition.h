@@ -1,37 +1,51 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "protocol/identifiers.h"
+#include "protocol/slice.h"
 
 namespace spotps {
 
-// Keys grouped by shard, in their original order within each shard.
+// Keys of one table, grouped by shard and in their original order within each shard. They are
+// packed once, for both a pull and an update. The slice of a shard without keys has no block.
 class KeyPartition {
  public:
+  // Writes to target the rows of the keys with these original indexes.
+  using RowWriter = absl::FunctionRef<void(std::span<const uint32_t> indexes, std::byte* target)>;
+
   // Requires fewer than 2^32 keys.
-  KeyPartition(std::span<const uint64_t> keys, uint32_t shard_count);
+  KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count);
 
+  uint32_t get_table() const { return table_; }
   size_t get_key_count() const { return offsets_.back(); }
-  uint16_t get_key_width() const { return key_width_; }
 
-  std::span<const uint64_t> get_keys(ShardId shard) const {
-    return {keys_.get() + offsets_[shard], keys_.get() + offsets_[shard + 1]};
-  }
-
-  // Returns the original index of each of get_keys(shard).
+  // Returns the original index of each key of shard.
   std::span<const uint32_t> get_indexes(ShardId shard) const {
     return {indexes_.get() + offsets_[shard], indexes_.get() + offsets_[shard + 1]};
   }
 
+  const Buffer& get_read_slice(ShardId shard) const { return read_slices_[shard]; }
+
+  // Returns a checksummed slice for each shard, with a row of row_bytes for each key.
+  std::vector<Buffer> encode_write_slices(Operation operation, uint32_t row_bytes,
+                                          RowWriter write_rows) const;
+
  private:
-  std::vector<uint32_t> offsets_;
-  std::unique_ptr<uint64_t[]> keys_;
-  std::unique_ptr<uint32_t[]> indexes_;
+  // The slices share one allocation.
+  std::vector<Buffer> encode_slices(
+      Operation operation, uint32_t row_bytes,
+      absl::FunctionRef<void(ShardId, SliceWriter&)> write_block) const;
+
+  uint32_t table_;
   uint16_t key_width_;
+  std::vector<uint32_t> offsets_;
+  std::shared_ptr<uint32_t[]> indexes_;
+  std::vector<Buffer> read_slices_;
 };
 
 }  // namespace spotps

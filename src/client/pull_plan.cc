@@ -1,7 +1,6 @@
 #include "client/pull_plan.h"
 
 #include "client/row_copy.h"
-#include "client/slice_encoder.h"
 
 namespace spotps {
 
@@ -19,40 +18,32 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
 }
 
 PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys)
-    : layout_(&layout),
-      table_(table),
-      partition_(std::make_shared<KeyPartition>(keys, layout.shard_count)) {}
+    : layout_(&layout), partition_(table, keys, layout.shard_count) {}
 
 std::vector<ShardRead> PullPlan::encode_reads() const {
-  const BlockSource source{.table = table_, .partition = partition_};
-  std::vector<Buffer> slices =
-      encode_shard_slices({&source, 1}, layout_->shard_count, /*with_checksums=*/false);
+  const size_t row_bytes = layout_->rows[partition_.get_table()].pull_bytes;
   std::vector<ShardRead> reads;
-  reads.reserve(slices.size());
-  for (ShardId shard = 0; shard < slices.size(); ++shard) {
-    const size_t value_bytes =
-        partition_->get_keys(shard).size() * layout_->rows[table_].pull_bytes;
-    if (value_bytes != 0) reads.push_back({shard, std::move(slices[shard]), value_bytes});
+  reads.reserve(layout_->shard_count);
+  for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
+    const size_t value_bytes = partition_.get_indexes(shard).size() * row_bytes;
+    if (value_bytes != 0) reads.push_back({shard, partition_.get_read_slice(shard), value_bytes});
   }
   return reads;
 }
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values) const {
-  RETURN_IF_ERROR(layout_->check_values(table_, kValueTypeOf<Value>, partition_->get_key_count(),
+  const TableId table = partition_.get_table();
+  RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, partition_.get_key_count(),
                                         values.size(), /*is_update=*/false));
-  const RowLayout& row = layout_->rows[table_];
-  const bool is_bfloat16 = row.wire_value_bytes != sizeof(Value);
-  const Buffer wire_values(is_bfloat16 ? values.size() * sizeof(uint16_t) : 0);
-  std::byte* target = is_bfloat16 ? wire_values.data() : std::as_writable_bytes(values).data();
+  const RowLayout& row = layout_->rows[table];
+  RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
   size_t read_index = 0;
   for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
-    const std::span<const uint32_t> indexes = partition_->get_indexes(shard);
+    const std::span<const uint32_t> indexes = partition_.get_indexes(shard);
     if (indexes.empty()) continue;
-    scatter_rows(pulled.values[read_index++].data(), indexes, row.pull_bytes, target);
-  }
-  if constexpr (std::is_same_v<Value, float>) {
-    if (is_bfloat16) decode_bfloat16_values(reinterpret_cast<const uint16_t*>(target), values);
+    copier.scatter_rows(pulled.values[read_index++].data(), indexes,
+                        std::as_writable_bytes(values).data());
   }
   return {};
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <span>
 #include <vector>
 
@@ -23,15 +22,13 @@ class PullPlan {
   template <typename Value>
   Status decode_values(const PulledValues& pulled, std::span<Value> values) const;
 
-  TableId get_table() const { return table_; }
-  const std::shared_ptr<const KeyPartition>& get_partition() const { return partition_; }
+  const KeyPartition& get_partition() const { return partition_; }
 
  private:
   PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys);
 
   const JobLayout* layout_;
-  TableId table_;
-  std::shared_ptr<const KeyPartition> partition_;
+  KeyPartition partition_;
 };
 
 }  // namespace spotps

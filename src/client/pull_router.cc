@@ -70,20 +70,17 @@ void PullRouter::send_batch(const Pull& pull, ServerId server_id, Batch batch) {
   for (const uint32_t index : batch.read_indexes) {
     request.payload_parts.push_back(pull.reads[index].slice);
   }
-  request.handler = [this, server_id, start_time = executor_.now(), batch = std::move(batch)](
+  request.handler = [this, start_time = executor_.now(), batch = std::move(batch)](
                         const Status& status, const pb::Message& reply,
                         const Buffer& payload) mutable {
-    // A failure says nothing about the server's load.
-    if (status.ok() && reply.pull_reply().outcome() == pb::PullReply::OK) {
-      latencies_.record_latency(server_id, executor_.now() - start_time);
-    }
-    handle_reply(std::move(batch), status, reply.pull_reply(), payload);
+    handle_reply(std::move(batch), executor_.now() - start_time, status, reply.pull_reply(),
+                 payload);
   };
   channels_.send_request(std::move(request));
 }
 
-void PullRouter::handle_reply(Batch batch, const Status& status, const pb::PullReply& reply,
-                              const Buffer& payload) {
+void PullRouter::handle_reply(Batch batch, Duration latency, const Status& status,
+                              const pb::PullReply& reply, const Buffer& payload) {
   const auto entry = pulls_.find(batch.pull_id);
   if (entry == pulls_.end()) return;
   Pull& pull = entry->second;
@@ -95,6 +92,8 @@ void PullRouter::handle_reply(Batch batch, const Status& status, const pb::PullR
   if (reply.outcome() != pb::PullReply::OK) {
     return reroute_unready_batch(pull, std::move(batch), reply);
   }
+  // A failure says nothing about the server's load.
+  latencies_.record_latency(*batch.server_id, latency);
 
   size_t expected_bytes = 0;
   for (const uint32_t index : batch.read_indexes) expected_bytes += pull.reads[index].value_bytes;

@@ -62,7 +62,7 @@ class PullRouter {
   ServerId choose_replica(ShardId shard, std::optional<ServerId> previous_server_id) const;
   void route_batch(const Batch& batch);
   void send_batch(const Pull& pull, ServerId server_id, Batch batch);
-  void handle_reply(Batch batch, const Status& status, const pb::PullReply& reply,
+  void handle_reply(Batch batch, Duration latency, const Status& status, const pb::PullReply& reply,
                     const Buffer& payload);
   void reroute_unready_batch(const Pull& pull, Batch batch, const pb::PullReply& reply);
   void finish_pull(PullId pull_id, const Status& status);

@@ -1,8 +1,10 @@
 #include "client/row_copy.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/bfloat16.h"
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps {
@@ -30,24 +32,23 @@ void dispatch_row_size(size_t row_bytes, CopyRows copy_rows) {
   }
 }
 
-}  // namespace
-
-void gather_rows(const std::byte* source, std::span<const uint32_t> indexes, size_t row_bytes,
-                 std::byte* target) {
-  dispatch_row_size(row_bytes, [=](auto copy_row) {
-    for (size_t row = 0; row < indexes.size(); ++row) {
-      copy_row(target + row * row_bytes, source + indexes[row] * row_bytes);
+// Calls process_row(i) for each i in turn, and prefetches row indexes[i] of array ahead of that.
+// An array of narrow rows is small, and prefetching gains nothing.
+template <typename ProcessRow>
+void for_each_row(const std::byte* array, std::span<const uint32_t> indexes, size_t row_bytes,
+                  ProcessRow process_row) {
+  constexpr size_t kPrefetchDistance = 32;
+  constexpr size_t kMinPrefetchedRowBytes = 16;
+  size_t row = 0;
+  if (row_bytes >= kMinPrefetchedRowBytes) {
+    for (size_t prefetched_row = 0; prefetched_row < indexes.size(); ++prefetched_row) {
+      const std::byte* address = array + indexes[prefetched_row] * row_bytes;
+      __builtin_prefetch(address);
+      __builtin_prefetch(address + std::min(row_bytes - 1, kCacheLineBytes));
+      if (prefetched_row >= kPrefetchDistance) process_row(row++);
     }
-  });
-}
-
-void scatter_rows(const std::byte* source, std::span<const uint32_t> indexes, size_t row_bytes,
-                  std::byte* target) {
-  dispatch_row_size(row_bytes, [=](auto copy_row) {
-    for (size_t row = 0; row < indexes.size(); ++row) {
-      copy_row(target + indexes[row] * row_bytes, source + row * row_bytes);
-    }
-  });
+  }
+  for (; row < indexes.size(); ++row) process_row(row);
 }
 
 SPOTPS_VECTORIZED
@@ -62,6 +63,38 @@ void decode_bfloat16_values(const uint16_t* source, std::span<float> values) {
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = decode_bfloat16(source[index]);
   }
+}
+
+}  // namespace
+
+void RowCopier::gather_rows(const std::byte* array, std::span<const uint32_t> indexes,
+                            std::byte* wire_rows) {
+  const std::span<float> floats = reserve_floats(indexes.size());
+  std::byte* target = is_bfloat16_ ? std::as_writable_bytes(floats).data() : wire_rows;
+  dispatch_row_size(array_row_bytes_, [=, row_bytes = array_row_bytes_](auto copy_row) {
+    for_each_row(array, indexes, row_bytes, [=](size_t row) {
+      copy_row(target + row * row_bytes, array + indexes[row] * row_bytes);
+    });
+  });
+  if (is_bfloat16_) encode_bfloat16_values(floats, reinterpret_cast<uint16_t*>(wire_rows));
+}
+
+void RowCopier::scatter_rows(const std::byte* wire_rows, std::span<const uint32_t> indexes,
+                             std::byte* array) {
+  const std::span<float> floats = reserve_floats(indexes.size());
+  if (is_bfloat16_) decode_bfloat16_values(reinterpret_cast<const uint16_t*>(wire_rows), floats);
+  const std::byte* source = is_bfloat16_ ? std::as_bytes(floats).data() : wire_rows;
+  dispatch_row_size(array_row_bytes_, [=, row_bytes = array_row_bytes_](auto copy_row) {
+    for_each_row(array, indexes, row_bytes, [=](size_t row) {
+      copy_row(array + indexes[row] * row_bytes, source + row * row_bytes);
+    });
+  });
+}
+
+std::span<float> RowCopier::reserve_floats(size_t row_count) {
+  const size_t value_count = is_bfloat16_ ? row_count * array_row_bytes_ / sizeof(float) : 0;
+  if (floats_.size() < value_count) floats_.resize(value_count);
+  return std::span(floats_).first(value_count);
 }
 
 }  // namespace spotps

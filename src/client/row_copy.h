@@ -3,19 +3,31 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace spotps {
 
-// Copies row indexes[i] of source to row i of target. Rows may be unaligned.
-void gather_rows(const std::byte* source, std::span<const uint32_t> indexes, size_t row_bytes,
-                 std::byte* target);
+// Copies rows between a caller's array and the wire format. Rows may be unaligned.
+class RowCopier {
+ public:
+  // With is_bfloat16 the array holds float32 values; otherwise its rows are the wire's rows.
+  RowCopier(size_t wire_row_bytes, bool is_bfloat16)
+      : array_row_bytes_(is_bfloat16 ? 2 * wire_row_bytes : wire_row_bytes),
+        is_bfloat16_(is_bfloat16) {}
 
-// Copies row i of source to row indexes[i] of target. Rows may be unaligned.
-void scatter_rows(const std::byte* source, std::span<const uint32_t> indexes, size_t row_bytes,
-                  std::byte* target);
+  // Copies row indexes[i] of array to row i of wire_rows. Requires finite values.
+  void gather_rows(const std::byte* array, std::span<const uint32_t> indexes, std::byte* wire_rows);
 
-// Requires finite values, and a target of the same size.
-void encode_bfloat16_values(std::span<const float> values, uint16_t* target);
-void decode_bfloat16_values(const uint16_t* source, std::span<float> values);
+  // Copies row i of wire_rows to row indexes[i] of array.
+  void scatter_rows(const std::byte* wire_rows, std::span<const uint32_t> indexes,
+                    std::byte* array);
+
+ private:
+  std::span<float> reserve_floats(size_t row_count);
+
+  const size_t array_row_bytes_;
+  const bool is_bfloat16_;
+  std::vector<float> floats_;  // The rows of one call, which stay in the cache for the conversion.
+};
 
 }  // namespace spotps

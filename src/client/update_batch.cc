@@ -68,9 +68,10 @@ Status UpdateBatch::add_updates(TableId table, std::span<const uint64_t> keys,
 
 template <typename Value>
 Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values) {
-  RETURN_IF_ERROR(check_updates(plan.get_table(), plan.get_partition()->get_key_count(), values));
-  RETURN_IF_ERROR(check_only_update(plan.get_table(), /*is_pulled=*/true));
-  encode_updates(plan.get_table(), plan.get_partition(), values);
+  const KeyPartition& partition = plan.get_partition();
+  RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
+  RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
+  encode_updates(partition, values);
   return {};
 }
 
@@ -84,9 +85,8 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
-  sources_.push_back({table, Operation::kAssign, row_bytes,
-                      std::make_shared<KeyPartition>(keys, layout_->shard_count),
-                      Buffer::copy_from(rows)});
+  encode_rows(KeyPartition(table, keys, layout_->shard_count), Operation::kAssign, row_bytes,
+              /*is_bfloat16=*/false, rows);
   return {};
 }
 
@@ -111,22 +111,26 @@ Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
 }
 
 template <typename Value>
-void UpdateBatch::encode_updates(TableId table, std::shared_ptr<const KeyPartition> partition,
-                                 std::span<const Value> values) {
-  const RowLayout& row = layout_->rows[table];
-  Buffer rows;
-  if (row.wire_value_bytes == sizeof(Value)) {
-    rows = Buffer::copy_from(std::as_bytes(values));
-  } else if constexpr (std::is_same_v<Value, float>) {
-    rows = Buffer(values.size() * sizeof(uint16_t));
-    encode_bfloat16_values(values, reinterpret_cast<uint16_t*>(rows.data()));
-  }
-  sources_.push_back(
-      {table, Operation::kUpdate, row.push_bytes, std::move(partition), std::move(rows)});
+void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
+  const RowLayout& row = layout_->rows[partition.get_table()];
+  encode_rows(partition, Operation::kUpdate, row.push_bytes,
+              /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values));
+}
+
+void UpdateBatch::encode_rows(const KeyPartition& partition, Operation operation,
+                              uint32_t wire_row_bytes, bool is_bfloat16,
+                              std::span<const std::byte> rows) {
+  RowCopier copier(wire_row_bytes, is_bfloat16);
+  const auto write_rows = [&](std::span<const uint32_t> indexes, std::byte* target) {
+    copier.gather_rows(rows.data(), indexes, target);
+  };
+  encoded_rows_.push_back({partition.get_table(), operation,
+                           partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
+                           partition.encode_write_slices(operation, wire_row_bytes, write_rows)});
 }
 
 Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
-  const bool has_pulled_update = std::ranges::any_of(sources_, [&](const BlockSource& rows) {
+  const bool has_pulled_update = std::ranges::any_of(encoded_rows_, [&](const EncodedRows& rows) {
     return rows.table == table && rows.operation == Operation::kUpdate;
   });
   if (!has_pulled_update && !(is_pulled && unsummed_rows_.contains(table))) return {};
@@ -140,19 +144,26 @@ Result<std::vector<Buffer>> UpdateBatch::encode_slices() && {
   for (auto& [table, variant] : unsummed_rows_) {
     const auto encode_table = [this, table = table](auto& rows) -> Status {
       RETURN_IF_ERROR(sum_rows(table, rows));
-      encode_updates(table, std::make_shared<KeyPartition>(rows.keys, layout_->shard_count),
+      encode_updates(KeyPartition(table, rows.keys, layout_->shard_count),
                      std::span(std::as_const(rows.values)));
       return {};
     };
     RETURN_IF_ERROR(std::visit(encode_table, variant));
   }
-  std::ranges::stable_sort(sources_, std::greater(), &BlockSource::operation);
-  size_t byte_count = 0;
-  for (const BlockSource& source : sources_) {
-    byte_count += source.partition->get_key_count() * sizeof(uint64_t) + source.rows.size();
+  size_t request_bytes = 0;
+  for (const EncodedRows& rows : encoded_rows_) request_bytes += rows.request_bytes;
+  RETURN_IF_ERROR(check_request_size(request_bytes));
+  if (encoded_rows_.size() == 1) return std::move(encoded_rows_[0].slices);
+
+  std::ranges::stable_sort(encoded_rows_, std::greater(), &EncodedRows::operation);
+  std::vector<Buffer> slices;
+  std::vector<Buffer> parts;
+  for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
+    parts.clear();
+    for (EncodedRows& rows : encoded_rows_) parts.push_back(std::move(rows.slices[shard]));
+    slices.push_back(merge_slices(shard, parts));
   }
-  RETURN_IF_ERROR(check_request_size(byte_count));
-  return encode_shard_slices(sources_, layout_->shard_count, /*with_checksums=*/true);
+  return slices;
 }
 
 template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <span>
 #include <variant>
 #include <vector>
@@ -9,7 +8,6 @@
 #include "client/job_layout.h"
 #include "client/key_partition.h"
 #include "client/pull_plan.h"
-#include "client/slice_encoder.h"
 
 namespace spotps {
 
@@ -33,6 +31,14 @@ class UpdateBatch {
   Result<std::vector<Buffer>> encode_slices() &&;
 
  private:
+  // The rows of one table and operation.
+  struct EncodedRows {
+    TableId table = 0;
+    Operation operation = Operation::kUpdate;
+    size_t request_bytes = 0;    // Counts towards kMaxRequestBytes.
+    std::vector<Buffer> slices;  // One for each shard.
+  };
+
   template <typename Value>
   struct UnsummedRows {
     std::vector<uint64_t> keys;
@@ -45,13 +51,14 @@ class UpdateBatch {
   template <typename Value>
   Status sum_rows(TableId table, UnsummedRows<Value>& rows) const;
   template <typename Value>
-  void encode_updates(TableId table, std::shared_ptr<const KeyPartition> partition,
-                      std::span<const Value> values);
+  void encode_updates(const KeyPartition& partition, std::span<const Value> values);
+  void encode_rows(const KeyPartition& partition, Operation operation, uint32_t wire_row_bytes,
+                   bool is_bfloat16, std::span<const std::byte> rows);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
-  std::vector<BlockSource> sources_;
+  std::vector<EncodedRows> encoded_rows_;
 };
 
 }  // namespace spotps

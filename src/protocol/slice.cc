@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/prefetch.h"
+#include "base/vectorize.h"
 
 namespace spotps {
 namespace {
@@ -48,6 +49,33 @@ uint64_t get_block_bytes(const BlockHeader& header) {
 
 uint64_t compute_checksum(const Buffer& slice) {
   return hash_bytes(slice.span().subspan(sizeof(SliceHeader)), load_value<uint64_t>(slice.data()));
+}
+
+void write_slice_header(ShardId shard, const Buffer& slice) {
+  SPOTPS_CHECK(slice.size() <= std::numeric_limits<uint32_t>::max());
+  const SliceHeader header{.shard = static_cast<uint16_t>(shard),
+                           .size = static_cast<uint32_t>(slice.size())};
+  std::memcpy(slice.data(), &header, sizeof(header));
+}
+
+void write_checksum(const Buffer& slice) {
+  const uint64_t checksum = compute_checksum(slice);
+  std::memcpy(slice.data() + offsetof(SliceHeader, checksum), &checksum, sizeof(checksum));
+}
+
+// Writes get_key(i) as key i of the block that starts at block.
+template <typename GetKey>
+void pack_keys(std::byte* block, size_t key_count, GetKey get_key) {
+  const auto header = load_value<BlockHeader>(block);
+  SPOTPS_CHECK(key_count == header.key_count);
+  std::byte* output = block + sizeof(BlockHeader);
+  // Each store overwrites the zero high bytes of the one before it.
+#pragma GCC unroll 4
+  for (size_t index = 0; index < key_count; ++index) {
+    const uint64_t key = get_key(index);
+    std::memcpy(output, &key, sizeof(key));
+    output += header.key_width;
+  }
 }
 
 // Removes one block from the front of bytes.
@@ -144,7 +172,7 @@ std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint6
   return buffer.first(count);
 }
 
-uint16_t compute_key_width(std::span<const uint64_t> keys) {
+SPOTPS_VECTORIZED uint16_t compute_key_width(std::span<const uint64_t> keys) {
   uint64_t used_bits = 1;
   for (const uint64_t key : keys) used_bits |= key;
   return static_cast<uint16_t>((std::bit_width(used_bits) + 7) / 8);
@@ -163,13 +191,11 @@ SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, Bu
     block_offsets_.push_back(size);
     size += get_block_bytes(header);
   }
-  SPOTPS_CHECK(size == bytes_.size() && size <= std::numeric_limits<uint32_t>::max());
-  const SliceHeader slice_header{.shard = static_cast<uint16_t>(shard),
-                                 .size = static_cast<uint32_t>(size)};
-  std::memcpy(bytes_.data(), &slice_header, sizeof(slice_header));
+  SPOTPS_CHECK(size == bytes_.size());
+  write_slice_header(shard, bytes_);
   for (size_t index = 0; index < headers.size(); ++index) {
     const BlockHeader& header = headers[index];
-    std::memcpy(bytes_.data() + block_offsets_[index], &header, sizeof(header));
+    std::memcpy(get_block(index), &header, sizeof(header));
     if (header.key_count == 0) continue;
     // Padding is confined to the last word of the keys and the last word of the values.
     std::byte* values = get_values(index);
@@ -179,30 +205,46 @@ SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, Bu
 }
 
 void SliceWriter::write_keys(size_t block_index, std::span<const uint64_t> keys) {
-  std::byte* output = bytes_.data() + block_offsets_[block_index];
-  const auto header = load_value<BlockHeader>(output);
-  SPOTPS_CHECK(keys.size() == header.key_count);
-  output += sizeof(BlockHeader);
-  if (header.key_width == kWordBytes) {
-    std::ranges::copy(std::as_bytes(keys), output);
-    return;
-  }
-  // Each store overwrites the zero high bytes of the one before it.
-  for (const uint64_t key : keys) {
-    std::memcpy(output, &key, sizeof(key));
-    output += header.key_width;
-  }
+  pack_keys(get_block(block_index), keys.size(), [=](size_t index) { return keys[index]; });
+}
+
+void SliceWriter::gather_keys(size_t block_index, std::span<const uint64_t> keys,
+                              std::span<const uint32_t> indexes) {
+  pack_keys(get_block(block_index), indexes.size(),
+            [=](size_t index) { return keys[indexes[index]]; });
+}
+
+void SliceWriter::copy_keys(size_t block_index, const Buffer& slice) {
+  const std::byte* source = slice.data() + sizeof(SliceHeader);
+  const auto source_header = load_value<BlockHeader>(source);
+  std::byte* block = get_block(block_index);
+  const auto header = load_value<BlockHeader>(block);
+  SPOTPS_CHECK(header.key_count == source_header.key_count &&
+               header.key_width == source_header.key_width);
+  std::memcpy(block + sizeof(BlockHeader), source + sizeof(BlockHeader), get_key_bytes(header));
 }
 
 std::byte* SliceWriter::get_values(size_t block_index) const {
-  std::byte* block = bytes_.data() + block_offsets_[block_index];
+  std::byte* block = get_block(block_index);
   return block + sizeof(BlockHeader) + get_key_bytes(load_value<BlockHeader>(block));
 }
 
 Buffer SliceWriter::finish_with_checksum() && {
-  const uint64_t checksum = compute_checksum(bytes_);
-  std::memcpy(bytes_.data() + offsetof(SliceHeader, checksum), &checksum, sizeof(checksum));
+  write_checksum(bytes_);
   return std::move(bytes_);
+}
+
+Buffer merge_slices(ShardId shard, std::span<const Buffer> slices) {
+  size_t size = sizeof(SliceHeader);
+  for (const Buffer& slice : slices) size += slice.size() - sizeof(SliceHeader);
+  Buffer merged(size);
+  write_slice_header(shard, merged);
+  std::byte* output = merged.data() + sizeof(SliceHeader);
+  for (const Buffer& slice : slices) {
+    output = std::ranges::copy(slice.span().subspan(sizeof(SliceHeader)), output).out;
+  }
+  write_checksum(merged);
+  return merged;
 }
 
 Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,

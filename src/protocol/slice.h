@@ -82,6 +82,13 @@ class SliceWriter {
   // Requires key_count keys that fit key_width.
   void write_keys(size_t block_index, std::span<const uint64_t> keys);
 
+  // Like write_keys, with keys[indexes[i]] as key i.
+  void gather_keys(size_t block_index, std::span<const uint64_t> keys,
+                   std::span<const uint32_t> indexes);
+
+  // Copies the keys of the first block of slice, which has the same key_count and key_width.
+  void copy_keys(size_t block_index, const Buffer& slice);
+
   // Returns a buffer of key_count * row_bytes bytes, aligned to 8.
   std::byte* get_values(size_t block_index) const;
 
@@ -89,9 +96,16 @@ class SliceWriter {
   Buffer finish_without_checksum() && { return std::move(bytes_); }
 
  private:
+  std::byte* get_block(size_t block_index) const {
+    return bytes_.data() + block_offsets_[block_index];
+  }
+
   Buffer bytes_;
   absl::InlinedVector<size_t, 4> block_offsets_;
 };
+
+// Returns a checksummed slice with the blocks of slices, in order.
+Buffer merge_slices(ShardId shard, std::span<const Buffer> slices);
 
 // Returns a checksummed slice of one block, with row_bytes = values.size() / keys.size().
 Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,

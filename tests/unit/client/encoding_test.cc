@@ -177,6 +177,53 @@ TEST(UpdateBatchTest, RefusesValuesThatAreNotFiniteOnTheWire) {
   EXPECT_THAT(std::move(batch).encode_slices().status().message(), HasSubstr("is inf"));
 }
 
+TEST(UpdateBatchTest, PushesPulledRowsBackAtEveryKeyWidthAndRowSize) {
+  std::mt19937_64 generator(3);
+  // Finite bfloat16 values.
+  const auto make_value = [](uint64_t key, size_t column) {
+    return static_cast<uint16_t>(mix64(mix64(key) + column) & 0xbfff);
+  };
+  for (const size_t dimension : {1, 3, 4, 16, 17, 40}) {
+    const JobLayout layout = make_layout(fmt::format("t:float32:{}:add:wire=bfloat16", dimension));
+    for (int key_width = 1; key_width <= 8; ++key_width) {
+      Keys keys;
+      std::map<uint64_t, std::vector<uint16_t>> expected_rows;
+      while (keys.size() < 230) {
+        const uint64_t key = generator() >> (64 - 8 * key_width);
+        if (expected_rows.contains(key)) continue;
+        keys.push_back(key);
+        for (size_t column = 0; column < dimension; ++column) {
+          expected_rows[key].push_back(make_value(key, column));
+        }
+      }
+      const PullPlan plan = *PullPlan::create(layout, 0, keys);
+      std::vector<float> values(keys.size() * dimension);
+      ASSERT_TRUE(
+          plan.decode_values(answer_reads(plan, dimension, make_value), std::span(values)).ok());
+      UpdateBatch batch(layout);
+      ASSERT_TRUE(batch.add_pulled_updates<float>(plan, values).ok());
+      std::ranges::fill(values, 0);  // The batch must not retain the caller's array.
+      ASSERT_EQ(decode_rows<uint16_t>(std::move(batch)), expected_rows)
+          << "dimension " << dimension << ", key_width " << key_width;
+    }
+  }
+}
+
+TEST(UpdateBatchTest, MergesAssignmentsBeforeUpdatesIntoOneSlice) {
+  const JobLayout layout = make_layout("t:float32:1:add", /*shard_count=*/1);
+  const std::vector<float> rows = {1, 2};
+  UpdateBatch batch(layout);
+  ASSERT_TRUE(batch.add_pulled_updates<float>(*PullPlan::create(layout, 0, Keys{9, 4}), rows).ok());
+  ASSERT_TRUE(batch.add_assignments(0, Keys{70'000, 4}, as_bytes(std::span(rows))).ok());
+  const Slice slice = decode_slices(std::move(batch).encode_slices()->at(0))->at(0);
+  EXPECT_TRUE(verify_checksum(slice).ok());
+  ASSERT_EQ(slice.blocks.size(), 2);
+  EXPECT_EQ(slice.blocks[0].operation, Operation::kAssign);
+  EXPECT_THAT(list_keys(slice.blocks[0]), ElementsAre(70'000, 4));
+  EXPECT_THAT(list_keys(slice.blocks[1]), ElementsAre(9, 4));
+  EXPECT_TRUE(std::ranges::equal(slice.blocks[1].get_values(), as_bytes(std::span(rows))));
+}
+
 TEST(UpdateBatchTest, AssignsWholeStoredRows) {
   const JobLayout layout = make_layout("t:float32:1:adagrad");
   const std::vector<float> rows = {1, 2, 3, 4};
