@@ -71,3 +71,10 @@ frames of unestablished connections could not stop those hellos.
 
 The run with 8 had an unplanned second failover during the join. The price is two idle connections for each
 worker. A failover in the first seconds of a job still meets the storm.
+
+On separate machines (800 TLS workers on four machines, four servers, the active coordinator's machine
+partitioned off), the report then counted 0 revocations.
+
+With every worker machine's link capped at 500 Mbit/s and saturated, 3 of 128 live workers were still counted
+as revoked in 70 s. Pulls took up to 2.8 s there, so we take these for heartbeats lost on the link for 3 s; that
+was not traced. Such a worker joins again by itself.
