@@ -10,11 +10,15 @@
 #include "base/vectorize.h"
 #include "server/rows/table_snapshot.h"
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 namespace spotps {
 namespace {
 
 constexpr uint32_t kCoordinateBits = 32;
-constexpr size_t kPrefetchDistance = 64;
+constexpr size_t kPrefetchDistance = 128;
 
 constexpr uint32_t kMaxWindow = 16;
 
@@ -37,44 +41,62 @@ SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint64_t salt, 
   }
 }
 
-// A bucket is four keys and then four payloads. Returns the offset of key's payload, or 0.
-inline uint64_t find_payload_offset(const std::array<uint64_t, 4>& stored_keys, uint64_t key) {
-  return (-uint64_t{stored_keys[0] == key} & 32) | (-uint64_t{stored_keys[1] == key} & 40) |
-         (-uint64_t{stored_keys[2] == key} & 48) | (-uint64_t{stored_keys[3] == key} & 56);
+// Returns a mask with bit i set if stored_keys[i] equals key. stored_keys is aligned to 16 bytes.
+inline uint32_t match_key(const std::array<uint64_t, 4>& stored_keys, uint64_t key) {
+#ifdef __SSE2__
+  // NOLINTBEGIN(portability-simd-intrinsics)
+  const auto* const pairs = reinterpret_cast<const __m128i*>(stored_keys.data());
+  const __m128i repeated_key = _mm_set1_epi64x(static_cast<int64_t>(key));
+  const __m128i equal_halves = _mm_packs_epi32(_mm_cmpeq_epi32(pairs[0], repeated_key),
+                                               _mm_cmpeq_epi32(pairs[1], repeated_key));
+  return _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(equal_halves, _mm_set1_epi32(-1))));
+  // NOLINTEND(portability-simd-intrinsics)
+#else
+  uint32_t mask = 0;
+  for (uint32_t slot = 0; slot < 4; ++slot) mask |= uint32_t{stored_keys[slot] == key} << slot;
+  return mask;
+#endif
 }
 
-// Looks for each key in its first bucket. Stores the
-// address of its payload or 0, and flags the keys that need more: those that may have overflowed,
-// and key 0. The cache misses overlap, because no branch or store address depends on a bucket.
-SPOTPS_VECTORIZED void probe_first_buckets(std::span<const uint64_t> keys,
-                                           const uintptr_t* __restrict buckets,
-                                           uintptr_t* __restrict payloads,
-                                           uint8_t* __restrict flags) {
-  constexpr size_t kGroupSize = 64;
-  std::array<std::array<uint64_t, 4>, kGroupSize> stored_keys;
-  // NOLINTBEGIN(performance-no-int-to-ptr): addresses are integers here so that the loop
-  // vectorizes.
-  for (size_t index = 0; index < kPrefetchDistance; ++index) {
-    __builtin_prefetch(reinterpret_cast<const void*>(buckets[index]));
+// A bucket is four keys and then four payloads. Returns the address of the payload that a mask of
+// one bit selects, or 0 for an empty mask.
+inline uintptr_t select_payload(uintptr_t bucket, uint64_t mask) {
+  const uint64_t slot = (mask >> 1) - (mask >> 3);
+  return (bucket + 32 + 8 * slot) & -uint64_t{mask != 0};
+}
+
+// Added to a mask of match_key if the bucket has no empty slot.
+constexpr uint32_t kFullBucketBit = 16;
+
+// Stores the address of each key's payload in its first bucket, or 0, and flags the keys that need
+// more: those that may have overflowed, and key 0.
+SPOTPS_VECTORIZED void select_payloads(std::span<const uint64_t> keys,
+                                       const uintptr_t* __restrict buckets,
+                                       const uint32_t* __restrict masks,
+                                       std::byte** __restrict payloads, uint8_t* __restrict flags) {
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const uintptr_t payload = select_payload(buckets[index], masks[index] % kFullBucketBit);
+    std::memcpy(&payloads[index], &payload, sizeof(payload));
+    flags[index] = uint8_t{masks[index] == kFullBucketBit} | uint8_t{keys[index] == 0};
   }
-  for (size_t first_index = 0; first_index < keys.size(); first_index += kGroupSize) {
-    const size_t size = std::min(kGroupSize, keys.size() - first_index);
-    for (size_t offset = 0; offset < size; ++offset) {
-      const size_t index = first_index + offset;
-      __builtin_prefetch(reinterpret_cast<const void*>(buckets[index + kPrefetchDistance]));
-      std::memcpy(&stored_keys[offset], reinterpret_cast<const void*>(buckets[index]), 32);
-    }
-    // NOLINTEND(performance-no-int-to-ptr)
-    for (size_t offset = 0; offset < size; ++offset) {
-      const size_t index = first_index + offset;
-      const uint64_t key = keys[index];
-      const std::array<uint64_t, 4>& stored = stored_keys[offset];
-      const uint64_t payload_offset = find_payload_offset(stored, key);
-      const uint64_t absent_mask = -uint64_t{payload_offset == 0};
-      payloads[index] = (buckets[index] + payload_offset) & ~absent_mask;
-      flags[index] = uint8_t{(stored[3] & absent_mask) != 0} | uint8_t{key == 0};
-    }
+}
+
+SPOTPS_VECTORIZED void flag_absent_rows(std::span<std::byte* const> rows,
+                                        uint8_t* __restrict flags) {
+  for (size_t index = 0; index < rows.size(); ++index) flags[index] = rows[index] == nullptr;
+}
+
+// Calls prefetch(index) and, kPrefetchDistance indexes later, visit(index), for each index below
+// count.
+template <typename Prefetch, typename Visit>
+void run_with_prefetch(size_t count, Prefetch prefetch, Visit visit) {
+  const size_t distance = std::min(count, kPrefetchDistance);
+  for (size_t index = 0; index < distance; ++index) prefetch(index);
+  for (size_t index = distance; index < count; ++index) {
+    prefetch(index);
+    visit(index - kPrefetchDistance);
   }
+  for (size_t index = count - distance; index < count; ++index) visit(index);
 }
 
 // Calls visit(index) for each index below count whose flag is 1. Reads flags up to a multiple of 8.
@@ -129,16 +151,24 @@ void RowTable::find_payloads(std::span<const uint64_t> keys, Batch& batch,
                              std::byte** payloads) const {
   hash_keys(keys, salt_, kCoordinateBits - depth_, bucket_mask_, batch.directory_indexes.data(),
             batch.bucket_indexes.data());
-  std::array<uintptr_t, kMaxBatchSize + kPrefetchDistance> buckets;
+  std::array<uintptr_t, kMaxBatchSize> buckets;
+  std::array<uint32_t, kMaxBatchSize> masks;
   Bucket* const* const directory = directory_buckets_.data();
-  for (size_t index = 0; index < keys.size(); ++index) {
-    buckets[index] = reinterpret_cast<uintptr_t>(directory[batch.directory_indexes[index]] +
-                                                 batch.bucket_indexes[index]);
-  }
-  std::fill_n(&buckets[keys.size()], kPrefetchDistance, reinterpret_cast<uintptr_t>(directory));
-  std::array<uintptr_t, kMaxBatchSize> addresses;
-  probe_first_buckets(keys, buckets.data(), addresses.data(), batch.flags.data());
-  std::memcpy(payloads, addresses.data(), keys.size() * sizeof(uintptr_t));
+  // The cache misses overlap, because no branch or store address depends on a bucket.
+  run_with_prefetch(
+      keys.size(),
+      [&](size_t index) {
+        const Bucket* bucket =
+            directory[batch.directory_indexes[index]] + batch.bucket_indexes[index];
+        __builtin_prefetch(bucket);
+        buckets[index] = reinterpret_cast<uintptr_t>(bucket);
+      },
+      [&](size_t index) {
+        const auto& stored_keys = std::bit_cast<const Bucket*>(buckets[index])->keys;
+        masks[index] = match_key(stored_keys, keys[index]) +
+                       kFullBucketBit * uint32_t{stored_keys.back() != 0};
+      });
+  select_payloads(keys, buckets.data(), masks.data(), payloads, batch.flags.data());
   std::fill_n(&batch.flags[keys.size()], 8, 0);
 
   batch.unresolved_count = 0;
@@ -157,7 +187,8 @@ void RowTable::find_payloads(std::span<const uint64_t> keys, Batch& batch,
 
 void RowTable::probe_next_buckets(std::span<const uint64_t> keys, uint32_t window, Batch& batch,
                                   std::byte** payloads) const {
-  const std::span unresolved(batch.unresolved.data(), std::exchange(batch.unresolved_count, 0));
+  const std::span unresolved(batch.unresolved.data(), batch.unresolved_count);
+  size_t unresolved_count = 0;
   for (const uint16_t index : unresolved) {
     const Bucket* const buckets = directory_buckets_[batch.directory_indexes[index]];
     for (uint32_t step = 1; step <= window; ++step) {
@@ -166,18 +197,24 @@ void RowTable::probe_next_buckets(std::span<const uint64_t> keys, uint32_t windo
   }
   for (const uint16_t index : unresolved) {
     Bucket* const buckets = directory_buckets_[batch.directory_indexes[index]];
-    uint32_t& bucket_index = batch.bucket_indexes[index];
-    bool is_resolved = false;
-    for (uint32_t step = 0; step < window && !is_resolved; ++step) {
-      bucket_index = (bucket_index + 1) & bucket_mask_;
-      Bucket& bucket = buckets[bucket_index];
-      const uint64_t payload_offset = find_payload_offset(bucket.keys, keys[index]);
-      if (payload_offset != 0)
-        payloads[index] = reinterpret_cast<std::byte*>(&bucket) + payload_offset;
-      is_resolved = payload_offset != 0 || bucket.keys.back() == 0;
+    const uint64_t key = keys[index];
+    const uint32_t start_index = batch.bucket_indexes[index];
+    // No branch depends on a bucket. A key occurs once, so a match anywhere in the window is valid.
+    uintptr_t payload = 0;
+    uint32_t are_all_full = 1;
+    uint32_t step_count = 0;
+    for (uint32_t step = 1; step <= window; ++step) {
+      const Bucket& bucket = buckets[(start_index + step) & bucket_mask_];
+      payload |= select_payload(reinterpret_cast<uintptr_t>(&bucket), match_key(bucket.keys, key));
+      step_count += are_all_full;
+      are_all_full &= uint32_t{bucket.keys.back() != 0};
     }
-    if (!is_resolved) batch.unresolved[batch.unresolved_count++] = index;
+    payloads[index] = std::bit_cast<std::byte*>(payload);
+    batch.bucket_indexes[index] = (start_index + step_count) & bucket_mask_;
+    batch.unresolved[unresolved_count] = index;
+    unresolved_count += are_all_full & uint32_t{payload == 0};
   }
+  batch.unresolved_count = unresolved_count;
 }
 
 void RowTable::find_rows(std::span<const uint64_t> keys, const std::byte** rows) const {
@@ -194,7 +231,7 @@ void RowTable::find_or_insert_rows(std::span<const uint64_t> keys, std::byte** r
   }
   Batch batch;
   find_payloads(keys, batch, rows);
-  for (size_t index = 0; index < keys.size(); ++index) batch.flags[index] = rows[index] == nullptr;
+  flag_absent_rows({rows, keys.size()}, batch.flags.data());
   std::fill_n(&batch.flags[keys.size()], 8, 0);
   for_each_flagged(batch.flags.data(), keys.size(), [&](size_t index) {
     rows[index] = reinterpret_cast<std::byte*>(
@@ -213,12 +250,10 @@ std::byte** RowTable::insert_key(uint64_t key, uint32_t directory_index, uint32_
   }
   for (;; bucket_index = (bucket_index + 1) & bucket_mask_) {
     Bucket& bucket = directory_buckets_[directory_index][bucket_index];
-    uint32_t slot = 0;
-    for (const uint64_t stored_key : bucket.keys) {
-      if (stored_key == key) return &bucket.payloads[slot];
-      slot += uint32_t{stored_key != 0};
-    }
-    if (slot == kBucketSlotCount) continue;
+    const uint32_t mask = match_key(bucket.keys, key) | match_key(bucket.keys, 0);
+    if (mask == 0) continue;
+    const uint32_t slot = std::countr_zero(mask);
+    if (bucket.keys[slot] == key) return &bucket.payloads[slot];
     bucket.keys[slot] = key;
     std::byte** const payload = &bucket.payloads[slot];
     initialize_row(key, payload);
