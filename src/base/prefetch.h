@@ -8,10 +8,16 @@ namespace spotps {
 
 constexpr size_t kCacheLineBytes = 64;
 
+// Starts loading the cache line at address.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");  // Without a side effect, GCC deletes calls of functions that only prefetch.
+}
+
 // Starts loading up to the first max_bytes of bytes into the cache.
 inline void prefetch_bytes(std::span<const std::byte> bytes, size_t max_bytes) {
   for (size_t offset = 0; offset < std::min(bytes.size(), max_bytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes.data() + offset);
+    prefetch_line(bytes.data() + offset);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/hash.h"
-#include "base/prefetch.h"
 #include "base/vectorize.h"
 #include "server/rows/table_snapshot.h"
 
@@ -160,7 +159,7 @@ void RowTable::find_payloads(std::span<const uint64_t> keys, Batch& batch,
       [&](size_t index) {
         const Bucket* bucket =
             directory[batch.directory_indexes[index]] + batch.bucket_indexes[index];
-        __builtin_prefetch(bucket);
+        prefetch_line(bucket);
         buckets[index] = reinterpret_cast<uintptr_t>(bucket);
       },
       [&](size_t index) {
@@ -192,7 +191,7 @@ void RowTable::probe_next_buckets(std::span<const uint64_t> keys, uint32_t windo
   for (const uint16_t index : unresolved) {
     const Bucket* const buckets = directory_buckets_[batch.directory_indexes[index]];
     for (uint32_t step = 1; step <= window; ++step) {
-      __builtin_prefetch(buckets + ((batch.bucket_indexes[index] + step) & bucket_mask_));
+      prefetch_line(buckets + ((batch.bucket_indexes[index] + step) & bucket_mask_));
     }
   }
   for (const uint16_t index : unresolved) {
@@ -281,26 +280,35 @@ uint64_t RowTable::get_slot_number(uint32_t directory_index, std::byte* const* p
          offset / sizeof(Bucket) * kBucketSlotCount + offset % sizeof(Bucket) / sizeof(std::byte*);
 }
 
-void RowTable::preserve_rows(std::span<const uint64_t> keys, const Batch& batch,
+void RowTable::preserve_rows(std::span<const uint64_t> keys, Batch& batch,
                              std::byte* const* payloads, TableSnapshot& snapshot) const {
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const auto* const payload = reinterpret_cast<std::byte* const*>(payloads[index]);
-    if (keys[index] != 0 &&
-        snapshot.visit_slot(get_slot_number(batch.directory_indexes[index], payload))) {
-      snapshot.copy_row(keys[index], get_row(payload));
-    }
+  const auto get_payload = [payloads](size_t index) {
+    return reinterpret_cast<std::byte* const*>(payloads[index]);
+  };
+  std::array<uint64_t, kMaxBatchSize> slots;
+  run_with_prefetch(
+      keys.size(),
+      [&](size_t index) {
+        slots[index] = get_slot_number(batch.directory_indexes[index], get_payload(index));
+        snapshot.prefetch_slot(slots[index]);
+      },
+      [&](size_t index) {
+        batch.flags[index] = keys[index] != 0 && snapshot.visit_slot(slots[index]);
+      });
+  if (has_wide_rows_) {
+    for_each_flagged(batch.flags.data(), keys.size(),
+                     [&](size_t index) { prefetch_row(*get_payload(index), row_bytes_); });
   }
+  for_each_flagged(batch.flags.data(), keys.size(), [&](size_t index) {
+    snapshot.copy_row(keys[index], get_row(get_payload(index)));
+  });
 }
 
 void RowTable::resolve_wide_rows(std::span<const std::byte*> rows, uint32_t used_bytes) const {
-  const uint32_t last_offset = std::min<uint32_t>(used_bytes, 4 * kCacheLineBytes) - 1;
   for (const std::byte*& row : rows) {
     if (row == nullptr) continue;
     row = *reinterpret_cast<const std::byte* const*>(row);
-    for (uint32_t offset = 0; offset < last_offset; offset += kCacheLineBytes) {
-      __builtin_prefetch(row + offset);
-    }
-    __builtin_prefetch(row + last_offset);
+    prefetch_row(row, used_bytes);
   }
 }
 

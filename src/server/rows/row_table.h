@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "server/optimizers/row_kernel.h"
 #include "server/rows/memory_pool.h"
 
@@ -67,6 +69,15 @@ class RowTable {
                           : reinterpret_cast<std::byte*>(const_cast<std::byte**>(payload));
   }
 
+  // Prefetches the first used_bytes of a wide row, up to a few cache lines.
+  static void prefetch_row(const std::byte* row, uint32_t used_bytes) {
+    const uint32_t last_offset = std::min<uint32_t>(used_bytes, 4 * kCacheLineBytes) - 1;
+    for (uint32_t offset = 0; offset < last_offset; offset += kCacheLineBytes) {
+      prefetch_line(row + offset);
+    }
+    prefetch_line(row + last_offset);
+  }
+
   // Numbers the slots across segments.
   uint64_t get_slot_number(uint32_t directory_index, std::byte* const* payload) const;
 
@@ -75,7 +86,7 @@ class RowTable {
                           std::byte** payloads) const;
   std::byte** insert_key(uint64_t key, uint32_t directory_index, uint32_t bucket_index);
   void initialize_row(uint64_t key, std::byte** payload);
-  void preserve_rows(std::span<const uint64_t> keys, const Batch& batch, std::byte* const* payloads,
+  void preserve_rows(std::span<const uint64_t> keys, Batch& batch, std::byte* const* payloads,
                      TableSnapshot& snapshot) const;
   // Replaces the address of each payload by its row, and prefetches the first used_bytes of that.
   void resolve_wide_rows(std::span<const std::byte*> rows, uint32_t used_bytes) const;

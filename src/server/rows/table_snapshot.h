@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -28,10 +29,20 @@ class TableSnapshot {
 
   static constexpr uint32_t kWordSlotCount = 64;
 
+  uint64_t& get_visited_word(size_t word_index) const {
+    auto* const words =
+        reinterpret_cast<uint64_t*>(visited_extents_[word_index >> extent_word_bits_].get());
+    return words[word_index & ((size_t{1} << extent_word_bits_) - 1)];
+  }
+
+  void prefetch_slot(uint64_t slot) const {
+    prefetch_line(&get_visited_word(std::min(slot / kWordSlotCount, word_count_ - 1)));
+  }
+
   // Marks a slot, numbered across segments, as visited. Returns whether it was unvisited.
   bool visit_slot(uint64_t slot) {
-    if (slot / kWordSlotCount >= visited_words_.size()) return false;
-    uint64_t& word = visited_words_[slot / kWordSlotCount];
+    if (slot / kWordSlotCount >= word_count_) return false;
+    uint64_t& word = get_visited_word(slot / kWordSlotCount);
     const uint64_t bit = uint64_t{1} << (slot % kWordSlotCount);
     const bool was_unvisited = (word & bit) == 0;
     word |= bit;
@@ -46,8 +57,11 @@ class TableSnapshot {
   const size_t packed_row_bytes_;
   const size_t chunk_row_count_;
   const size_t segment_word_count_;
+  const size_t word_count_;
+  const int extent_word_bits_;
   uint64_t uncopied_row_count_;
-  std::vector<uint64_t> visited_words_;
+  // One bit for each slot. It is in pool memory, because faulting in new pages would hold pulls.
+  std::vector<MemoryPool::Extent> visited_extents_;
   size_t next_word_index_ = 0;
 
   Buffer open_chunk_;
