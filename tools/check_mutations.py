@@ -52,7 +52,7 @@ MUTATIONS = [
     Mutation(
         "fdatasync",
         "src/server/storage/wal_directory.cc",
-        "return writer_.sync_file();",
+        "return stream.writer.sync_file();",
         "return {};",
     ),
     Mutation(

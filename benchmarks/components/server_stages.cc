@@ -117,20 +117,21 @@ Status measure_wal(const std::string& path) {
   constexpr size_t kSegmentBytes = size_t{64} << 20;
   WalDirectory wal(get_posix_file_system(), path, 1);
   RETURN_IF_ERROR(wal.open_directory().status());
+  WalStream stream;
   // The first size writes a new file, and the others overwrite it.
   for (const size_t group_kibibytes : {1024, 64, 256, 1024, 4096}) {
     const WalEntry entry{1, Buffer::copy_from(std::string((group_kibibytes << 10) - 64, 'x'))};
     const size_t group_count = (kSegmentBytes >> 10) / group_kibibytes;
     StageTimer timer;
     for (size_t index = 0; index < group_count; ++index) {
-      timer.time_call([&] { SPOTPS_CHECK(wal.append_entries({&entry, 1}).ok()); });
+      timer.time_call([&] { SPOTPS_CHECK(wal.append_entries(stream, {&entry, 1}).ok()); });
     }
     fmt::print("WAL, {:4} KiB groups, {:8} file {:5.2f} GB/s {:6.2f} ms/group\n", group_kibibytes,
-               wal.get_last_segment() == 1 ? "new" : "recycled",
+               stream.segment == 1 ? "new" : "recycled",
                kSegmentBytes / timer.get_total_seconds() / 1e9,
                timer.get_total_seconds() * 1e3 / group_count);
-    RETURN_IF_ERROR(wal.close_segment());
-    RETURN_IF_ERROR(wal.recycle_segment(wal.get_last_segment()));
+    RETURN_IF_ERROR(wal.close_segment(stream));
+    RETURN_IF_ERROR(wal.recycle_segment(stream.segment));
   }
   return get_posix_file_system().remove_path(path);
 }

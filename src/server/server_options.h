@@ -36,6 +36,10 @@ struct ServerOptions {
   uint64_t checkpoint_wal_bytes = uint64_t{256} << 20;
 
   uint64_t wal_segment_bytes = uint64_t{32} << 20;
+  // The WAL writes to up to wal_stream_count segments at once. While a write is in flight, another
+  // starts only if wal_backlog_bytes are waiting.
+  uint32_t wal_stream_count = 3;
+  uint64_t wal_backlog_bytes = uint64_t{2} << 20;
   // The server reports overload while unapplied slices exceed this size.
   uint64_t staged_bytes_budget = uint64_t{2} << 30;
   // The size of a snapshot chunk and of a checkpoint block; at least one row is included.

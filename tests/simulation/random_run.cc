@@ -14,6 +14,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   server.checkpoint_batch_count = draw_power_of_two(1, 8);
   server.checkpoint_wal_bytes = draw_power_of_two(15, 20);
   server.wal_segment_bytes = draw_power_of_two(13, 15);
+  server.wal_backlog_bytes = draw_power_of_two(0, 10);
   server.staged_bytes_budget = draw_power_of_two(9, 20);
   server.snapshot_chunk_bytes = draw_power_of_two(7, 12);
   server.table_segment_bytes = 1024;

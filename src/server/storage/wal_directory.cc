@@ -67,8 +67,8 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) 
   return entries;
 }
 
-Status WalDirectory::append_entries(std::span<const WalEntry> entries) {
-  if (!has_open_segment_) RETURN_IF_ERROR(start_segment());
+Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries) {
+  if (!stream.has_open_segment) RETURN_IF_ERROR(start_segment(stream));
   std::vector<Buffer> parts;
   parts.reserve(2 * entries.size());
   for (const WalEntry& entry : entries) {
@@ -76,41 +76,56 @@ Status WalDirectory::append_entries(std::span<const WalEntry> entries) {
         encode_struct(EntryHeader{entry.attempt_id, entry.payload.size(), entry.position}));
     parts.push_back(entry.payload);
   }
-  RETURN_IF_ERROR(writer_.append_record(parts));
-  return writer_.sync_file();
+  RETURN_IF_ERROR(stream.writer.append_record(parts));
+  return stream.writer.sync_file();
 }
 
-Status WalDirectory::close_segment() {
-  RETURN_IF_ERROR(append_entries({}));
-  has_open_segment_ = false;
+Status WalDirectory::close_segment(WalStream& stream) {
+  RETURN_IF_ERROR(append_entries(stream, {}));
+  stream.writer.close_file();
+  stream.has_open_segment = false;
   return {};
 }
 
 Status WalDirectory::recycle_segment(SegmentNumber segment) {
+  RETURN_IF_ERROR(file_system_.rename_path(get_file_path(segment, kSegmentSuffix),
+                                           get_file_path(segment, kSpareSuffix)));
+  const std::scoped_lock lock(mutex_);
   spare_segments_.push_back(segment);
-  return file_system_.rename_path(get_file_path(segment, kSegmentSuffix),
-                                  get_file_path(segment, kSpareSuffix));
+  return {};
 }
 
-Status WalDirectory::remove_spare_segment() {
-  const SegmentNumber segment = std::ranges::min(spare_segments_);
-  std::erase(spare_segments_, segment);
-  return file_system_.remove_path(get_file_path(segment, kSpareSuffix));
-}
-
-Status WalDirectory::start_segment() {
-  const std::string path = get_file_path(++last_segment_, kSegmentSuffix);
-  OpenMode mode = OpenMode::kCreate;
-  if (!spare_segments_.empty()) {
-    RETURN_IF_ERROR(
-        file_system_.rename_path(get_file_path(spare_segments_.back(), kSpareSuffix), path));
-    spare_segments_.pop_back();
-    mode = OpenMode::kUpdate;
+Status WalDirectory::remove_excess_spares(size_t max_count) {
+  for (std::unique_lock lock(mutex_); spare_segments_.size() > max_count; lock.lock()) {
+    const SegmentNumber segment = std::ranges::min(spare_segments_);
+    std::erase(spare_segments_, segment);
+    lock.unlock();
+    RETURN_IF_ERROR(file_system_.remove_path(get_file_path(segment, kSpareSuffix)));
   }
-  ASSIGN_OR_RETURN(auto file, file_system_.open_file(path, mode));
+  return {};
+}
+
+size_t WalDirectory::get_spare_count() const {
+  const std::scoped_lock lock(mutex_);
+  return spare_segments_.size();
+}
+
+Status WalDirectory::start_segment(WalStream& stream) {
+  std::unique_lock lock(mutex_);
+  stream.segment = ++last_segment_;
+  std::optional<SegmentNumber> spare;
+  if (!spare_segments_.empty()) {
+    spare = spare_segments_.back();
+    spare_segments_.pop_back();
+  }
+  lock.unlock();
+  const std::string path = get_file_path(stream.segment, kSegmentSuffix);
+  if (spare) RETURN_IF_ERROR(file_system_.rename_path(get_file_path(*spare, kSpareSuffix), path));
+  ASSIGN_OR_RETURN(auto file,
+                   file_system_.open_file(path, spare ? OpenMode::kUpdate : OpenMode::kCreate));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  writer_.start_file(std::move(file), get_file_id(last_segment_));
-  has_open_segment_ = true;
+  stream.writer.start_file(std::move(file), get_file_id(stream.segment));
+  stream.has_open_segment = true;
   return {};
 }
 

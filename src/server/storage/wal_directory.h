@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,14 @@ struct WalEntry {
   LogPosition position;  // The last batch that the server had received.
 };
 
-// The segment files of a WAL. Blocking. read_segment is thread-safe; the other methods are called
-// one at a time.
+// A sequence of segments with at most one write in flight.
+struct WalStream {
+  RecordWriter writer;
+  SegmentNumber segment = 0;  // The segment of the last record.
+  bool has_open_segment = false;
+};
+
+// The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
 class WalDirectory {
  public:
   WalDirectory(FileSystem& file_system, std::string path, uint64_t job_id);
@@ -33,33 +40,30 @@ class WalDirectory {
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.
-  Status append_entries(std::span<const WalEntry> entries);
+  Status append_entries(WalStream& stream, std::span<const WalEntry> entries);
 
   // Ends the open segment with a marker.
-  Status close_segment();
+  Status close_segment(WalStream& stream);
 
   // Keeps the file of a closed segment for reuse: overwriting is faster than appending.
   Status recycle_segment(SegmentNumber segment);
 
-  // Deletes the lowest-numbered spare file. Requires two of them, so that the highest segment
-  // number stays on disk and is never reused.
-  Status remove_spare_segment();
+  // Deletes the lowest-numbered spare files beyond max_count. Requires max_count >= 1, so that the
+  // highest segment number stays on disk and is never reused.
+  Status remove_excess_spares(size_t max_count);
 
-  size_t get_spare_count() const { return spare_segments_.size(); }
-  SegmentNumber get_last_segment() const { return last_segment_; }
-  uint64_t get_last_segment_bytes() const { return writer_.get_offset(); }
+  size_t get_spare_count() const;
 
  private:
   std::string get_file_path(SegmentNumber segment, std::string_view suffix) const;
   uint64_t get_file_id(SegmentNumber segment) const { return mix64(job_id_) + segment; }
-  Status start_segment();
+  Status start_segment(WalStream& stream);
 
   FileSystem& file_system_;
   const std::string path_;
   const uint64_t job_id_;
-  RecordWriter writer_;
+  mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
   SegmentNumber last_segment_ = 0;
-  bool has_open_segment_ = false;
   std::vector<SegmentNumber> spare_segments_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/storage/write_ahead_log.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace spotps {
@@ -12,20 +13,22 @@ constexpr size_t kRecoveryConcurrency = 4;
 }  // namespace
 
 WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id)
-    : context_(context), directory_(context.get_file_system(), std::move(path), job_id) {}
+    : context_(context),
+      directory_(context.get_file_system(), std::move(path), job_id),
+      streams_(context.get_options().wal_stream_count) {}
 
 void WriteAheadLog::start_recovery(EntryCallback on_entry, Task on_finished) {
   on_recovered_entry_ = std::move(on_entry);
   on_recovery_finished_ = std::move(on_finished);
-  write_start_time_ = context_.now();
+  open_start_time_ = context_.now();
   context_.run_in_background(
       [this]() -> Status {
         ASSIGN_OR_RETURN(unrecovered_segments_, directory_.open_directory());
         return {};
       },
       [this] {
-        write_start_time_.reset();
-        start_write();
+        open_start_time_.reset();
+        start_writes();
         for (size_t count = 0; count < kRecoveryConcurrency; ++count) recover_next_segment();
       });
 }
@@ -59,17 +62,36 @@ void WriteAheadLog::recover_next_segment() {
 
 void WriteAheadLog::append_entry(WalEntry entry, DurableCallback on_durable) {
   queued_bytes_ += entry.payload.size();
+  waiting_bytes_ += entry.payload.size();
   queue_.push_back({std::move(entry), std::move(on_durable)});
-  start_write();
+  start_writes();
 }
 
 void WriteAheadLog::release_segments(const SegmentSet& required_segments) {
+  if (open_start_time_) return;
   std::erase_if(closed_segment_bytes_, [&](const auto& closed_segment) {
     if (required_segments.contains(closed_segment.first)) return false;
     released_segments_.push_back(closed_segment.first);
     return true;
   });
-  start_write(needs_marker_);
+  start_recycling();
+  for (Stream& stream : streams_) {
+    if (!stream.write_start_time && stream.needs_marker) start_write(stream);
+  }
+}
+
+void WriteAheadLog::start_recycling() {
+  const bool has_work =
+      !released_segments_.empty() || directory_.get_spare_count() > max_spare_count_;
+  if (!has_work || std::exchange(is_recycling_, true)) return;
+  context_.run_in_background(
+      [this, segments = std::exchange(released_segments_, {}), max_count = max_spare_count_] {
+        for (const SegmentNumber segment : segments) {
+          RETURN_IF_ERROR(directory_.recycle_segment(segment));
+        }
+        return directory_.remove_excess_spares(max_count);
+      },
+      [this] { is_recycling_ = false; });
 }
 
 uint64_t WriteAheadLog::count_closed_bytes(const SegmentSet& segments) const {
@@ -81,17 +103,28 @@ uint64_t WriteAheadLog::count_closed_bytes(const SegmentSet& segments) const {
 }
 
 Duration WriteAheadLog::get_stall_duration() const {
-  return write_start_time_ ? context_.now() - *write_start_time_ : Duration{};
+  const TimePoint now = context_.now();
+  TimePoint start_time = open_start_time_.value_or(now);
+  for (const Stream& stream : streams_) {
+    start_time = std::min(start_time, stream.write_start_time.value_or(now));
+  }
+  return now - start_time;
 }
 
-void WriteAheadLog::start_write(bool with_marker) {
-  if (write_start_time_) return;
-  const bool removes_spare = directory_.get_spare_count() > max_spare_count_;
-  if (queue_.empty() && released_segments_.empty() && !with_marker && !removes_spare) return;
+void WriteAheadLog::start_writes() {
+  const auto is_writing = [](const Stream& stream) { return stream.write_start_time.has_value(); };
+  while (!open_start_time_ && !queue_.empty()) {
+    const auto idle_stream = std::ranges::find_if_not(streams_, is_writing);
+    const bool has_backlog = waiting_bytes_ >= context_.get_options().wal_backlog_bytes;
+    if (idle_stream == streams_.end()) return;
+    if (!has_backlog && std::ranges::any_of(streams_, is_writing)) return;
+    start_write(*idle_stream);
+  }
+}
+
+// Writes a marker if no entry is waiting.
+void WriteAheadLog::start_write(Stream& stream) {
   const auto group = std::make_shared<Group>();
-  group->removes_spare = removes_spare;
-  group->released_segments = std::exchange(released_segments_, {});
-  group->has_marker = with_marker && queue_.empty();
   while (!queue_.empty()) {
     QueuedEntry& queued = queue_.front();
     const uint64_t size = queued.entry.payload.size();
@@ -101,32 +134,25 @@ void WriteAheadLog::start_write(bool with_marker) {
     group->callbacks.push_back(std::move(queued.on_durable));
     queue_.pop_front();
   }
-  write_start_time_ = context_.now();
-  context_.run_in_background([this, group] { return write_group(*group); },
-                             [this, group] { finish_write(*group); });
+  waiting_bytes_ -= group->payload_bytes;
+  stream.write_start_time = context_.now();
+  context_.run_in_background([this, &stream, group] { return write_group(stream, *group); },
+                             [this, &stream, group] { finish_write(stream, *group); });
 }
 
-Status WriteAheadLog::write_group(Group& group) {
-  for (const SegmentNumber segment : group.released_segments) {
-    RETURN_IF_ERROR(directory_.recycle_segment(segment));
-  }
-  if (group.removes_spare) RETURN_IF_ERROR(directory_.remove_spare_segment());
-  if (group.entries.empty() && !group.has_marker) return {};
-  RETURN_IF_ERROR(directory_.append_entries(group.entries));
-  group.closes_segment =
-      directory_.get_last_segment_bytes() >= context_.get_options().wal_segment_bytes;
-  return group.closes_segment ? directory_.close_segment() : Status();
+Status WriteAheadLog::write_group(Stream& stream, const Group& group) {
+  RETURN_IF_ERROR(directory_.append_entries(stream, group.entries));
+  const bool is_full = stream.writer.get_offset() >= context_.get_options().wal_segment_bytes;
+  return is_full ? directory_.close_segment(stream) : Status();
 }
 
-void WriteAheadLog::finish_write(Group& group) {
-  const SegmentNumber segment = directory_.get_last_segment();
-  if (group.closes_segment) closed_segment_bytes_[segment] = directory_.get_last_segment_bytes();
-  if (group.has_marker || !group.entries.empty()) {
-    needs_marker_ = !group.has_marker && !group.closes_segment;
-  }
+void WriteAheadLog::finish_write(Stream& stream, Group& group) {
+  const SegmentNumber segment = stream.segment;
+  if (!stream.has_open_segment) closed_segment_bytes_[segment] = stream.writer.get_offset();
+  stream.needs_marker = stream.has_open_segment && !group.entries.empty();
+  stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
-  write_start_time_.reset();
-  start_write();
+  start_writes();
   for (DurableCallback& on_durable : group.callbacks) on_durable(segment);
 }
 

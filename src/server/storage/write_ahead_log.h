@@ -14,7 +14,8 @@ namespace spotps {
 
 using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 
-// Group commit over a WalDirectory: entries that arrive during one write share the next one.
+// Group commit over a WalDirectory: entries that arrive during one write share the next one. A
+// backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
   using DurableCallback = absl::AnyInvocable<void(SegmentNumber)>;
@@ -26,13 +27,13 @@ class WriteAheadLog {
   // be appended meanwhile.
   void start_recovery(EntryCallback on_entry, Task on_finished);
 
-  // Calls on_durable, in order, after fdatasync.
+  // Calls on_durable after fdatasync. Entries become durable in any order.
   void append_entry(WalEntry entry, DurableCallback on_durable);
 
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
 
-  // Recycled files beyond this size are deleted, one for each write.
+  // Recycled files beyond this size are deleted by release_segments.
   void limit_spare_bytes(uint64_t max_bytes) {
     max_spare_count_ = 1 + max_bytes / context_.get_options().wal_segment_bytes;
   }
@@ -42,7 +43,7 @@ class WriteAheadLog {
 
   uint64_t get_queued_bytes() const { return queued_bytes_; }
 
-  // Returns the age of the unfinished write, if any.
+  // Returns the age of the oldest unfinished write, if any.
   Duration get_stall_duration() const;
 
  private:
@@ -56,26 +57,31 @@ class WriteAheadLog {
     std::vector<WalEntry> entries;
     std::vector<DurableCallback> callbacks;
     uint64_t payload_bytes = 0;
-    std::vector<SegmentNumber> released_segments;
-    bool removes_spare = false;
-    bool has_marker = false;
-    bool closes_segment = false;
+  };
+
+  struct Stream : WalStream {
+    std::optional<TimePoint> write_start_time;  // Set while a background thread uses the stream.
+    bool needs_marker = false;
   };
 
   void recover_next_segment();
-  void start_write(bool with_marker = false);
-  Status write_group(Group& group);
-  void finish_write(Group& group);
+  void start_recycling();
+  void start_writes();
+  void start_write(Stream& stream);
+  Status write_group(Stream& stream, const Group& group);
+  void finish_write(Stream& stream, Group& group);
 
   NodeContext& context_;
   WalDirectory directory_;
   std::deque<QueuedEntry> queue_;
-  uint64_t queued_bytes_ = 0;
-  std::optional<TimePoint> write_start_time_;
-  bool needs_marker_ = false;
+  uint64_t waiting_bytes_ = 0;  // In queue_.
+  uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
+  std::vector<Stream> streams_;
+  std::optional<TimePoint> open_start_time_;  // Set until the directory is open.
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;
   std::vector<SegmentNumber> released_segments_;
   size_t max_spare_count_ = SIZE_MAX;
+  bool is_recycling_ = false;
 
   std::vector<SegmentNumber> unrecovered_segments_;
   size_t recovering_segment_count_ = 0;

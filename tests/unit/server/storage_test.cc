@@ -27,7 +27,7 @@ class WalTest : public DirectoryTest {
   void append_records(std::initializer_list<AttemptId> attempt_ids) {
     for (const AttemptId attempt_id : attempt_ids) {
       const WalEntry entry{attempt_id, Buffer::copy_from(make_payload(attempt_id))};
-      ASSERT_TRUE(wal_.append_entries({&entry, 1}).ok());
+      ASSERT_TRUE(wal_.append_entries(stream_, {&entry, 1}).ok());
     }
   }
 
@@ -43,6 +43,7 @@ class WalTest : public DirectoryTest {
   }
 
   WalDirectory wal_{get_posix_file_system(), directory_, 1};
+  WalStream stream_;
   const std::string first_path_ = directory_ + "/000000000001.wal";
 };
 
@@ -50,8 +51,9 @@ TEST_F(WalTest, RestartNeverAppendsToAnOldSegment) {
   append_records({1, 2});
   WalDirectory restarted(get_posix_file_system(), directory_, 1);
   EXPECT_THAT(*restarted.open_directory(), ElementsAre(1));
-  ASSERT_TRUE(restarted.append_entries({}).ok());
-  EXPECT_EQ(restarted.get_last_segment(), 2);
+  WalStream stream;
+  ASSERT_TRUE(restarted.append_entries(stream, {}).ok());
+  EXPECT_EQ(stream.segment, 2);
   EXPECT_THAT(read_attempt_ids(1), ElementsAre(1, 2));
 }
 
@@ -64,7 +66,7 @@ TEST_F(WalTest, RestoresEntriesOfAnySizeAndAlignment) {
     }
     entries.push_back({size, payload});
   }
-  ASSERT_TRUE(wal_.append_entries(entries).ok());
+  ASSERT_TRUE(wal_.append_entries(stream_, entries).ok());
   const std::vector<WalEntry> restored = *wal_.read_segment(1);
   ASSERT_EQ(restored.size(), entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -87,7 +89,7 @@ TEST_F(WalTest, TornTailLosesOnlyTheLastRecord) {
 
 TEST_F(WalTest, FlippedBitInSyncedDataIsCorruption) {
   append_records({1, 2});
-  ASSERT_TRUE(wal_.close_segment().ok());
+  ASSERT_TRUE(wal_.close_segment(stream_).ok());
   for (uint64_t offset = 0; offset < 2 * kRecordBytes; offset += offset < 64 ? 1 : 509) {
     flip_bit(first_path_, offset);
     const Status status = wal_.read_segment(1).status();
@@ -100,7 +102,7 @@ TEST_F(WalTest, FlippedBitInSyncedDataIsCorruption) {
 
 TEST_F(WalTest, RecycledFileDoesNotYieldItsOldRecords) {
   append_records({1, 2, 3});
-  ASSERT_TRUE(wal_.close_segment().ok());
+  ASSERT_TRUE(wal_.close_segment(stream_).ok());
   ASSERT_TRUE(wal_.recycle_segment(1).ok());
   append_records({4});
   EXPECT_THAT(*get_posix_file_system().list_directory(directory_), ElementsAre("000000000002.wal"));

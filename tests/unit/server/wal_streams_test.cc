@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include "unit/server/server_fixture.h"
+
+namespace spotps {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class WalStreamsTest : public ServerFixture {
+ protected:
+  // Stages the values 1, 2, 4 and so on while the disk is paused, and then resumes the disk.
+  std::vector<AttemptId> stage_backlog(int stage_count) {
+    std::vector<AttemptId> attempt_ids;
+    std::vector<uint64_t> request_ids;
+    replies_.clear();
+    is_disk_paused_ = true;
+    for (int index = 0; index < stage_count; ++index) {
+      attempt_ids.push_back(make_attempt());
+      request_ids.push_back(send_stage(attempt_ids.back(), int64_t{1} << index));
+    }
+    EXPECT_TRUE(replies_.empty());
+    is_disk_paused_ = false;
+    run_for({});
+    for (const uint64_t request_id : request_ids) {
+      EXPECT_EQ(find_stage_outcome(request_id), pb::StageReply::DURABLE);
+    }
+    return attempt_ids;
+  }
+
+  size_t count_segments() const {
+    return std::ranges::count_if(*get_posix_file_system().list_directory(get_job_directory()),
+                                 [](const std::string& name) { return name.ends_with(".wal"); });
+  }
+};
+
+TEST_F(WalStreamsTest, SmallBacklogSharesOneSegment) {
+  start_server();
+  stage_backlog(6);
+  EXPECT_EQ(count_segments(), 1);
+}
+
+TEST_F(WalStreamsTest, RestartReplaysEveryOpenSegment) {
+  options_.wal_backlog_bytes = 1;
+  start_server();
+  const std::vector<AttemptId> attempt_ids = stage_backlog(6);
+  EXPECT_EQ(count_segments(), options_.wal_stream_count);
+  for (const AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
+  start_server();
+  EXPECT_EQ(pull_latest_value(), 63);
+}
+
+TEST_F(WalStreamsTest, MarkerExposesCorruptionInAnIdleStream) {
+  options_.wal_backlog_bytes = 1;
+  start_server();
+  stage_backlog(2);
+  run_for(options_.report_interval);
+  flip_bit(get_job_directory() + "/000000000002.wal", 70);
+  start_server();
+  run_for(200ms);
+  EXPECT_THAT(exit_status_.value_or(Status()).message(),
+              HasSubstr("000000000002.wal is corrupt at byte 0"));
+}
+
+}  // namespace
+}  // namespace spotps
