@@ -13,7 +13,8 @@ from spotps.faults.analysis import RunAnalysis
 from spotps.faults.errors import FaultToolError
 from spotps.faults.network import Cut, PacketFilter
 from spotps.faults.plan import generate_steps
-from spotps.faults.records import AppliedFault, RunRecord
+from spotps.faults.records import AppliedFault, RecordsDirectory, RunRecord
+from spotps.faults.runner import ScenarioRunner, TrainCommand
 from spotps.faults.scenario import FaultSpec, Scenario, read_scenario
 from spotps.faults.traces import read_traces
 
@@ -124,3 +125,30 @@ def test_attempt_that_a_pause_lost_is_not_lost_to_a_later_warning(tmp_path, earl
     run = RunRecord(10, 20, [*faults, AppliedFault("warn", "worker-0", 100, 15)])
     analysis = RunAnalysis(run, read_traces(tmp_path), np.array([(0, 0, 2)], dtype=np.uint64))
     assert analysis.make_summary(unit_seconds=1)["attempts_lost_to_warnings"] == expected_count
+
+
+def test_no_fault_starts_after_the_export(tmp_path):
+    disk = tmp_path / "server-0"
+    disk.mkdir()
+    (tmp_path / "model").mkdir()
+    program = tmp_path / "fake-spotps"
+    program.write_text(f"""#!/bin/sh
+cd {tmp_path}
+if [ "$1" = status ]; then
+  echo '{{"committed_unit_count": 1, "worker_count": 0}}'
+  exec touch queried
+fi
+(until [ -e queried ]; do sleep 0.1; done; sleep 1) &
+echo '{{"train_pid": '$$', "coordinators": "", "processes": [{{"role": "server", "index": 0,
+  "pid": '$!', "address": "127.0.0.1", "data_directory": "{disk}"}}]}}' > cluster.tmp
+mv cluster.tmp cluster.json
+wait
+""")
+    program.chmod(0o755)
+    scenario = Scenario(warm_up_seconds=0, faults=[FaultSpec(kind, role="server", count=1)
+                                                   for kind in ("empty_disk", "kill")])
+    command = TrainCommand([str(program), "train", "--output", str(tmp_path)])
+    runner = ScenarioRunner(scenario, command, RecordsDirectory(tmp_path / "records"), None)
+    exit_status, run = runner.run_scenario()
+    assert (exit_status, run.faults) == (0, [])
+    assert disk.exists()

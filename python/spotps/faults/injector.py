@@ -82,7 +82,10 @@ class Injector:
         return [record.name for record in records]
 
     def end_fault(self, occurrence_id: int) -> None:
-        occurrence = self._occurrences.pop(occurrence_id)
+        """Does nothing if the occurrence was not started."""
+        occurrence = self._occurrences.pop(occurrence_id, None)
+        if occurrence is None:
+            return
         fault, processes = occurrence.fault, occurrence.processes
         if fault.kind in END_SIGNALS:
             self._cluster.send_signal(processes, END_SIGNALS[fault.kind])

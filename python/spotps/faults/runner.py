@@ -1,24 +1,27 @@
 """Runs `spotps train` under a scenario."""
 
 import argparse
+import contextlib
 import math
 import os
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Iterator
 
 from .cluster import LocalCluster, request_kill_on_parent_exit
 from .errors import FaultToolError
 from .injector import Injector
 from .network import PacketFilter
-from .plan import generate_steps
+from .plan import Step, generate_steps
 from .records import RecordsDirectory, RunRecord
 from .scenario import Scenario
 
 POLL_INTERVAL_SECONDS = 0.1
 MAX_LOGGED_NAME_COUNT = 4
+DISK_KINDS = ("empty_disk", "old_disk")
 
 
 class TrainCommand:
@@ -67,13 +70,8 @@ class ScenarioRunner:
             self._wait_until(self._is_fleet_working)
             self._wait_for_time(time.monotonic() + self._scenario.warm_up_seconds)
             start_time = time.monotonic()
-            try:
-                if self._train.poll() is None:
-                    self._apply_steps(start_time)
-            except (OSError, subprocess.CalledProcessError):
-                # After the export, train deletes the directories that a disk fault works on.
-                if not self._model_directory.exists():
-                    raise
+            if self._train.poll() is None:
+                self._apply_steps(start_time)
             exit_status = self._train.wait()
             end_time = min(time.monotonic(), start_time + self._scenario.duration_seconds)
             return exit_status, RunRecord(start_time, end_time, self._injector.applied_faults)
@@ -86,15 +84,38 @@ class ScenarioRunner:
         for step in generate_steps(self._scenario, self._cluster.count_roles()):
             if not self._wait_for_time(start_time + step.time_seconds):
                 return
-            if not step.is_start:
-                self._injector.end_fault(step.occurrence_id)
-            elif names := self._injector.start_fault(step):
-                targets = ", ".join(names) if len(names) <= MAX_LOGGED_NAME_COUNT \
-                    else f"{len(names)} processes"
-                duration_seconds = step.fault.duration_seconds
-                suffix = f" for {duration_seconds:g} s" if math.isfinite(duration_seconds) else ""
-                print(f"fault at {step.time_seconds:.1f} s: {step.fault.kind} {targets}{suffix}",
-                      file=sys.stderr)
+            if step.fault.kind in DISK_KINDS:
+                # Otherwise the job could end meanwhile, and train would delete the directories.
+                with self._pause_train():
+                    if not self._has_job_ended():
+                        self._apply_step(step)
+            elif not step.is_start or not self._has_job_ended():
+                self._apply_step(step)
+
+    def _apply_step(self, step: Step) -> None:
+        if not step.is_start:
+            self._injector.end_fault(step.occurrence_id)
+        elif names := self._injector.start_fault(step):
+            targets = ", ".join(names) if len(names) <= MAX_LOGGED_NAME_COUNT \
+                else f"{len(names)} processes"
+            duration_seconds = step.fault.duration_seconds
+            suffix = f" for {duration_seconds:g} s" if math.isfinite(duration_seconds) else ""
+            print(f"fault at {step.time_seconds:.1f} s: {step.fault.kind} {targets}{suffix}",
+                  file=sys.stderr)
+
+    def _has_job_ended(self) -> bool:
+        return self._model_directory.exists() or self._train.poll() is not None
+
+    @contextlib.contextmanager
+    def _pause_train(self) -> Iterator[None]:
+        """Stops only the train process. The cluster and its supervisor keep running."""
+        self._train.send_signal(signal.SIGSTOP)
+        if self._train.returncode is None:
+            os.waitid(os.P_PID, self._train.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        try:
+            yield
+        finally:
+            self._train.send_signal(signal.SIGCONT)
 
     def _is_fleet_working(self) -> bool:
         status = self._cluster.get_status() if self._cluster.has_started() else {}
