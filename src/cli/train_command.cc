@@ -39,8 +39,7 @@ Status validate_arguments(const TrainArguments& arguments) {
   if (arguments.run.output_directory.empty())
     return {ErrorCode::kInvalidArgument, "--output is empty"};
   RETURN_IF_ERROR(validate_job_options(arguments.job).status());
-  RETURN_IF_ERROR(validate_dashboard_address(arguments.dashboard_address));
-  return find_etcd_executable().status();
+  return validate_dashboard_address(arguments.dashboard_address);
 }
 
 // Credentials last for one run.
@@ -86,6 +85,8 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
+  ASSIGN_OR_RETURN(const std::string etcd_path, find_etcd_executable());
+  arguments.launch.coordinator_environment = make_checked_etcd_environment(etcd_path);
   std::error_code error;
   RunOptions& run = arguments.run;
   run.output_directory = std::filesystem::weakly_canonical(

@@ -170,6 +170,23 @@ def test_unsupported_etcd_is_refused(tmp_path, version_text, expected_text):
     assert not (tmp_path / "out").exists()
 
 
+def test_etcd_is_checked_again_only_if_modified(tmp_path):
+    (tmp_path / "etcd").write_text(
+        '#!/bin/sh\nif [ "$1" = --version ]; then echo >> "$0.checks"\n'
+        'else echo "$SPOTPS_CHECKED_ETCD" >> "$0.identity"; fi\n'
+        f'exec {shutil.which("etcd")} "$@"\n')
+    (tmp_path / "etcd").chmod(0o755)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    run_spotps("train", *make_job_arguments(1), "--output", tmp_path / "first", env=environment)
+    assert (tmp_path / "etcd.checks").read_text() == "\n"
+
+    (tmp_path / "etcd").write_text("#!/bin/sh\necho 'etcd Version: 3.4.16'\n")
+    environment["SPOTPS_CHECKED_ETCD"] = (tmp_path / "etcd.identity").read_text().split()[0]
+    result = run_spotps("train", *make_job_arguments(1), "--output", tmp_path / "second",
+                        env=environment, check=False)
+    assert result.returncode == 1 and "version 3.4.16" in result.stderr
+
+
 def test_job_that_was_never_submitted_does_not_block_another(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         busy_address = f"127.0.0.1:{listener.getsockname()[1]}"

@@ -50,6 +50,7 @@ class NodeDescriber {
 
   NodeDescription describe_coordinator(uint32_t index) const {
     NodeDescription node = describe_node("coordinator", index, index);
+    node.environment.merge(Environment(options_.coordinator_environment));
     node.data_directory = make_data_directory("coordinator", index);
     node.etcd_data_directory = make_data_directory("etcd", index);
     node.command.insert(node.command.end(),

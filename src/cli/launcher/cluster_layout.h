@@ -33,6 +33,7 @@ struct LaunchOptions {
   int restart_delay_ms = 3000;  // Negative for no restarts.
   int checkpoint_interval_ms = 0;
   bool uses_tls = false;
+  Environment coordinator_environment;
 };
 
 // Holds everything that is deleted when the job has ended.

@@ -1,11 +1,11 @@
 #include "coordinator/etcd/etcd_executable.h"
 
 #include <absl/strings/ascii.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <regex>
 
-#include "base/child_process.h"
 #include "base/environment.h"
 #include "coordinator/etcd/member_process.h"
 
@@ -21,6 +21,15 @@ constexpr Version kMinUntestedVersion = {3, 5, 0};
 // Off by default. Turn it on to run the tests against a later release series; see
 // journal/external-contracts.md.
 constexpr const char* kAllowUntestedVariable = "SPOTPS_ALLOW_UNTESTED_ETCD";
+constexpr const char* kCheckedVariable = "SPOTPS_CHECKED_ETCD";
+
+// The result changes when the file is modified or replaced.
+std::string identify_file(const std::string& path) {
+  struct stat attributes {};
+  ::stat(path.c_str(), &attributes);
+  return fmt::format("{}:{}:{}.{:09}", path, attributes.st_ino, attributes.st_ctim.tv_sec,
+                     attributes.st_ctim.tv_nsec);
+}
 
 Result<Version> read_version(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string output,
@@ -43,6 +52,7 @@ Result<std::string> find_etcd_executable() {
     return make_error(ErrorCode::kNotFound, "{}; install the package etcd-server",
                       path.status().message());
   }
+  if (get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
   ASSIGN_OR_RETURN(const Version version, read_version(*path));
   if (version < kMinVersion) {
     return make_error(
@@ -58,6 +68,10 @@ Result<std::string> find_etcd_executable() {
                       kAllowUntestedVariable);
   }
   return path;
+}
+
+Environment make_checked_etcd_environment(const std::string& path) {
+  return {{kCheckedVariable, identify_file(path)}};
 }
 
 }  // namespace spotps
