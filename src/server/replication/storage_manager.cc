@@ -222,21 +222,36 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
       [this, shard, write] {
         return checkpoints_.start_checkpoint(shard, write->position, write->writer);
       },
-      [this, write] { write_next_chunk(write); });
+      [this, write] { schedule_next_chunk(write); });
 }
 
-void StorageManager::write_next_chunk(const std::shared_ptr<CheckpointWrite>& write) {
-  const ShardId shard = write->replica->get_shard();
+// The checkpoints that become ready during one turn of the event loop are scanned in parallel.
+void StorageManager::schedule_next_chunk(std::shared_ptr<CheckpointWrite> write) {
   if (!replicas_.contains_replica(*write->replica)) {
-    finish_operation(shard);
+    finish_operation(write->replica->get_shard());
     return;
   }
-  const ShardSnapshot::Chunk chunk = write->snapshot->read_chunk();
+  if (scheduled_writes_.empty()) context_.post([this] { read_next_chunks(); });
+  scheduled_writes_.push_back(std::move(write));
+}
+
+void StorageManager::read_next_chunks() {
+  const auto writes = std::exchange(scheduled_writes_, {});
+  std::vector<ShardSnapshot::Chunk> chunks(writes.size());
+  context_.run_in_parallel(
+      writes.size(), writes.size() * context_.get_options().snapshot_chunk_bytes,
+      [&](size_t index) { chunks[index] = writes[index]->snapshot->read_chunk(); });
+  for (size_t index = 0; index < writes.size(); ++index) write_chunk(writes[index], chunks[index]);
+}
+
+void StorageManager::write_chunk(const std::shared_ptr<CheckpointWrite>& write,
+                                 const ShardSnapshot::Chunk& chunk) {
+  const ShardId shard = write->replica->get_shard();
   context_.run_in_background(
       [this, shard, write, chunk] { return checkpoints_.write_chunk(shard, chunk, write->writer); },
       [this, shard, write, is_last = chunk.is_last] {
         if (!is_last) {
-          write_next_chunk(write);
+          schedule_next_chunk(write);
           return;
         }
         write->replica->record_checkpoint(write->position.index);

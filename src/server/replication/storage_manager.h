@@ -43,7 +43,10 @@ class StorageManager {
   void load_checkpoint(const std::shared_ptr<Replica>& replica);
   bool verify_position(LogPosition position);
   void start_checkpoint(std::shared_ptr<Replica> replica);
-  void write_next_chunk(const std::shared_ptr<CheckpointWrite>& write);
+  void schedule_next_chunk(std::shared_ptr<CheckpointWrite> write);
+  void read_next_chunks();
+  void write_chunk(const std::shared_ptr<CheckpointWrite>& write,
+                   const ShardSnapshot::Chunk& chunk);
   void remove_checkpoint(ShardId shard);
   void finish_operation(ShardId shard);
 
@@ -62,6 +65,7 @@ class StorageManager {
   std::map<ShardId, TimePoint> checkpoint_times_;
   const TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;
+  std::vector<std::shared_ptr<CheckpointWrite>> scheduled_writes_;  // For read_next_chunks.
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   bool is_measuring_capacity_ = false;
