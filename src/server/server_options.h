@@ -30,7 +30,8 @@ struct ServerOptions {
   Duration request_timeout = std::chrono::seconds(30);
 
   // A replica is checkpointed when its checkpoint is this many batches or this much time behind, or
-  // when the WAL exceeds max(checkpoint_wal_bytes, 2 x the size of the server's rows).
+  // when the WAL exceeds max(checkpoint_wal_bytes, 2 x the size of the server's rows), or less on a
+  // small disk.
   uint64_t checkpoint_batch_count = 50'000;
   Duration checkpoint_interval = std::chrono::seconds(60);
   uint64_t checkpoint_wal_bytes = uint64_t{256} << 20;
@@ -50,7 +51,7 @@ struct ServerOptions {
   uint32_t max_checkpoint_count = 4;
   // Row tables grow by splitting segments of this size: a power of two in [1 KiB, 2 MiB].
   uint64_t table_segment_bytes = uint64_t{256} << 10;
-  // Applying yields to pulls after slices of this total size.
+  // Applying yields to pulls after slices of this total size, or sooner if they insert rows.
   uint64_t apply_quantum_bytes = uint64_t{1} << 20;
   // Shards are processed on up to thread_count threads, with one for each bytes_per_thread of
   // slices.

@@ -7,6 +7,8 @@ namespace {
 
 // What applying a batch costs without any slice, in bytes of slices.
 constexpr uint64_t kBatchOverheadBytes = 64;
+// What inserting a row adds to the cost of updating it, in the same unit.
+constexpr uint64_t kInsertionOverheadBytes = 32;
 
 }  // namespace
 
@@ -79,6 +81,12 @@ void Replica::erase_slice(SliceMap::iterator entry, std::optional<LogIndex> comm
 }
 
 std::optional<uint64_t> Replica::check_next_batch() {
+  const std::optional<uint64_t> batch_bytes = count_next_batch_bytes();
+  if (!batch_bytes) return std::nullopt;
+  return static_cast<uint64_t>(cost_per_byte_ * *batch_bytes);
+}
+
+std::optional<uint64_t> Replica::count_next_batch_bytes() {
   if (is_recovering_ || applied_.index < log_.get_base_index() ||
       applied_.index == log_.get_last_index()) {
     return std::nullopt;
@@ -95,8 +103,9 @@ std::optional<uint64_t> Replica::check_next_batch() {
 }
 
 void Replica::apply_batches(uint64_t max_bytes) {
-  uint64_t applied_bytes = 0;
-  while (const std::optional<uint64_t> batch_bytes = check_next_batch()) {
+  uint64_t total_cost = 0;
+  while (const std::optional<uint64_t> batch_bytes = count_next_batch_bytes()) {
+    const uint64_t previous_row_count = rows_->count_rows();
     const LogEntry& batch = log_.get_entry(applied_.index + 1);
     for (const LogEntry::Commit& commit : batch.commits) {
       const auto entry = slices_.find(commit.attempt_id);
@@ -104,8 +113,11 @@ void Replica::apply_batches(uint64_t max_bytes) {
       erase_slice(entry, batch.position.index);
     }
     applied_ = batch.position;
-    applied_bytes += *batch_bytes;
-    if (applied_bytes >= max_bytes) break;
+    const uint64_t cost =
+        *batch_bytes + kInsertionOverheadBytes * (rows_->count_rows() - previous_row_count);
+    cost_per_byte_ = static_cast<double>(cost) / *batch_bytes;
+    total_cost += cost;
+    if (total_cost >= max_bytes) break;
   }
 }
 

@@ -56,11 +56,12 @@ class Replica {
   void prune_slice(AttemptId attempt_id);
   void prune_slices();
 
-  // Returns the size of the next batch's slices, or nullopt if it cannot be applied. Updates
-  // is_stalled.
+  // Returns the estimated cost of the next batch, in bytes of slices that insert no row, or nullopt
+  // if it cannot be applied. Updates is_stalled.
   std::optional<uint64_t> check_next_batch();
 
-  // Applies whole batches until max_bytes are reached. Different replicas can do so concurrently.
+  // Applies whole batches until their cost reaches max_bytes. Different replicas can do so
+  // concurrently.
   void apply_batches(uint64_t max_bytes);
 
   // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
@@ -81,6 +82,7 @@ class Replica {
   };
   using SliceMap = absl::flat_hash_map<AttemptId, StagedSlice>;
 
+  std::optional<uint64_t> count_next_batch_bytes();
   void prune_entry(SliceMap::iterator entry);
   void erase_slice(SliceMap::iterator entry, std::optional<LogIndex> commit_index);
 
@@ -92,6 +94,7 @@ class Replica {
   std::optional<pb::ShardMap::Replica> placement_;
   bool is_recovering_ = false;
   bool lacks_slice_ = false;
+  double cost_per_byte_ = 1;  // Of the last applied batch.
 
   SliceMap slices_;
   uint64_t staged_bytes_ = 0;

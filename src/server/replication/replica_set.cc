@@ -156,9 +156,7 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
       synced.add_durable_indexes(replica->get_checkpoint_index());
     }
     report.set_staged_bytes(report.staged_bytes() + replica->get_staged_bytes());
-    for (const uint64_t row_count : replica->get_rows()->get_row_counts()) {
-      report.set_row_count(report.row_count() + row_count);
-    }
+    report.set_row_count(report.row_count() + replica->get_rows()->count_rows());
     report.set_table_bytes(report.table_bytes() + replica->get_rows()->get_memory_bytes());
   }
 }

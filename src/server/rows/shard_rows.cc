@@ -124,6 +124,12 @@ std::vector<uint64_t> ShardRows::get_row_counts() const {
   return row_counts;
 }
 
+uint64_t ShardRows::count_rows() const {
+  uint64_t row_count = 0;
+  for (const RowTable& table : tables_) row_count += table.get_row_count();
+  return row_count;
+}
+
 uint64_t ShardRows::get_packed_bytes() const {
   uint64_t bytes = 0;
   for (const RowTable& table : tables_)

@@ -25,6 +25,7 @@ class ShardRows {
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
   std::vector<uint64_t> get_row_counts() const;
+  uint64_t count_rows() const;
   uint64_t get_packed_bytes() const;
   uint64_t get_memory_bytes() const;
 
