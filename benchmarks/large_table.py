@@ -2,8 +2,10 @@
 
 Rows are those of logistic regression: a weight and an accumulator, with bfloat16 on the wire. Each
 job inserts all its keys, then pulls and pushes skewed keys, then uniform keys, with two replicas
-and fdatasync. All processes share 16 cores and the disk of --directory. 400M keys need about 27 GB
-of memory and 40 GB of disk. Other arguments are passed to `train`.
+and fdatasync. By default a phase is as long as the large table's checkpoint cycle. All processes
+share 16 cores and the disk of --directory. 400M keys need about 27 GB of memory and 70 GB of free
+disk space; with less space the servers checkpoint more often. Other arguments are passed to
+`train`.
 """
 
 import argparse
@@ -32,38 +34,55 @@ REPLICA_COUNT = 2
 KEYS_PER_CLOCK = KEYS_PER_UNIT * PARTITION_COUNT
 
 
-def watch_peak_memory(cluster_path: Path, probe: "subprocess.Popen[bytes]") -> dict[str, list[int]]:
-    """Returns each process's peak resident bytes, by role, when the probe exits at the seal."""
-    peaks: dict[tuple[str, int], int] = {}
-    while probe.poll() is None:
-        for process in json.loads(cluster_path.read_text())["processes"]:
+class ResourceMonitor:
+    """Samples the memory and the server files of the local cluster in output_directory."""
+
+    def __init__(self, output_directory: Path) -> None:
+        self.output_directory = output_directory
+        self.peak_memory: dict[str, dict[int, int]] = defaultdict(dict)  # Bytes by role and pid.
+        self.peak_disk_bytes = 0
+        self.checkpoints: dict[Path, tuple[float, int]] = {}  # The time first seen, and the size.
+
+    def sample_memory(self) -> None:
+        cluster = json.loads((self.output_directory / "cluster.json").read_text())
+        for process in cluster["processes"]:
             with contextlib.suppress(OSError):  # The process has exited.
                 # A custom worker can be the child of its shell.
                 children = Path(f"/proc/{process['pid']}/task/{process['pid']}/children")
                 for pid in [process["pid"], *map(int, children.read_text().split())]:
                     status = Path(f"/proc/{pid}/status").read_text()
                     if match := re.search(r"VmHWM:\s*(\d+)", status):
-                        peaks[process["role"], pid] = 1024 * int(match[1])
-        time.sleep(0.2)
-    peaks_by_role = defaultdict(list)
-    for (role, _), peak in peaks.items():
-        peaks_by_role[role].append(peak)
-    return peaks_by_role
+                        self.peak_memory[process["role"]][pid] = 1024 * int(match[1])
+
+    def sample_files(self) -> None:
+        disk_bytes = 0
+        for path in self.output_directory.glob("**/job-*/*"):
+            with contextlib.suppress(FileNotFoundError):  # The file was renamed.
+                size = path.stat().st_size
+                disk_bytes += size
+                if path.suffix == ".checkpoint":
+                    self.checkpoints.setdefault(path, (time.monotonic(), size))
+        self.peak_disk_bytes = max(self.peak_disk_bytes, disk_bytes)
+
+    def count_checkpoint_bytes(self, start_time: float, end_time: float) -> int:
+        return sum(size for finish_time, size in self.checkpoints.values()
+                   if start_time <= finish_time < end_time)
 
 
-def compute_rates(trace_directory: Path, phase_clock_counts: dict[str, int]) -> dict[str, float]:
-    """Returns each phase's keys/s, from the last commit of the phase before it to its own."""
+def compute_phase_times(trace_directory: Path,
+                        phase_clock_counts: dict[str, int]) -> dict[str, tuple[float, float]]:
+    """Returns each phase's interval, from the last commit of the phase before it to its own."""
     attempts = np.concatenate([trace.attempts for trace in read_traces(trace_directory)])
     commits = attempts[attempts["is_committed"]]
     start_time = attempts["granted"].min()
-    rates = {}
+    times = {}
     end_clock = 0
     for phase, clock_count in phase_clock_counts.items():
         end_clock += clock_count
         end_time = commits["ended"][commits["clock"] < end_clock].max()
-        rates[phase] = clock_count * KEYS_PER_CLOCK / (end_time - start_time)
+        times[phase] = start_time, end_time
         start_time = end_time
-    return rates
+    return times
 
 
 def check_answer(model: spotps.Model, directory: Path, key_count: int, clock_count: int) -> None:
@@ -87,14 +106,25 @@ def run_job(key_count: int, arguments: argparse.Namespace, train_arguments: list
     command = [CLIENT_BINARY, "work", key_count, KEYS_PER_UNIT, phases["insert"], phases["Zipf"]]
     os.environ["SPOTPS_TRACE_DIRECTORY"] = str(directory)
     print(f"{key_count} keys", flush=True)
+    monitor = ResourceMonitor(directory / "out")
     with spotps.LocalCluster(job, directory / "out", worker_command=list(map(str, command)),
                              worker_count=arguments.workers, arguments=train_arguments) as cluster:
         with subprocess.Popen([CLIENT_BINARY, "probe", cluster.coordinators]) as probe:
-            peaks = watch_peak_memory(directory / "out" / "cluster.json", probe)
+            while probe.poll() is None:  # It exits at the seal.
+                monitor.sample_memory()
+                monitor.sample_files()
+                time.sleep(0.2)
         check_answer(cluster.wait(), directory / "out" / "model", key_count, job.clock_count)
-    rates = compute_rates(directory, phases)
-    print(f"exact; peak server memory {sum(peaks['server']) / REPLICA_COUNT / key_count:.1f} bytes "
-          f"per key and replica; peak worker memory {max(peaks['worker']) / 1e6:.0f} MB")
+    times = compute_phase_times(directory, phases)
+    rates = {phase: phases[phase] * KEYS_PER_CLOCK / (end_time - start_time)
+             for phase, (start_time, end_time) in times.items()}
+    server_bytes = sum(monitor.peak_memory["server"].values())
+    print(f"exact; peak server memory {server_bytes / REPLICA_COUNT / key_count:.1f} bytes per key "
+          f"and replica; peak worker memory {max(monitor.peak_memory['worker'].values()) / 1e6:.0f}"
+          f" MB; peak disk use {monitor.peak_disk_bytes / 1e9:.1f} GB")
+    print("GB of checkpoints finished:",
+          ", ".join(f"{phase} {monitor.count_checkpoint_bytes(*interval) / 1e9:.1f}"
+                    for phase, interval in times.items()))
     print("M keys/s:", ", ".join(f"{phase} {rate / 1e6:.1f}" for phase, rate in rates.items()),
           flush=True)
     return rates
@@ -105,7 +135,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
                          worker_count=12, server_count=4)
     parser.add_argument("--keys", type=int, nargs=2, default=[15_000_000, 400_000_000],
                         help="the two table sizes")
-    parser.add_argument("--phase-clocks", type=int, default=300,
+    parser.add_argument("--phase-clocks", type=int, default=1100,
                         help=f"length of each measured phase, in clocks of {KEYS_PER_CLOCK} keys")
     return parser.parse_known_args()
 
