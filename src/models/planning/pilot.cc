@@ -7,6 +7,7 @@
 
 #include "base/background_threads.h"
 #include "base/hash.h"
+#include "models/planning/small_job.h"
 #include "models/training/gradient.h"
 #include "protocol/update_rules.h"
 
@@ -16,7 +17,7 @@ namespace {
 // Candidate i multiplies the rate by 2^(i + kMinExponent).
 constexpr int kMinExponent = -2;
 constexpr int kCandidateCount = 7;
-constexpr size_t kRowsPerUnit = 128;
+constexpr double kMaxRowsPerUnit = 128;
 
 using Losses = std::array<double, kCandidateCount>;
 
@@ -62,12 +63,13 @@ UnitExamples make_unit(const SampledRows& sample, std::span<const uint32_t> rows
   return unit;
 }
 
-std::vector<UnitExamples> make_units(const SampledRows& sample, bool is_grouped_by_label) {
+std::vector<UnitExamples> make_units(const SampledRows& sample, bool is_grouped_by_label,
+                                     size_t rows_per_unit) {
   const std::vector<uint32_t> rows = order_rows(sample, is_grouped_by_label);
   std::vector<uint32_t> unit_indexes(sample.key_count);
   std::vector<UnitExamples> units;
-  for (size_t first_row = 0; first_row < rows.size(); first_row += kRowsPerUnit) {
-    const size_t row_count = std::min(kRowsPerUnit, rows.size() - first_row);
+  for (size_t first_row = 0; first_row < rows.size(); first_row += rows_per_unit) {
+    const size_t row_count = std::min(rows_per_unit, rows.size() - first_row);
     units.push_back(make_unit(sample, std::span(rows).subspan(first_row, row_count), unit_indexes));
   }
   return units;
@@ -131,20 +133,26 @@ double locate_minimum(const Losses& losses) {
 // pilot has no delay, so an increase needs more evidence where delay does more harm.
 double compute_prior_loss(const SampledRows& sample, const InputProfile& profile, double exponent) {
   constexpr double kLossTimesRowCount = 32768;
+  constexpr double kMaxLoss = 4;
   const double sensitivity =
       std::max({std::pow(profile.redundancy, 1.5), get_coupling_sensitivity(profile),
                 get_drift_sensitivity(profile)});
-  return (exponent > 0 ? sensitivity : 1) * kLossTimesRowCount / sample.get_row_count() * exponent *
-         exponent;
+  const double loss = std::min(kLossTimesRowCount / sample.get_row_count(), kMaxLoss);
+  return (exponent > 0 ? sensitivity : 1) * loss * exponent * exponent;
 }
 
 // The pilot underestimates large rates and those for long rows, because most keys recur only in
-// the full input. Small increases are ignored. See journal/fitting-the-input.md.
-double extrapolate_exponent(double exponent, const InputProfile& profile, pb::ModelKind kind) {
+// an input that is much larger than the sample. Small increases are ignored. See
+// journal/fitting-the-input.md.
+double extrapolate_exponent(double exponent, double input_to_sample_ratio,
+                            const InputProfile& profile, pb::ModelKind kind) {
   constexpr double kIncreaseSlope = 1.4;
   constexpr double kIncreaseMargin = 0.35;
   constexpr double kLongRowExponent = 0.8;
-  if (exponent > 0) exponent = std::max(kIncreaseSlope * exponent - kIncreaseMargin, 0.0);
+  constexpr double kFullSlopeRatio = 16;
+  const double slope =
+      std::lerp(1.0, kIncreaseSlope, std::min(input_to_sample_ratio / kFullSlopeRatio, 1.0));
+  if (exponent > 0) exponent = std::max(slope * exponent - kIncreaseMargin, 0.0);
   const double long_row_fraction = kind == pb::MODEL_LR ? profile.long_row_feature_fraction : 0;
   return exponent + kLongRowExponent * long_row_fraction;
 }
@@ -160,7 +168,10 @@ PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb
   table.clear_admission_count();
   pb::JobSpec spec;
   *spec.add_tables() = std::move(table);
-  const std::vector<UnitExamples> units = make_units(sample, profile.is_grouped_by_label);
+  const double input_row_count = workload.manifest().estimated_row_count();
+  const std::vector<UnitExamples> units =
+      make_units(sample, profile.is_grouped_by_label,
+                 std::min(get_unit_size_limit(input_row_count), kMaxRowsPerUnit));
   Losses losses;
   BackgroundThreads().run_in_parallel(kCandidateCount, kCandidateCount, [&](size_t candidate) {
     const double exponent = kMinExponent + static_cast<double>(candidate);
@@ -169,7 +180,8 @@ PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb
         compute_prior_loss(sample, profile, exponent);
   });
   const double sample_exponent = kMinExponent + locate_minimum(losses);
-  const float exponent = extrapolate_exponent(sample_exponent, profile, workload.model().kind());
+  const float exponent = extrapolate_exponent(
+      sample_exponent, input_row_count / sample.get_row_count(), profile, workload.model().kind());
   return {.rate_multiplier = std::exp2(exponent),
           .sample_rate_multiplier = static_cast<float>(std::exp2(sample_exponent)),
           .loss = std::ranges::min(losses)};

@@ -20,6 +20,9 @@ constexpr int64_t kDefaultClockCount = 100;
 constexpr uint64_t kDefaultKeyCount = 1'000'000;
 constexpr uint32_t kDefaultKeysPerUnit = 1000;
 constexpr uint32_t kDefaultFactorCount = 16;
+constexpr size_t kRowsPerProbe = 128;
+// The pilot run can judge a rate for rare keys only if they recur in its sample.
+constexpr size_t kRareValueRowsPerProbe = 1024;
 
 // Rounds up to a multiple of the server count, so that every server starts with the same load.
 uint32_t choose_shard_count(uint32_t server_count) {
@@ -72,8 +75,11 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), make_manifest(input, scratch_directory));
   InputProfile profile;
   if (is_predictive(kind)) {
-    ASSIGN_OR_RETURN(const SampledRows sample, sample_rows(workload.manifest()));
+    ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), kRowsPerProbe));
     profile = profile_input(sample, input.label_type);
+    if (has_rare_values(profile.values)) {
+      ASSIGN_OR_RETURN(sample, sample_rows(workload.manifest(), kRareValueRowsPerProbe));
+    }
     ASSIGN_OR_RETURN(*spec.add_tables(), plan_table(options, sample, profile, workload));
   }
   return plan_units(options, profile, workload, spec);

@@ -4,11 +4,14 @@
 #include <cmath>
 
 #include "models/planning/pilot.h"
+#include "models/planning/small_job.h"
 #include "models/workload.h"
 #include "protocol/table_spec.h"
 
 namespace spotps {
 namespace {
+
+constexpr double kMinPlainRowLength = 32;
 
 struct GroupDefaults {
   float learning_rate = 0;
@@ -55,7 +58,6 @@ struct GroupAdjustments {
 // The steps of a row's keys add up in its score. k copies of a feature, or k times as many
 // features, carry only sqrt(k) times the signal.
 float choose_rate_multiplier(const InputProfile& profile, const pb::Workload& workload) {
-  constexpr double kMinPlainRowLength = 32;
   constexpr double kMaxPlainRowLength = 64;
   const double length_ratio = std::max(profile.median_row_length / kMaxPlainRowLength, 1.0);
   const double long_row_multiplier = std::max(1 - profile.long_row_feature_fraction,
@@ -108,13 +110,20 @@ bool should_center_principal_component(pb::ModelKind kind, const ValueProfile& v
 }
 
 // What the input changes in one column group only.
-ModelDefaults adapt_defaults(pb::ModelKind kind, const InputProfile& profile) {
+ModelDefaults adapt_defaults(pb::ModelKind kind, const InputProfile& profile,
+                             double mean_row_length) {
   ModelDefaults defaults = get_model_defaults(kind);
   // A row's pairs grow with the square of its length, so factors need a further reduction.
   constexpr float kMaxFullFactorRateRowLength = 40;
   defaults.factors.learning_rate /=
       std::max(profile.median_row_length / kMaxFullFactorRateRowLength, 1.0F);
   defaults.factors.learning_rate *= 1 - profile.long_row_feature_fraction / 2;
+  // The square of a factor's gradient is proportional to the row's length.
+  if (kind == pb::MODEL_FM) {
+    constexpr double kMinRowLength = 4;
+    defaults.factors.initial_accumulator *=
+        std::clamp(mean_row_length, kMinRowLength, kMinPlainRowLength) / kMinPlainRowLength;
+  }
   // Redundancy reduces every rate, which alone would leave the other keys' factors too slow.
   defaults.factors.learning_rate *= std::pow(profile.redundancy, 0.1);
   defaults.factors.initial_accumulator *= std::sqrt(profile.redundancy);
@@ -132,7 +141,8 @@ ModelDefaults adapt_defaults(pb::ModelKind kind, const InputProfile& profile) {
 
 void add_column_groups(const JobOptions& options, const InputProfile& profile,
                        const pb::Workload& workload, pb::TableSpec& table) {
-  const ModelDefaults defaults = adapt_defaults(workload.model().kind(), profile);
+  const ModelDefaults defaults =
+      adapt_defaults(workload.model().kind(), profile, workload.manifest().mean_feature_count());
   const GroupAdjustments adjustments =
       choose_adjustments(options, profile, workload, defaults, table.optimizer());
   const float scale = workload.model().kind() == pb::MODEL_MF ? profile.label_stddev : 1;
@@ -158,48 +168,57 @@ void multiply_learning_rates(const JobOptions& options, float multiplier, pb::Ta
   factors.set_learning_rate(factors.learning_rate() * std::sqrt(std::max(multiplier, 1.0F)));
 }
 
-// Changes the value scale of the workload and of one column group to the large magnitude.
-void use_large_magnitude(const ValueProfile& values, pb::ColumnGroup& group,
-                         pb::Workload& workload) {
+// Changes the value scale from the typical magnitude to the large one.
+void use_large_magnitude(const ValueProfile& values, pb::TableSpec& table, pb::Workload& workload) {
   const float ratio = values.large_magnitude / values.typical_magnitude;
-  group.set_initial_accumulator(group.initial_accumulator() * ratio * ratio);
+  for (pb::ColumnGroup& group : *table.mutable_column_groups()) {
+    group.set_initial_accumulator(group.initial_accumulator() * ratio * ratio);
+  }
   workload.mutable_training()->set_value_scale(values.large_magnitude);
 }
 
 // A rare key's magnitude in a unit is a single value, and scaling that down would give its most
-// informative occurrences the smallest steps. The sample shows little more than such keys' first
-// steps, of size learning_rate / sqrt(initial_accumulator). The multipliers about keep those, and
-// lengthen the later ones. See journal/fitting-the-input.md.
+// informative occurrences the smallest steps. Its steps also have to stay near their first size,
+// learning_rate / sqrt(initial_accumulator), for hundreds of occurrences. The sample is large
+// enough to need no extrapolation. See journal/fitting-the-input.md.
 void apply_rare_value_pilot(const JobOptions& options, const SampledRows& sample,
                             const InputProfile& profile, pb::TableSpec& table,
                             pb::Workload& workload) {
-  constexpr float kRateMultiplier = 2.2F;
-  constexpr float kAccumulatorMultiplier = 3;
+  constexpr float kValueScaleMultiplier = 2;
+  constexpr float kGradientScaleMultiplier = 2.5F;
+  constexpr float kFactorRateMultiplier = 1.5F;
+  // A stronger fit by the row length keeps the frequent keys from converging.
+  constexpr float kLengthCentering = 0.5F;
+  // A rate above the best one costs more than a rate below it.
+  constexpr float kRateSafetyFactor = 0.9F;
+  const ValueProfile& values = profile.values;
+  workload.mutable_training()->set_value_scale(kValueScaleMultiplier * values.large_magnitude);
+  workload.mutable_training()->set_length_centering(kLengthCentering);
+  const float ratio = kGradientScaleMultiplier * values.large_magnitude / values.typical_magnitude;
   pb::ColumnGroup& weights = *table.mutable_column_groups(0);
-  use_large_magnitude(profile.values, weights, workload);
+  weights.set_learning_rate(weights.learning_rate() * ratio);
+  weights.set_initial_accumulator(weights.initial_accumulator() * ratio * ratio);
+  if (workload.model().factor_count() > 0) {
+    pb::ColumnGroup& factors = *table.mutable_column_groups(1);
+    factors.set_learning_rate(factors.learning_rate() * kFactorRateMultiplier);
+  }
   const PilotResult result = run_pilot(sample, profile, table, workload);
-  multiply_learning_rates(options, kRateMultiplier * result.sample_rate_multiplier, table);
-  weights.set_initial_accumulator(kAccumulatorMultiplier * weights.initial_accumulator());
+  multiply_learning_rates(options, kRateSafetyFactor * result.sample_rate_multiplier, table);
 }
 
 // Scaling every key down to the typical magnitude suits columns in different units. Where a large
 // value means more evidence, as in TF-IDF, only outliers should be scaled. The pilot tries both.
 void apply_pilot(const JobOptions& options, const SampledRows& sample, const InputProfile& profile,
                  pb::TableSpec& table, pb::Workload& workload) {
-  constexpr float kMinScaleRatio = 1.5;
-  constexpr double kMinRareValueFraction = 0.2;
   const ValueProfile& values = profile.values;
-  const bool has_two_scales = values.large_magnitude >= kMinScaleRatio * values.typical_magnitude;
-  if (has_two_scales && values.rare_value_fraction >= kMinRareValueFraction) {
+  if (has_rare_values(values)) {
     return apply_rare_value_pilot(options, sample, profile, table, workload);
   }
   PilotResult result = run_pilot(sample, profile, table, workload);
-  if (has_two_scales) {
+  if (has_varying_magnitudes(values)) {
     pb::TableSpec other_table = table;
     pb::Workload other_workload = workload;
-    for (pb::ColumnGroup& group : *other_table.mutable_column_groups()) {
-      use_large_magnitude(values, group, other_workload);
-    }
+    use_large_magnitude(values, other_table, other_workload);
     const PilotResult other_result = run_pilot(sample, profile, other_table, other_workload);
     if (other_result.loss < result.loss) {
       result = other_result;
@@ -218,6 +237,7 @@ pb::TrainingSettings plan_training(const JobOptions& options, const InputProfile
   training.set_label_mean(profile.label_mean);
   training.set_label_stddev(profile.label_stddev);
   training.set_centering(defaults.centering);
+  training.set_factor_centering(defaults.centering);
   training.set_factor_decay(options.factor_decay.value_or(defaults.factor_decay));
   training.set_averages_gradients(optimizer == pb::OPTIMIZER_SGD);
   training.set_value_scale(profile.values.typical_magnitude);
@@ -270,9 +290,9 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const SampledRows& s
   table.set_expiry_run_count(options.expiry_run_count.value_or(0));
   add_column_groups(options, profile, workload, table);
   RETURN_IF_ERROR(validate_table_spec(table));
-  if (!has_ratings && is_damped(optimizer) && !options.learning_rate) {
-    apply_pilot(options, sample, profile, table, workload);
-  }
+  if (has_ratings || !is_damped(optimizer)) return table;
+  adapt_to_small_job(options, profile, table, workload);
+  if (!options.learning_rate) apply_pilot(options, sample, profile, table, workload);
   return table;
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "models/input_sample.h"
+#include "models/planning/small_job.h"
 #include "models/training/unit_examples.h"
 
 namespace spotps {
@@ -16,8 +17,6 @@ constexpr double kMaxPlannedRowCount = 16384;
 constexpr double kMaxPlannedFeatureCount = 1 << 20;
 constexpr double kMaxPlannedValueCount = 1 << 22;  // Features times the dimension.
 constexpr double kRampStartRowCount = 256;
-constexpr double kMinRowCount = 16;
-constexpr double kMinUnitCount = 400;
 constexpr uint32_t kDefaultFactorizationEpochCount = 20;
 
 // Rows in a unit, at the start of the ramp and after it.
@@ -62,8 +61,7 @@ UnitSizes choose_unit_sizes(const JobOptions& options, const InputProfile& profi
                             const pb::Workload& workload, double total_row_count,
                             double clock_row_count, uint32_t partition_count) {
   const double max_row_count = options.unit_size.value_or(get_max_row_count(workload));
-  const double max_small_row_count =
-      std::min(std::max(total_row_count / kMinUnitCount, kMinRowCount), max_row_count);
+  const double max_small_row_count = std::min(get_unit_size_limit(total_row_count), max_row_count);
   const double min_row_count =
       std::min(get_min_full_row_count(workload.model(), profile), max_small_row_count);
   const double full_row_count = options.unit_size.value_or(

@@ -6,8 +6,6 @@
 namespace spotps {
 namespace {
 
-constexpr size_t kRowsPerProbe = 128;
-
 void append_probe(const ExampleBatch& probe, KeyIndexer& indexer, SampledRows& sample) {
   if (probe.get_row_count() == 0) return;
   const size_t first_feature = sample.key_indexes.size();
@@ -27,11 +25,11 @@ void append_probe(const ExampleBatch& probe, KeyIndexer& indexer, SampledRows& s
 
 }  // namespace
 
-Result<SampledRows> sample_rows(const pb::Manifest& manifest) {
+Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe) {
   SampledRows sample;
   KeyIndexer indexer;
   RETURN_IF_ERROR(
-      read_probes(manifest, {0, manifest.position_count()}, kSampleProbeCount, kRowsPerProbe,
+      read_probes(manifest, {0, manifest.position_count()}, kSampleProbeCount, rows_per_probe,
                   [&](const ExampleBatch& probe) { append_probe(probe, indexer, sample); }));
   sample.key_count = indexer.get_distinct_keys().size();
   return sample;

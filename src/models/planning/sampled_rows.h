@@ -27,6 +27,7 @@ struct SampledRows {
   }
 };
 
-Result<SampledRows> sample_rows(const pb::Manifest& manifest);
+// Reads kSampleProbeCount probes. Very long rows lower rows_per_probe, as in read_probes.
+Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe);
 
 }  // namespace spotps

@@ -81,6 +81,16 @@ double estimate_coupling(const SampledRows& sample, const ArrayXd& square_scales
 
 }  // namespace
 
+bool has_varying_magnitudes(const ValueProfile& profile) {
+  constexpr double kMinMagnitudeRatio = 1.5;
+  return profile.large_magnitude >= kMinMagnitudeRatio * profile.typical_magnitude;
+}
+
+bool has_rare_values(const ValueProfile& profile) {
+  constexpr double kMinRareValueFraction = 0.2;
+  return has_varying_magnitudes(profile) && profile.rare_value_fraction >= kMinRareValueFraction;
+}
+
 ValueProfile profile_values(const SampledRows& sample) {
   if (sample.values.empty()) return {};
   const KeyMoments moments = compute_key_moments(sample);

@@ -21,6 +21,12 @@ struct ValueProfile {
   double rare_value_fraction = 0;
 };
 
+// Returns whether large_magnitude is well above typical_magnitude.
+bool has_varying_magnitudes(const ValueProfile& profile);
+
+// Returns whether the magnitudes vary and many of them belong to rare keys, as in TF-IDF vectors.
+bool has_rare_values(const ValueProfile& profile);
+
 ValueProfile profile_values(const SampledRows& sample);
 
 }  // namespace spotps

@@ -23,6 +23,19 @@ SPOTPS_VECTORIZED bool are_updates_in_range(std::span<const float> updates) {
   return out_of_range_count == 0;
 }
 
+enum class ZeroValues { kCount, kSkip };
+
+// Replaces counts with one for each of examples.keys. The intercept occurs in every row.
+void count_occurrences(const UnitExamples& examples, ZeroValues zero_values,
+                       std::vector<float>& counts) {
+  const bool counts_every_value = zero_values == ZeroValues::kCount || examples.values.empty();
+  counts.assign(examples.keys.size(), 0);
+  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
+    counts[examples.key_indexes[offset]] += counts_every_value || examples.values[offset] != 0;
+  }
+  counts.back() = examples.get_row_count();
+}
+
 }  // namespace
 
 GradientComputer::GradientComputer(const pb::JobSpec& spec, const pb::Workload& workload)
@@ -45,6 +58,9 @@ Result<double> GradientComputer::compute_updates(const UnitExamples& examples,
                                                 : compute_logistic_residuals(examples.labels);
   const float factor_decay =
       training_.factor_decay() * ConstArray(residuals_.data(), residuals_.size()).square().mean();
+  if (has_rate_multiplier_ || training_.centers_principal_component()) {
+    count_occurrences(examples, ZeroValues::kSkip, nonzero_counts_);
+  }
   weight_rows_by_length(examples);
   center_residuals(examples);
   write_updates(examples, rows, factor_decay, updates);
@@ -115,7 +131,6 @@ void GradientComputer::weight_rows_by_length(const UnitExamples& examples) {
 // length, and one that is common to all factors in proportion to its factor sums. Those directions
 // have the largest curvature, so delayed updates oscillate along them first.
 void GradientComputer::center_residuals(const UnitExamples& examples) {
-  const float strength = training_.centering();
   if (std::ranges::adjacent_find(row_lengths_, std::not_equal_to()) != row_lengths_.end()) {
     shrink_linear_fit(training_.length_centering(), curvatures_, {row_lengths_.data(), 1, 1},
                       residuals_);
@@ -123,17 +138,17 @@ void GradientComputer::center_residuals(const UnitExamples& examples) {
   if (training_.centers_principal_component()) {
     center_principal_component(examples);
   } else if (factor_count_ > 0) {
-    shrink_linear_fit(strength, curvatures_, {factor_sums_.data(), factor_count_, factor_count_},
-                      residuals_);
+    shrink_linear_fit(training_.factor_centering(), curvatures_,
+                      {factor_sums_.data(), factor_count_, factor_count_}, residuals_);
   }
-  shrink_constant_fit(strength, curvatures_, residuals_);
+  shrink_constant_fit(training_.centering(), curvatures_, residuals_);
 }
 
 // Correlated features of mean 0 move a score in proportion to the row's principal score instead: by
 // that score for the weights, and by its products with the factor sums for the factors.
 void GradientComputer::center_principal_component(const UnitExamples& examples) {
   const float strength = training_.centering();
-  const std::vector<float> principal_scores = estimate_principal_scores(examples);
+  const std::vector<float> principal_scores = estimate_principal_scores(examples, nonzero_counts_);
   if (factor_count_ > 0) {
     const Eigen::ArrayXXf products =
         Eigen::Map<const Eigen::ArrayXXf>(factor_sums_.data(), factor_count_, residuals_.size())
@@ -161,8 +176,8 @@ void GradientComputer::write_updates(const UnitExamples& examples, std::span<con
     update_matrix.row(0) = ConstArray(linear_gradients_.data(), key_count);
   }
   update_matrix(0, key_count - 1) = ConstArray(residuals_.data(), residuals_.size()).sum();
-  if (has_rate_multiplier_ || has_admission_ || training_.averages_gradients()) {
-    count_occurrences(examples);
+  if (has_admission_ || training_.averages_gradients()) {
+    count_occurrences(examples, ZeroValues::kCount, occurrence_counts_);
   }
   const ConstArray counts(occurrence_counts_.data(), occurrence_counts_.size());
   if (training_.averages_gradients()) update_matrix.rowwise() /= counts.transpose();
@@ -207,10 +222,6 @@ void GradientComputer::compute_rate_multipliers(const UnitExamples& examples) {
   rate_multipliers_.assign(key_count, 0);
   add_transposed_product(examples, ValuePower::kSecond, length_ratios_.data(),
                          rate_multipliers_.data());
-  nonzero_counts_ = occurrence_counts_;
-  for (size_t offset = 0; offset < examples.values.size(); ++offset) {
-    if (examples.values[offset] == 0) nonzero_counts_[examples.key_indexes[offset]] -= 1;
-  }
   rate_multipliers_.back() = nonzero_counts_.back();
   Array multipliers(rate_multipliers_.data(), key_count);
   const float squared_scale = training_.value_scale() * training_.value_scale();
@@ -229,14 +240,6 @@ void GradientComputer::compute_expected_accumulators(const UnitExamples& example
                          expected_accumulators_.data());
   Array(expected_accumulators_.data(), examples.keys.size()) *= static_cast<float>(
       kSafetyFactor * initial_example_count_ * residual.square().mean() / curvature.sum());
-}
-
-void GradientComputer::count_occurrences(const UnitExamples& examples) {
-  occurrence_counts_.assign(examples.keys.size(), 0);
-  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
-    occurrence_counts_[examples.key_indexes[offset]] += 1;
-  }
-  occurrence_counts_.back() = examples.get_row_count();
 }
 
 }  // namespace spotps

@@ -33,7 +33,6 @@ class GradientComputer {
                               float decay, std::vector<float>& updates);
   void compute_rate_multipliers(const UnitExamples& examples);
   void compute_expected_accumulators(const UnitExamples& examples);
-  void count_occurrences(const UnitExamples& examples);
 
   pb::ModelKind kind_;
   pb::TrainingSettings training_;

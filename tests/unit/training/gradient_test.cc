@@ -197,7 +197,8 @@ TEST(PrincipalComponentTest, ScoresFollowTheLatentValueDespiteALargeIndependentF
   for (size_t row = 0; row < latent_values.size(); ++row) {
     examples.values[examples.row_offsets[row]] = row % 2 == 0 ? 1e4 : -1e4;
   }
-  const std::vector<float> scores = estimate_principal_scores(examples);
+  const std::vector<float> scores =
+      estimate_principal_scores(examples, std::vector<float>(kKeyCount, latent_values.size()));
   const auto compute_dot_product = [&](const std::vector<float>& values) {
     return std::inner_product(values.begin(), values.end(), latent_values.begin(), 0.0);
   };
@@ -214,6 +215,7 @@ TEST(GradientTest, CenteringShrinksTheUpdateAlongThePrincipalComponent) {
       problem.rows[index] = index / (1 + factor_count) % 2 == 0 ? 0.01F : -0.01F;
     }
     problem.workload.mutable_training()->set_centering(0.9F);
+    problem.workload.mutable_training()->set_factor_centering(0.9F);
     const auto compute_first_key_update = [&](bool centers_principal_component) {
       problem.workload.mutable_training()->set_centers_principal_component(
           centers_principal_component);
@@ -224,6 +226,19 @@ TEST(GradientTest, CenteringShrinksTheUpdateAlongThePrincipalComponent) {
     EXPECT_NEAR(compute_first_key_update(true), expected_update, 0.5 * std::abs(expected_update))
         << factor_count;
   }
+}
+
+TEST(GradientTest, FactorCenteringShrinksTheUpdateAlongTheFactorSums) {
+  GradientProblem problem(pb::MODEL_FM, 1, true);
+  problem.examples = make_correlated_examples(make_latent_values());
+  std::ranges::fill(problem.rows, 0);
+  problem.rows[1] = 0.01F;  // A row's factor sum is then proportional to the first key's value.
+  problem.workload.mutable_training()->set_centering(1);
+  ASSERT_TRUE(problem.compute_updates().ok());
+  const float full_update = problem.updates[0];
+  problem.workload.mutable_training()->set_factor_centering(0.3F);
+  ASSERT_TRUE(problem.compute_updates().ok());
+  EXPECT_NEAR(problem.updates[0] / full_update, 0.7, 0.01);
 }
 
 TEST(GradientTest, UnitWithoutAPrincipalComponentKeepsItsUpdate) {

@@ -80,6 +80,36 @@ TEST(PlanJobTest, DuplicateFieldsLowerTheLearningRate) {
   EXPECT_NEAR(get_learning_rate("rows=1e6,duplicate_fields=26"), 0.025, 0.005);
 }
 
+TEST(PlanJobTest, OnlySmallJobsWithDampingHaveWeakerCentering) {
+  const struct {
+    const char* parameters;
+    JobOptions options;
+    float expected_centering;
+    float expected_factor_centering;
+  } test_cases[] = {{"rows=2000", {.model = "fm"}, 0.75F, 0.3F},
+                    {"rows=2e5", {.model = "fm"}, 0.825F, 0.6F},
+                    {"rows=4e5", {.model = "fm"}, 0.9F, 0.9F},
+                    {"rows=2e5", {.model = "fm", .epoch_count = 2}, 0.9F, 0.9F},
+                    {"rows=2000", {.model = "fm", .optimizer = "adagrad"}, 0.9F, 0.9F},
+                    {"rows=2000,ratings=1", {.model = "mf"}, 0.5F, 0.5F}};
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.parameters);
+    const Plan plan = make_plan(test_case.parameters, test_case.options);
+    const pb::TrainingSettings& training = plan.workload.training();
+    EXPECT_NEAR(training.centering(), test_case.expected_centering, 0.005);
+    EXPECT_NEAR(training.factor_centering(), test_case.expected_factor_centering, 0.005);
+  }
+}
+
+TEST(PlanJobTest, SmallJobRaisesOnlyTheDefaultRateOfDuplicateFields) {
+  const auto plan_rate = [](const std::string& rows, const JobOptions& options) {
+    const Plan plan = make_plan("duplicate_fields=26," + rows, options);
+    return plan.spec.tables(0).column_groups(0).learning_rate();
+  };
+  EXPECT_GT(plan_rate("rows=2e4", {}), 1.3 * plan_rate("rows=1e7", {}));
+  EXPECT_EQ(plan_rate("rows=2e4", {.learning_rate = 0.03F}), 0.03F);
+}
+
 TEST(PlanJobTest, LateKeysIncreaseTheClockCount) {
   const auto get_clock_count = [](const char* parameters) {
     return make_plan(parameters, {.worker_count = 800}).spec.clock_count();

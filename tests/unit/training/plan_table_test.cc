@@ -9,6 +9,7 @@ namespace spotps {
 namespace {
 
 constexpr uint32_t kRowCount = 8192;
+constexpr uint64_t kLargeInputRowCount = 10'000'000;
 constexpr uint32_t kFieldCount = 32;
 
 struct SampleOptions {
@@ -49,17 +50,23 @@ SampledRows make_sample(const SampleOptions& options) {
   return sample;
 }
 
-float plan_learning_rate(const SampledRows& sample, const JobOptions& options = {}) {
+pb::Workload make_workload(uint64_t input_row_count) {
   pb::Workload workload;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
   workload.mutable_manifest()->set_mean_feature_count(kFieldCount);
+  workload.mutable_manifest()->set_estimated_row_count(input_row_count);
+  return workload;
+}
+
+float plan_learning_rate(const SampledRows& sample, const JobOptions& options = {},
+                         uint64_t input_row_count = kLargeInputRowCount) {
+  pb::Workload workload = make_workload(input_row_count);
   const InputProfile profile = profile_input(sample, pb::LABEL_BINARY);
   return plan_table(options, sample, profile, workload)->column_groups(0).learning_rate();
 }
 
 pb::TrainingSettings plan_training_settings(const SampledRows& sample) {
-  pb::Workload workload;
-  workload.mutable_model()->set_kind(pb::MODEL_LR);
+  pb::Workload workload = make_workload(kLargeInputRowCount);
   EXPECT_TRUE(plan_table({}, sample, profile_input(sample, pb::LABEL_BINARY), workload).ok());
   return workload.training();
 }
@@ -69,6 +76,13 @@ TEST(PlanTableTest, LearningRateFollowsTheStrengthOfTheSignal) {
   EXPECT_NEAR(rate, 0.12, 0.05);
   EXPECT_GT(plan_learning_rate(make_sample({.logit_stddev = 6})), 2 * rate);
   EXPECT_LT(plan_learning_rate(make_sample({.logit_stddev = 0.2F})), rate / 2);
+}
+
+TEST(PlanTableTest, RateIncreaseIsExtrapolatedOnlyToALargerInput) {
+  const SampledRows sample = make_sample({.logit_stddev = 6});
+  const float rate = plan_learning_rate(sample, {}, kRowCount);
+  EXPECT_GT(rate, 1.5 * plan_learning_rate(make_sample({}), {}, kRowCount));
+  EXPECT_GT(plan_learning_rate(sample), 1.25 * rate);
 }
 
 TEST(PlanTableTest, LearningRateCancelsTheScaleOfSmallValues) {
@@ -85,15 +99,18 @@ TEST(PlanTableTest, RepeatedNeighbouringRowsDoNotRaiseTheLearningRate) {
 
 TEST(PlanTableTest, ValuesAreScaledLessIfTheirMagnitudeCarriesSignal) {
   const SampledRows sample = make_sample(
-      {.cardinality = 500, .logit_stddev = 4, .scale = 0.1F, .mean = 0, .noise_stddev = 1});
+      {.cardinality = 200, .logit_stddev = 4, .scale = 0.1F, .mean = 0, .noise_stddev = 1});
   EXPECT_NEAR(profile_input(sample, pb::LABEL_BINARY).values.typical_magnitude, 0.1, 0.01);
+  ASSERT_FALSE(has_rare_values(profile_values(sample)));
   EXPECT_NEAR(plan_training_settings(sample).value_scale(), 0.196, 0.01);
 }
 
 TEST(PlanTableTest, RareValuesAreScaledLessEvenWithoutSignalInTheSample) {
   const SampledRows sample = make_sample(
       {.cardinality = 2000, .logit_stddev = 0, .scale = 0.1F, .mean = 0, .noise_stddev = 1});
-  EXPECT_NEAR(plan_training_settings(sample).value_scale(), 0.196, 0.01);
+  const pb::TrainingSettings training = plan_training_settings(sample);
+  EXPECT_NEAR(training.value_scale(), 2 * 0.196, 0.01);
+  EXPECT_LT(training.length_centering(), training.centering());
 }
 
 TEST(PlanTableTest, PrincipalComponentIsCenteredOnlyIfTheMeansDoNotExplainTheCoupling) {

@@ -1,0 +1,69 @@
+#include "models/planning/small_job.h"
+
+#include <algorithm>
+#include <cmath>
+
+// Each adjustment parameter runs from 0 (none) to 1 (full). journal/small-inputs.md has the
+// measurements behind the constants.
+
+namespace spotps {
+namespace {
+
+// Centring slows the intercept and the frequent keys, and a small job ends before they converge.
+// Features that move together oscillate without it, even with 2 units in flight.
+void weaken_centering(const InputProfile& profile, float adjustment,
+                      pb::TrainingSettings& training) {
+  constexpr float kMinCentering = 0.75F;
+  constexpr double kMaxCoupling = 4;
+  if (profile.values.coupling > kMaxCoupling) return;
+  training.set_centering(std::lerp(training.centering(), kMinCentering, adjustment));
+  training.set_length_centering(std::lerp(training.length_centering(), kMinCentering, adjustment));
+}
+
+// In a unit with few rows per factor, the fit by the factor sums absorbs much of the signal. The
+// pairwise terms remain mostly unlearnt and act as noise, so the weights take shorter first steps.
+void adapt_factorization_machine(const InputProfile& profile, float adjustment,
+                                 pb::ColumnGroup& linear_group, pb::TrainingSettings& training) {
+  constexpr float kMinFactorCentering = 0.3F;
+  constexpr float kMaxAccumulatorMultiplier = 2.5F;
+  adjustment /= std::pow(get_coupling_sensitivity(profile), 2);
+  training.set_factor_centering(
+      std::lerp(training.factor_centering(), kMinFactorCentering, adjustment));
+  linear_group.set_initial_accumulator(linear_group.initial_accumulator() *
+                                       std::lerp(1.0F, kMaxAccumulatorMultiplier, adjustment));
+}
+
+// The rate that redundant features tolerate in a long job is too low for a short one.
+void raise_redundant_feature_rate(const InputProfile& profile, float adjustment,
+                                  pb::ColumnGroup& linear_group) {
+  constexpr double kMaxRateMultiplier = 1.75;
+  const double multiplier = std::min(std::sqrt(profile.redundancy), kMaxRateMultiplier);
+  linear_group.set_learning_rate(linear_group.learning_rate() * std::pow(multiplier, adjustment));
+}
+
+}  // namespace
+
+double get_unit_size_limit(double total_row_count) {
+  constexpr double kMinRowCount = 16;
+  constexpr double kMinUnitCount = 400;
+  return std::max(total_row_count / kMinUnitCount, kMinRowCount);
+}
+
+void adapt_to_small_job(const JobOptions& options, const InputProfile& profile,
+                        pb::TableSpec& table, pb::Workload& workload) {
+  constexpr double kMaxRowCount = 400'000;
+  const double total_row_count = static_cast<double>(workload.manifest().estimated_row_count()) *
+                                 options.epoch_count.value_or(1);
+  if (total_row_count >= kMaxRowCount) return;
+  const float adjustment = 1 - total_row_count / kMaxRowCount;
+  pb::ColumnGroup& linear_group = *table.mutable_column_groups(0);
+  weaken_centering(profile, adjustment, *workload.mutable_training());
+  if (workload.model().kind() == pb::MODEL_FM) {
+    adapt_factorization_machine(profile, adjustment, linear_group, *workload.mutable_training());
+  }
+  if (!options.learning_rate && !has_rare_values(profile.values)) {
+    raise_redundant_feature_rate(profile, adjustment, linear_group);
+  }
+}
+
+}  // namespace spotps

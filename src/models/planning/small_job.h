@@ -1,0 +1,17 @@
+#pragma once
+
+#include "models/planning/input_profile.h"
+#include "models/planning/plan_job.h"
+#include "models/workload.h"
+
+namespace spotps {
+
+// Returns the limit on a unit's row count that gives a small job enough units.
+double get_unit_size_limit(double total_row_count);
+
+// The defaults of lr and fm suit large units and long delays. This adjusts them for a job that has
+// neither: fully for the smallest one, and not at all from 400,000 rows on.
+void adapt_to_small_job(const JobOptions& options, const InputProfile& profile,
+                        pb::TableSpec& table, pb::Workload& workload);
+
+}  // namespace spotps
