@@ -18,4 +18,5 @@ during training, is the only one whose count fits that.
 In the last run, a server that shared its 8 GiB with an etcd member stopped with "No space left on device",
 50 s after it had taken on replicas of the destroyed machine. The job continued without it. With `R` about
 0.7 GB, the documented `6R + 3 GiB` is about 7.3 GB, so the disk had almost no margin and none for etcd. We did
-not record what filled it, so whether the server kept to that bound is not established.
+not record what filled it, so whether the server kept to that bound is not established. Experiments
+afterwards showed that the bound failed during a long catch-up: [disk-space.md](disk-space.md).

@@ -101,3 +101,23 @@ of dependent scatters (0.44 ns each) ruled that out.
 
 Timing variants on different cores had first suggested a gain of 15 to 25% for the fused loop. The cores
 of this machine differ by 40% from one second to the next.
+
+## Probing without a copy
+
+`594c74c` compares a bucket where it is, with SSE2, at a prefetch distance of 128, and probes overflow
+windows without branching on their contents. Zen 5, 7M keys, slices of 700, ns per key, medians of eight
+alternating runs; two copies of one binary differed by 3%:
+
+| | Insert | Update, uniform | Read, uniform | Update, Zipf | Read, Zipf |
+|---|---|---|---|---|---|
+| Before | 46.5 | 13.8 | 14.0 | 10.9 | 10.7 |
+| After | 43.6 | 12.6 | 13.1 | 9.8 | 10.2 |
+
+We expected three times that gain: a table of 100,000 keys still costs 7 to 8 ns.
+
+## Deleted prefetches
+
+GCC 12 treats a function or lambda that only calls `__builtin_prefetch` as free of side effects, and
+deletes its calls. The snapshot scan of wide rows had no prefetch instruction in the binary.
+`prefetch_line` adds an empty `asm volatile`. With the prefetches, and with slots compacted without
+branches, the scan went from 61-70 to 30 ns per row at dimension 16, and from 7.8 to 5.0 at dimension 1.
