@@ -91,7 +91,7 @@ constexpr auto kBitPositions = [] {
 // Prefetches the byte_count bytes that follow the next byte_count. They need not be allocated.
 inline void prefetch_next_output(const void* output, size_t byte_count) {
   for (size_t offset = byte_count; offset < 2 * byte_count; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(output) + offset, /*rw=*/1);
+    prefetch_line(static_cast<const char*>(output) + offset);
   }
 }
 
@@ -108,7 +108,7 @@ inline void prefetch_next_output(const void* output, size_t byte_count) {
   uint64_t slots[kBlockSize];
 #pragma GCC unroll 8
   for (size_t offset = 0; offset < keys.size(); ++offset) {
-    __builtin_prefetch(table.slots + home_slots[offset + kBlockSize]);
+    prefetch_line(table.slots + home_slots[offset + kBlockSize]);
     slots[offset] = table.slots[home_slots[offset]];
   }
   uint8_t is_empty[kBlockSize] = {};
@@ -148,7 +148,7 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
   compute_probes(table, keys, home_slots, tags);
   std::fill_n(home_slots + keys.size(), kBlockSize, 0);
   for (size_t offset = 0; offset < kBlockSize; ++offset) {
-    __builtin_prefetch(table.slots + home_slots[offset]);
+    prefetch_line(table.slots + home_slots[offset]);
   }
   for (size_t begin = 0; begin < keys.size(); begin += kBlockSize) {
     key_count =

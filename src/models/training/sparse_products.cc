@@ -55,7 +55,7 @@ SPOTPS_INLINE inline size_t start_row(const UnitExamples& examples, size_t row) 
   const size_t end = examples.row_offsets[row + 1];
   for (size_t offset = examples.row_offsets[row]; offset < end;
        offset += kCacheLineBytes / sizeof(uint32_t)) {
-    __builtin_prefetch(examples.key_indexes.data() + offset + kPrefetchDistance);
+    prefetch_line(examples.key_indexes.data() + offset + kPrefetchDistance);
   }
   return end;
 }
@@ -66,9 +66,8 @@ SPOTPS_INLINE inline void prefetch_factors(std::span<const uint32_t> key_indexes
                                            const float* factors, size_t stride) {
   constexpr size_t kPrefetchDistance = 128;
   factors += key_indexes[std::min(offset + kPrefetchDistance, key_indexes.size() - 1)] * stride;
-  __builtin_prefetch(factors - 1);
-  __builtin_prefetch(reinterpret_cast<const float*>(Block::view(factors) + Block::kVectorCount) -
-                     1);
+  prefetch_line(factors - 1);
+  prefetch_line(reinterpret_cast<const float*>(Block::view(factors) + Block::kVectorCount) - 1);
 }
 
 }  // namespace
