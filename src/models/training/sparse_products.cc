@@ -183,17 +183,22 @@ void add_factor_gradients(const UnitExamples& examples, const float* residuals,
 SPOTPS_VECTORIZED
 void subtract_self_terms(std::span<const float> self_scales, KeyRows<const float> parameters,
                          float scale, KeyRows<float> gradients) {
+  constexpr size_t kPrefetchDistance = 48;
   for (size_t key = 0; key < self_scales.size(); ++key) {
     const float self_scale = self_scales[key];
     const float* const factors = parameters.elements + key * parameters.stride + 1;
     float* const factor_gradients = gradients.elements + key * gradients.stride + 1;
-    iterate_over_blocks(
-        parameters.factor_count, [=]<typename Block>(size_t factor, Block) SPOTPS_INLINE {
-          for (size_t index = 0; index < Block::kVectorCount; ++index) {
-            typename Block::Vector& gradient = Block::view(factor_gradients + factor)[index];
-            gradient = scale * (gradient - self_scale * Block::view(factors + factor)[index]);
-          }
-        });
+    iterate_over_blocks(parameters.factor_count, [=]<typename Block>(size_t factor,
+                                                                     Block) SPOTPS_INLINE {
+      for (size_t index = 0; index < Block::kVectorCount; ++index) {
+        prefetch_line(Block::view(factors + kPrefetchDistance * parameters.stride + factor) +
+                      index);
+        prefetch_line(
+            Block::view(factor_gradients + kPrefetchDistance * gradients.stride + factor) + index);
+        typename Block::Vector& gradient = Block::view(factor_gradients + factor)[index];
+        gradient = scale * (gradient - self_scale * Block::view(factors + factor)[index]);
+      }
+    });
   }
 }
 
