@@ -56,12 +56,14 @@ struct WireValues {
 template <typename Updates>
 inline float compute_mean_square(Updates updates, size_t count) {
   constexpr size_t kLaneCount = 4;
-  float sums[kLaneCount] = {};
+  // With an array and a constant count, GCC extracts each lane and adds scalars.
+  using Lanes [[gnu::vector_size(kLaneCount * sizeof(float))]] = float;
+  Lanes sums = {};
   size_t index = 0;
   for (; index + kLaneCount <= count; index += kLaneCount) {
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      sums[lane] += updates[index + lane] * updates[index + lane];
-    }
+    const Lanes values = {updates[index], updates[index + 1], updates[index + 2],
+                          updates[index + 3]};
+    sums += values * values;
   }
   float sum = (sums[0] + sums[1]) + (sums[2] + sums[3]);
   for (; index < count; ++index) sum += updates[index] * updates[index];

@@ -12,6 +12,9 @@
 namespace spotps {
 namespace {
 
+constexpr size_t kUsualFactorCount = 16;
+constexpr size_t kAdagradBatchSize = 64;
+
 template <size_t kCount>
 using ColumnCount = std::integral_constant<size_t, kCount>;
 
@@ -104,28 +107,42 @@ SPOTPS_VECTORIZED bool are_elements_finite(std::span<const std::byte> bytes) {
   return max_exponent != kExponentMask;
 }
 
-// AdaGrad on rows of one value. The step does not depend on the value, so the square roots and
-// divisions form a loop of their own, which vectorizes even though a row may occur repeatedly.
-template <typename Element>
-SPOTPS_VECTORIZED void apply_scalar_adagrad(ColumnGroupParameters group,
-                                            std::span<std::byte* const> rows,
-                                            WireValues<Element> updates, float staleness_fraction) {
-  std::array<float, 128> steps;
-  for (size_t first_index = 0; first_index < rows.size(); first_index += steps.size()) {
-    const size_t size = std::min(steps.size(), rows.size() - first_index);
-    const WireValues<Element> gradients = updates.skip(first_index);
-    const auto get_row = [&](size_t index) {
-      return reinterpret_cast<float*>(rows[first_index + index]);
-    };
-    for (size_t index = 0; index < size; ++index) {
-      steps[index] = get_row(index)[1] += gradients[index] * gradients[index];
-    }
-    for (size_t index = 0; index < size; ++index) {
-      steps[index] = AdagradRule::compute_step_size(group, steps[index], staleness_fraction) *
-                     gradients[index];
-    }
-    for (size_t index = 0; index < size; ++index) get_row(index)[0] -= steps[index];
+// AdaGrad on a group of kCount columns with one accumulator; a row has stride updates. The step
+// does not depend on the values, so the square roots and divisions form a loop of their own, which
+// vectorizes even though a row may occur repeatedly.
+template <size_t kCount, typename Element, typename Stride>
+SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(ColumnGroupParameters group,
+                                                              std::span<std::byte* const> rows,
+                                                              WireValues<Element> updates,
+                                                              Stride stride,
+                                                              float staleness_fraction) {
+  std::array<float, kAdagradBatchSize> steps;
+  const auto get_row = [&](size_t index) { return reinterpret_cast<float*>(rows[index]); };
+  const auto load_gradients = [&](size_t index) {
+    return load_columns<kCount>(updates.skip(index * stride + group.first_column));
+  };
+  for (size_t index = 0; index < rows.size(); ++index) {
+    steps[index] = get_row(index)[group.state_offset] +=
+        compute_mean_square(load_gradients(index), kCount);
   }
+  for (size_t index = 0; index < rows.size(); ++index) {
+    steps[index] = AdagradRule::compute_step_size(group, steps[index], staleness_fraction);
+    if constexpr (kCount == 1) steps[index] *= load_gradients(index)[0];
+  }
+  for (size_t index = 0; index < rows.size(); ++index) {
+    float* const values = get_row(index) + group.first_column;
+    if constexpr (kCount == 1) {
+      *values -= steps[index];
+    } else {
+      SgdRule::apply({.learning_rate = steps[index]}, {.values = values, .column_count = kCount},
+                     load_gradients(index), staleness_fraction);
+    }
+  }
+}
+
+bool has_batched_kernel(const ColumnGroupParameters& group) {
+  return group.column_count == 1 ||
+         (group.shares_accumulator && group.column_count == kUsualFactorCount);
 }
 
 // A group's state is its accumulators, followed with FTRL by its L1 terms.
@@ -169,6 +186,11 @@ class FloatKernel final : public RowKernel {
                      float staleness_fraction) const override {
     const RowLayout layout = get_layout();
     WireValues<Element> updates{wire_values};
+    if (std::is_same_v<Rule, AdagradRule> && !layout.has_metadata &&
+        layout.push_dimension == layout.dimension &&
+        std::ranges::all_of(groups_, has_batched_kernel)) {
+      return apply_adagrad_batches(rows, updates, staleness_fraction);
+    }
     if (layout.push_dimension == 1 && !layout.has_metadata) {
       return apply_scalar_updates(rows, updates, staleness_fraction);
     }
@@ -263,12 +285,29 @@ class FloatKernel final : public RowKernel {
     return missing_count == 0;
   }
 
+  void apply_adagrad_batches(std::span<std::byte* const> rows, WireValues<Element> updates,
+                             float staleness_fraction) const {
+    const size_t stride = get_layout().push_dimension;
+    while (!rows.empty()) {
+      const auto batch = rows.first(std::min(rows.size(), kAdagradBatchSize));
+      for (const ColumnGroupParameters& group : groups_) {
+        if (stride == 1) {
+          apply_batched_adagrad<1>(group, batch, updates, ColumnCount<1>(), staleness_fraction);
+        } else if (group.column_count == 1) {
+          apply_batched_adagrad<1>(group, batch, updates, stride, staleness_fraction);
+        } else {
+          apply_batched_adagrad<kUsualFactorCount>(group, batch, updates, stride,
+                                                   staleness_fraction);
+        }
+      }
+      rows = rows.subspan(batch.size());
+      updates = updates.skip(batch.size() * stride);
+    }
+  }
+
   void apply_scalar_updates(std::span<std::byte* const> rows, WireValues<Element> updates,
                             float staleness_fraction) const {
     const ColumnGroupParameters group = groups_[0];
-    if constexpr (std::is_same_v<Rule, AdagradRule>) {
-      return apply_scalar_adagrad(group, rows, updates, staleness_fraction);
-    }
     for (size_t index = 0; index < rows.size(); ++index) {
       auto* const row = reinterpret_cast<float*>(rows[index]);
       Rule::apply(group, {row, row + 1, row + 2, 1}, updates.skip(index), staleness_fraction);
@@ -311,10 +350,9 @@ class FloatKernel final : public RowKernel {
       return Rule::apply(group, {values, accumulators, l1_terms, 1}, updates, staleness_fraction);
     }
     if (group.shares_accumulator) {
-      constexpr size_t kUsualCount = 16;
-      if (group.column_count == kUsualCount) {
-        return Rule::apply(group, {values, accumulators, l1_terms, kUsualCount},
-                           load_columns<kUsualCount>(updates), staleness_fraction);
+      if (group.column_count == kUsualFactorCount) {
+        return Rule::apply(group, {values, accumulators, l1_terms, kUsualFactorCount},
+                           load_columns<kUsualFactorCount>(updates), staleness_fraction);
       }
       return Rule::apply(group, {values, accumulators, l1_terms, group.column_count}, updates,
                          staleness_fraction);

@@ -93,6 +93,41 @@ TEST(RowKernelTest, ColumnGroupsHaveTheirOwnRatesAndAccumulators) {
               ElementsAre(FloatEq(-0.8F), FloatEq(-2.0F / 6), FloatEq(-14.0F / 6)));
 }
 
+// Expiry adds metadata to a row, which selects the kernel that updates one row at a time.
+TEST(RowKernelTest, BatchedAdagradEqualsRowByRowUpdatesAlsoForRepeatedRows) {
+  pb::TableSpec spec = *parse_table_spec("t:float32:1:damped-adagrad:initial_stddev=1");
+  pb::ColumnGroup factors = spec.column_groups(0);
+  factors.set_column_count(16);
+  factors.set_learning_rate(2);
+  factors.set_shares_accumulator(true);
+  *spec.add_column_groups() = factors;
+  spec.set_dimension(17);
+  pb::TableSpec expiring_spec = spec;
+  expiring_spec.set_expiry_run_count(1);
+  constexpr size_t kRowCount = 40;
+  std::vector<TestRow> actual_rows;
+  std::vector<TestRow> expected_rows;
+  for (uint64_t key = 0; key < kRowCount; ++key) {
+    actual_rows.emplace_back(spec, key);
+    expected_rows.emplace_back(expiring_spec, key);
+  }
+  std::mt19937 random(1);
+  std::normal_distribution<float> gradient;
+  std::vector<std::byte*> rows(150);
+  std::vector<float> updates;
+  for (std::byte*& row : rows) {
+    const size_t row_index = random() % kRowCount;
+    row = actual_rows[row_index].get_bytes();
+    std::vector<float> update(spec.dimension());
+    for (float& value : update) value = updates.emplace_back(gradient(random));
+    expected_rows[row_index].apply_update(update, 0.1F);
+  }
+  make_row_kernel(spec, 1, 0)->apply_updates(rows, std::as_bytes(std::span(updates)).data(), 0.1F);
+  for (size_t index = 0; index < kRowCount; ++index) {
+    EXPECT_EQ(actual_rows[index].get_values(), expected_rows[index].get_values());
+  }
+}
+
 TEST(RowKernelTest, KeyIsTrainedAndExportedFromItsAdmission) {
   pb::TableSpec spec = *parse_table_spec("t:float32:1:sgd:learning_rate=1");
   spec.set_admission_count(4);
