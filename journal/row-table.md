@@ -121,3 +121,15 @@ GCC 12 treats a function or lambda that only calls `__builtin_prefetch` as free 
 deletes its calls. The snapshot scan of wide rows had no prefetch instruction in the binary.
 `prefetch_line` adds an empty `asm volatile`. With the prefetches, and with slots compacted without
 branches, the scan went from 61-70 to 30 ns per row at dimension 16, and from 7.8 to 5.0 at dimension 1.
+
+## Factorization rows
+
+GCC computed the mean square of 16 factors lane by lane, and each row waited for two scalar square roots
+and divisions. `66135be` uses a vector type, and extends the separate loop of square roots to such rows;
+the bits are unchanged. The cost of an update beyond a read, in ns per key, with 3M rows of 1 + 16 columns:
+
+| Variant | Uniform | Zipf |
+|---|---|---|
+| Before, in three series | 18, 13, 13 | 17, 10, 12 |
+| Vector mean square, in the first two | 15, 11 | 14, 12 |
+| And batched square roots, in the last two | 6, 7 | 5, 5 |

@@ -1,0 +1,60 @@
+# 400M keys: rate and held pulls
+
+## Problem
+
+At `1e4cb81` a table of 400M keys ran at 56% of a 15M-key table's rate with uniform keys, and held pulls for
+61 and 56 ms; the targets are 70% and 50 ms. [server-speed.md](server-speed.md) has the earlier runs. Unless
+marked idle, figures are from 16 cores of a Zen 5 virtual machine whose other cores and disk were in use.
+
+## Roofline
+
+The time of a random cache line in one process, with huge pages requested, in ns:
+
+| Memory | Plain loads | Prefetch distance 32 | 64 | 128 | 64, with 8 dependent multiplications per line |
+|---|---|---|---|---|---|
+| 200 MiB, a server's share of 15M keys | 10.4 | 7.8 | 5.4 | 4.7 | 8.9 |
+| 1,400 MiB | 11.6 | 9.0 | 7.1 | 6.8 | 11.5 |
+| 5,600 MiB, its share of 400M keys | 23.5 | 23.7 | 23.8 | 23.8 | 41.2 |
+
+At full size no prefetching helps, which suggests nested page walks rather than cache misses; we did not
+confirm that with counters. A key is touched three times, so uniform keys cost 57 ns more, on top of about
+260 ns of the 16 cores' time. That alone limits the share to about 82%.
+
+## What held the pulls
+
+We logged each task of the event loop above 14 ms with its CPU time, page faults and context switches, in a
+job of 250M keys at `fc672c7`. All 324 probes above 28 ms came while keys were being inserted, and none
+during the checkpoints. A typical task of 27 ms had 6 ms of CPU time and no page fault: its threads waited
+for cores, which they share with the threads that touch new pages.
+
+Wrong guess: that the reserve of touched memory ran out. No slow task started with less than 11 of its 16 slabs.
+
+Inserting 120M keys, one run each unless several figures are given:
+
+| Change | p99, ms | Longest, ms | M keys/s |
+|---|---|---|---|
+| None | 34, 24 | 51, 38 | 24, 35 |
+| Touching pages at nice 19 | 24 | 31 | 33 |
+| Two touching threads instead of four; one | 25; 25 | 40; 43 | 33; 33 |
+| An apply quantum of 256 KiB instead of 1 MiB | 17 | 28 | 30 |
+| None, alternating with the next row | 31, 28, 28 | 47, 35, 41 | 25, 32, 31 |
+| An insertion counts as 32 more bytes of the quantum (`ad9dd08`, kept) | 17, 18, 18 | 30, 33, 32 | 30, 29, 28 |
+
+The small quantum made `benchmarks/main_job` 3 to 18% slower, so only growth shrinks it. That costs up to
+10% while every key is new.
+
+## Checkpoints
+
+| Change | Gain |
+|---|---|
+| A faster scan | From 7.8 to 5.0 ns per row: [row-table.md](row-table.md) |
+| A snapshot's bitmap comes from touched memory, and updates prefetch it | Not measured by itself. Starting four checkpoints allocated 14 MB on the event loop, up to 50 ms at the first-touch rate. |
+| The chunks of concurrent checkpoints are scanned in parallel | Not measured by itself. The scan was 14% of the event loop in `benchmarks/pull_push`. |
+| Two checkpoints at a time instead of four | Unclear, not adopted. 200M uniform keys: 47 and 48M keys/s against 39 and 48. 15M keys: 59 against 63. |
+
+## The benchmark
+
+Phases of 300 clocks were shorter than the large table's checkpoint cycle of 1,067, so they included either
+no full-size checkpoint or, with a short interval, several times their share. Phases are now 1,100 clocks,
+and the benchmark prints the checkpoint bytes of each. Its figures are therefore not comparable with the
+earlier ones.
