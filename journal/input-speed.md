@@ -25,7 +25,7 @@ AVX-512, but was shared and heavily loaded, so it gives the best passes and is n
 | One 64-bit word per cell, branch-free, left to the auto-vectorizer (d600503) | 285-292 | 285 |
 | The same with the loads in a loop of their own | 241-253 | 272 |
 | AVX-512 VBMI2, the whole row in registers (5631750) | cannot run | 112-125 |
-| AVX2 intrinsics, 8 cells per group (ba25949, current) | not run | 127-159 |
+| AVX2 intrinsics, 8 cells per group (ba25949) | not run | 127-159 |
 
 The vectorized parser accepts only the published form of a row and hands anything else to the
 general parser, so there is one definition of an error. A property test and the fuzzer check that
@@ -48,6 +48,22 @@ raise SIGBUS instead of an error, and mapped pages would count towards a worker'
 
 The key function is part of the gain. A token of 8 hexadecimal digits is its own 32-bit value, so
 nothing is hashed, nothing collides, and a key fits in 5 bytes.
+
+### Separators for many rows at once
+
+Finding separators was 42% of the row parser, and finding the newline and calling the parser added a
+fifth. One branch-free pass now lists the separators of up to 4 KB, with a table lookup for each 8
+bytes. It needs no search for newlines: the last cell has 0 or 8 characters, and a newline anywhere else
+makes its cell irregular.
+
+| Medians of three alternating runs on a loaded Zen 5 machine | ns per row |
+|---|---|
+| AVX2, a row at a time | 183, 184, 187 |
+| The AVX-512 parser of 5631750 | 154, 160, 162 |
+| AVX2, a window at a time (chosen) | 145, 157, 161 |
+
+Listing the separators with AVX-512's `vpcompressw` saved another 6% in a noisier series, which does not
+pay for a second code path. Prefetching the next window gained nothing.
 
 ## Other formats
 

@@ -70,3 +70,32 @@ Fewer workers get larger units, with fewer distinct keys per example. In other s
 4.4 s, 2 servers 4.7 s and 4 servers 4.2 s. The benchmark now uses 10 workers. The default of `train`
 stays 4: the plan depends on the worker count, and a job must resume with the same command on a
 machine of any size.
+
+## Settings that do not help
+
+Training seconds on 16 cores of an idle Zen 3 machine, three rounds over all settings. Time follows CPU
+seconds, at about 14 busy cores, so only less work makes the job faster.
+
+| Setting | | | |
+|---|---|---|---|
+| 10 workers and 3 servers, at the start of each round | 3.18 | 3.14 | 3.09 |
+| The same, at the end of each round | 3.18 | 3.27 | 2.99 |
+| 8 workers | 3.07 | 2.84 | 2.95 |
+| 4 servers | 3.15 | 3.26 | 2.87 |
+| A pipeline of 3 units in each worker | 3.19 | 3.30 | 3.26 |
+| Workers' compute threads at nice 10 | 3.21 | 3.03 | 3.30 |
+| The same under `SCHED_IDLE` | 3.77 | 3.23 | 3.52 |
+| 6 server threads | 3.20 | 3.12 | 3.44 |
+| An apply quantum of 256 KiB | 3.66 | 3.22 | 3.73 |
+| No checkpoint (a WAL of 1 GiB); deleting the WAL takes the gain back | 3.08 | 2.99 | 3.22 |
+| etcd with `GOMAXPROCS=1` | 3.10 | 3.00 | 2.98 |
+
+One etcd thread may gain 3%, and stays rejected for the risk to heartbeats. Units of 32,768 rows in 8
+partitions trained a fifth faster in one run, but raised held-out log-loss from 0.4628 to 0.4638 in
+another.
+
+## etcd's version
+
+`etcd --version` takes 22 ms, and ran in `train` and then in each coordinator. `train` keeps its check,
+so that a refusal creates no files, and passes the executable's path, inode and change time to its
+coordinators. They check again only if the file has changed.

@@ -68,6 +68,30 @@ nothing: reading and deduplicating a unit took 7 ms with both. The likely cause 
 from 1 MB to 2 MB, and that core's L2 cache has 512 KB. At about 110 ns, deduplication remains twice
 its bound.
 
+### Three passes
+
+Time-stamp counter ticks (2.6 GHz) per example, while parsing text in units of 12,500 rows with 80,000
+distinct keys, on a loaded Zen 5 machine. All versions of a series took turns in one process, unit by
+unit, and each cell is a median of 60 units.
+
+| Version | Series 1 | Series 2 | Series 3 | Series 4 |
+|---|---|---|---|---|
+| Two passes, blocks of 128 keys | 427 | 545 | 483 | 412 |
+| Comparison and compaction with AVX-512 intrinsics | 434 | 573 | | |
+| That, and a branch-free probe of four slots | 585 | | | |
+| Instead, a pass of their own for empty home slots | | 529 | | |
+| And prefetching the two output arrays | | 443 | | |
+| And blocks of 256 keys | | 407 | 337 | |
+| And chunks of 2,048 keys | | | 303 | 298 |
+| The same with scalar compaction | | | 364 | |
+| The same with auto-vectorized flags and a table of bit positions (chosen) | | | | 321 |
+
+The surprise was the outputs. They are written sequentially, and prefetching them still gained most. The
+branch-free probe probably loses because each load then waits for the previous key's store. Keys are no
+longer numbered by first occurrence, on which nothing depended. In the main job deduplication fell from
+4.9 to 3.3 CPU seconds. Skipping the key comparison of a displaced slot gained 3%, and a table of twice
+the size another 3%; neither was kept.
+
 ## Gradient
 
 Features become 4-byte indexes into the unit's distinct keys, so both products run on arrays that fit
@@ -87,3 +111,18 @@ update itself, with unaligned vectors, and sums weights, squares and decay in th
 Prefetching gained nothing in this form either. Unrolling the logistic products by four lowered them
 from 2.3 to 2.0 CPU seconds in the main job. Huge pages for the whole heap (`glibc.malloc.hugetlb=1`)
 saved 3% to 4% of a worker's CPU time, and were not adopted, because each of 800 workers would grow.
+
+### Prefetching the streams
+
+A worker reads its next unit while a pull is in progress, so the 2 MB of key indexes are no longer in
+the L2 cache when the gradient starts. `build/worker_stages FILE` on Criteo text, 12 copies at once on 16
+Zen 5 cores, in ns per example; each cell is the mean of 24 medians.
+
+| Change | Logistic, 16,384 rows | FM, 6,000 rows |
+|---|---|---|
+| None | 88 | 541 |
+| Prefetching key indexes 4 KB ahead | 59 | 506 |
+| And both cache lines of the row 128 features ahead | 59 | 381 |
+| In a later series, before and after prefetching in the pass for self terms | | 429, 388 |
+
+Reads of 32 or 64 KiB instead of 128, meant to leave more of the L2 cache to the table, gained nothing.
