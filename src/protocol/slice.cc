@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "base/hash.h"
-#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps {
@@ -130,9 +129,6 @@ Result<Slice> decode_slice(const Buffer& payload, size_t offset) {
 
 Result<std::vector<Slice>> decode_slices(const Buffer& payload) {
   constexpr size_t kUsualSliceCount = 32;
-  // Each header gives the next one's address, and another core has received the payload. Loading it
-  // in sequence avoids a cache miss for each slice, and serves the validation that follows.
-  prefetch_bytes(payload.span(), /*max_bytes=*/size_t{64} << 10);
   std::vector<Slice> slices;
   slices.reserve(kUsualSliceCount);
   for (size_t offset = 0; offset < payload.size(); offset += slices.back().bytes.size()) {

@@ -21,22 +21,33 @@ Status StageService::handle_request(const Request& request) {
     send_outcome(requester, pb::StageReply::STALE_MAP);
     return {};
   }
-  ASSIGN_OR_RETURN(std::vector<Slice> slices, decode_slices(request.payload));
-  RETURN_IF_ERROR(validate_slices(slices));
-
   const StageKey key(header.attempt_id(), header.map_version());
-  auto& requesters = pending_stages_[key];
-  requesters.push_back(requester);
-  if (requesters.size() > 1) return {};
+  if (const auto entry = pending_stages_.find(key); entry != pending_stages_.end()) {
+    if (entry->second->payload.view() != request.payload.view()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a repeated stage of attempt {} has other slices; expected identical bytes",
+                        header.attempt_id());
+    }
+    entry->second->requesters.push_back(requester);
+    return {};
+  }
+
+  const auto stage = std::make_shared<PendingStage>(
+      PendingStage{.payload = request.payload, .requesters = {requester}});
+  ASSIGN_OR_RETURN(stage->slices, decode_slices(request.payload));
+  RETURN_IF_ERROR(validate_shards(stage->slices));
+  pending_stages_[key] = stage;
+  const auto validate_contents = [&schema = replicas_.get_schema(), stage]() -> Status {
+    for (const Slice& slice : stage->slices) RETURN_IF_ERROR(schema.validate_update(slice));
+    return {};
+  };
   wal_.append_entry(
       {header.attempt_id(), request.payload, log.get_entry(log.get_last_index()).position},
-      [this, key, slices = std::move(slices)](SegmentNumber segment) mutable {
-        finish_stage(key, std::move(slices), segment);
-      });
+      validate_contents, std::bind_front(&StageService::finish_stage, this, key));
   return {};
 }
 
-Status StageService::validate_slices(const std::vector<Slice>& slices) const {
+Status StageService::validate_shards(const std::vector<Slice>& slices) const {
   std::vector<ShardId> shards;
   shards.reserve(slices.size());
   for (const Slice& slice : slices) shards.push_back(slice.shard);
@@ -51,24 +62,31 @@ Status StageService::validate_slices(const std::vector<Slice>& slices) const {
                       "a stage has slices for shards {}; expected one for each of {}", shards,
                       expected_shards);
   }
-  for (const Slice& slice : slices) RETURN_IF_ERROR(replicas_.get_schema().validate_update(slice));
   return {};
 }
 
-void StageService::finish_stage(StageKey key, std::vector<Slice> slices, SegmentNumber segment) {
-  replicas_.add_slices(key.first, std::move(slices), segment);
-  const auto entry = pending_stages_.extract(key);
-  const bool is_decided = replicas_.get_log().is_decided(key.first);
-  for (const Requester requester : entry.mapped()) {
-    send_outcome(requester, is_decided ? pb::StageReply::DECIDED : pb::StageReply::DURABLE);
+void StageService::finish_stage(StageKey key, const Result<SegmentNumber>& segment) {
+  const std::shared_ptr<PendingStage> stage = std::move(pending_stages_.extract(key).mapped());
+  Result<pb::StageReply::Outcome> outcome = pb::StageReply::DURABLE;
+  if (segment.ok()) {
+    replicas_.add_slices(key.first, std::move(stage->slices), *segment);
+    if (replicas_.get_log().is_decided(key.first)) outcome = pb::StageReply::DECIDED;
+  } else {
+    outcome = segment.status();
   }
+  for (const Requester requester : stage->requesters) send_outcome(requester, outcome);
 }
 
-void StageService::send_outcome(Requester requester, pb::StageReply::Outcome outcome) {
+void StageService::send_outcome(Requester requester,
+                                const Result<pb::StageReply::Outcome>& outcome) {
   pb::Message reply;
   reply.set_job_id(replicas_.get_log().get_state().get_spec().job_id());
   reply.set_request_id(requester.request_id);
-  reply.mutable_stage_reply()->set_outcome(outcome);
+  if (outcome.ok()) {
+    reply.mutable_stage_reply()->set_outcome(*outcome);
+  } else {
+    reply = make_refusal(reply, outcome.status());
+  }
   send_message(transport_, requester.connection, reply);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <utility>
 
 #include "server/replication/replica_set.h"
@@ -15,8 +16,8 @@ class StageService {
  public:
   StageService(Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal);
 
-  // Returns an error, without replying, if the request is invalid. Requires that the server's map
-  // is at least as new as the request's.
+  // Returns an error, without replying, if the request is malformed. Invalid contents are refused
+  // later. Requires that the server's map is at least as new as the request's.
   Status handle_request(const Request& request);
 
  private:
@@ -26,15 +27,21 @@ class StageService {
   };
   using StageKey = std::pair<AttemptId, uint64_t>;  // With the map version.
 
-  Status validate_slices(const std::vector<Slice>& slices) const;
-  void finish_stage(StageKey key, std::vector<Slice> slices, SegmentNumber segment);
-  void send_outcome(Requester requester, pb::StageReply::Outcome outcome);
+  struct PendingStage {
+    Buffer payload;
+    std::vector<Slice> slices;
+    absl::InlinedVector<Requester, 1> requesters;
+  };
+
+  Status validate_shards(const std::vector<Slice>& slices) const;
+  void finish_stage(StageKey key, const Result<SegmentNumber>& segment);
+  void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
 
   Transport& transport_;
   ReplicaSet& replicas_;
   WriteAheadLog& wal_;
   // Stages that are being written. A repeated request waits for the same write.
-  absl::flat_hash_map<StageKey, absl::InlinedVector<Requester, 1>> pending_stages_;
+  absl::flat_hash_map<StageKey, std::shared_ptr<PendingStage>> pending_stages_;
 };
 
 }  // namespace spotps

@@ -4,7 +4,6 @@
 #include <bit>
 #include <charconv>
 
-#include "base/hash.h"
 #include "base/streaming_copy.h"
 
 namespace spotps {
@@ -48,23 +47,6 @@ std::span<std::byte> reserve_bytes(AlignedBuffer& buffer, size_t size) {
   return buffer.span().first(size);
 }
 
-// Fills payload with parts and then zeros, and returns its checksum.
-uint64_t write_payload(std::span<const Buffer> parts, std::span<std::byte> payload) {
-  IncrementalHash checksum;
-  for (const Buffer& part : parts) {
-    for (size_t offset = 0; offset < part.size(); offset += kCopyChunkBytes) {
-      const auto chunk =
-          part.span().subspan(offset, std::min(kCopyChunkBytes, part.size() - offset));
-      copy_bypassing_cache(chunk, payload.data());
-      checksum.add_bytes(chunk);
-      payload = payload.subspan(chunk.size());
-    }
-  }
-  std::ranges::fill(payload, std::byte{0});
-  checksum.add_bytes(payload);
-  return checksum.get_value();
-}
-
 }  // namespace
 
 void RecordWriter::start_file(std::unique_ptr<File> file, uint64_t file_id) {
@@ -75,11 +57,37 @@ void RecordWriter::start_file(std::unique_ptr<File> file, uint64_t file_id) {
 }
 
 Status RecordWriter::append_record(std::span<const Buffer> parts) {
-  RecordHeader header;
-  for (const Buffer& part : parts) header.payload_bytes += part.size();
-  const std::span<std::byte> record =
-      reserve_bytes(buffer_, get_record_bytes(header.payload_bytes));
-  header.payload_checksum = write_payload(parts, record.subspan(sizeof(header)));
+  size_t payload_bytes = 0;
+  for (const Buffer& part : parts) payload_bytes += part.size();
+  start_record(payload_bytes);
+  for (const Buffer& part : parts) add_part(part.span());
+  return finish_record();
+}
+
+void RecordWriter::start_record(size_t max_payload_bytes) {
+  reserve_bytes(buffer_, get_record_bytes(max_payload_bytes));
+  payload_bytes_ = 0;
+  payload_hash_ = {};
+}
+
+void RecordWriter::add_part(std::span<const std::byte> part) {
+  SPOTPS_CHECK(get_record_bytes(payload_bytes_ + part.size()) <= buffer_.size());
+  while (!part.empty()) {
+    const auto chunk = part.first(std::min(kCopyChunkBytes, part.size()));
+    copy_bypassing_cache(chunk, buffer_.data() + sizeof(RecordHeader) + payload_bytes_);
+    payload_hash_.add_bytes(chunk);
+    payload_bytes_ += chunk.size();
+    part = part.subspan(chunk.size());
+  }
+}
+
+Status RecordWriter::finish_record() {
+  const std::span<std::byte> record = buffer_.span().first(get_record_bytes(payload_bytes_));
+  const std::span<std::byte> padding = record.subspan(sizeof(RecordHeader) + payload_bytes_);
+  std::ranges::fill(padding, std::byte{0});
+  payload_hash_.add_bytes(padding);
+  RecordHeader header{.payload_bytes = payload_bytes_,
+                      .payload_checksum = payload_hash_.get_value()};
   header.header_checksum = compute_header_checksum(header, file_id_, offset_);
   std::memcpy(record.data(), &header, sizeof(header));
   RETURN_IF_ERROR(file_->write_at(offset_, record));

@@ -8,6 +8,7 @@
 #include "base/aligned_buffer.h"
 #include "base/buffer.h"
 #include "base/file_system.h"
+#include "base/hash.h"
 
 // The container of WAL segments and checkpoints: checksummed records, each padded to whole pages so
 // that a write never touches an earlier record. docs/storage-formats.md specifies it. The checksums
@@ -24,6 +25,12 @@ class RecordWriter {
 
   // Writes one record whose payload is the concatenation of parts.
   Status append_record(std::span<const Buffer> parts);
+
+  // The steps of append_record. The added parts total at most max_payload_bytes.
+  void start_record(size_t max_payload_bytes);
+  void add_part(std::span<const std::byte> part);
+  Status finish_record();
+
   Status sync_file() { return file_->sync(); }
   void close_file() { file_.reset(); }
 
@@ -34,6 +41,8 @@ class RecordWriter {
   uint64_t file_id_ = 0;
   uint64_t offset_ = 0;
   AlignedBuffer buffer_;
+  size_t payload_bytes_ = 0;
+  IncrementalHash payload_hash_;
 };
 
 // Blocking; not thread-safe.

@@ -67,16 +67,22 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) 
   return entries;
 }
 
-Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries) {
+Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries,
+                                    absl::FunctionRef<bool(size_t)> accept_entry) {
   if (!stream.has_open_segment) RETURN_IF_ERROR(start_segment(stream));
-  std::vector<Buffer> parts;
-  parts.reserve(2 * entries.size());
+  size_t max_payload_bytes = 0;
   for (const WalEntry& entry : entries) {
-    parts.push_back(
-        encode_struct(EntryHeader{entry.attempt_id, entry.payload.size(), entry.position}));
-    parts.push_back(entry.payload);
+    max_payload_bytes += sizeof(EntryHeader) + entry.payload.size();
   }
-  RETURN_IF_ERROR(stream.writer.append_record(parts));
+  stream.writer.start_record(max_payload_bytes);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!accept_entry(index)) continue;
+    const WalEntry& entry = entries[index];
+    const EntryHeader header{entry.attempt_id, entry.payload.size(), entry.position};
+    stream.writer.add_part(std::as_bytes(std::span(&header, 1)));
+    stream.writer.add_part(entry.payload.span());
+  }
+  RETURN_IF_ERROR(stream.writer.finish_record());
   return stream.writer.sync_file();
 }
 

@@ -60,10 +60,10 @@ void WriteAheadLog::recover_next_segment() {
       });
 }
 
-void WriteAheadLog::append_entry(WalEntry entry, DurableCallback on_durable) {
+void WriteAheadLog::append_entry(WalEntry entry, Validator validate, AppendCallback on_finished) {
   queued_bytes_ += entry.payload.size();
   waiting_bytes_ += entry.payload.size();
-  queue_.push_back({std::move(entry), std::move(on_durable)});
+  queue_.push_back({std::move(entry), {std::move(validate), std::move(on_finished)}});
   start_writes();
 }
 
@@ -131,7 +131,7 @@ void WriteAheadLog::start_write(Stream& stream) {
     if (!group->entries.empty() && group->payload_bytes + size > kMaxGroupBytes) break;
     group->payload_bytes += size;
     group->entries.push_back(std::move(queued.entry));
-    group->callbacks.push_back(std::move(queued.on_durable));
+    group->callbacks.push_back(std::move(queued.callbacks));
     queue_.pop_front();
   }
   waiting_bytes_ -= group->payload_bytes;
@@ -140,8 +140,13 @@ void WriteAheadLog::start_write(Stream& stream) {
                              [this, &stream, group] { finish_write(stream, *group); });
 }
 
-Status WriteAheadLog::write_group(Stream& stream, const Group& group) {
-  RETURN_IF_ERROR(directory_.append_entries(stream, group.entries));
+Status WriteAheadLog::write_group(Stream& stream, Group& group) {
+  const auto validate_entry = [&group](size_t index) {
+    Callbacks& callbacks = group.callbacks[index];
+    callbacks.validation_status = callbacks.validate();
+    return callbacks.validation_status.ok();
+  };
+  RETURN_IF_ERROR(directory_.append_entries(stream, group.entries, validate_entry));
   const bool is_full = stream.writer.get_offset() >= context_.get_options().wal_segment_bytes;
   return is_full ? directory_.close_segment(stream) : Status();
 }
@@ -153,7 +158,10 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
   start_writes();
-  for (DurableCallback& on_durable : group.callbacks) on_durable(segment);
+  for (Callbacks& callbacks : group.callbacks) {
+    const Status& status = callbacks.validation_status;
+    callbacks.on_finished(status.ok() ? Result<SegmentNumber>(segment) : status);
+  }
 }
 
 }  // namespace spotps

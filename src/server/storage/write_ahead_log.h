@@ -18,7 +18,8 @@ using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 // backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
-  using DurableCallback = absl::AnyInvocable<void(SegmentNumber)>;
+  using Validator = absl::AnyInvocable<Status()>;
+  using AppendCallback = absl::AnyInvocable<void(const Result<SegmentNumber>&)>;
   using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
@@ -27,8 +28,10 @@ class WriteAheadLog {
   // be appended meanwhile.
   void start_recovery(EntryCallback on_entry, Task on_finished);
 
-  // Calls on_durable after fdatasync. Entries become durable in any order.
-  void append_entry(WalEntry entry, DurableCallback on_durable);
+  // Runs validate on the writer's thread, whose copy then finds the payload in the cache. Calls
+  // on_finished with its error, or with the entry's segment after fdatasync. Entries finish in any
+  // order.
+  void append_entry(WalEntry entry, Validator validate, AppendCallback on_finished);
 
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
@@ -47,15 +50,21 @@ class WriteAheadLog {
   Duration get_stall_duration() const;
 
  private:
+  struct Callbacks {
+    Validator validate;
+    AppendCallback on_finished;
+    Status validation_status;
+  };
+
   struct QueuedEntry {
     WalEntry entry;
-    DurableCallback on_durable;
+    Callbacks callbacks;
   };
 
   // One background write.
   struct Group {
     std::vector<WalEntry> entries;
-    std::vector<DurableCallback> callbacks;
+    std::vector<Callbacks> callbacks;
     uint64_t payload_bytes = 0;
   };
 
@@ -68,7 +77,7 @@ class WriteAheadLog {
   void start_recycling();
   void start_writes();
   void start_write(Stream& stream);
-  Status write_group(Stream& stream, const Group& group);
+  Status write_group(Stream& stream, Group& group);
   void finish_write(Stream& stream, Group& group);
 
   NodeContext& context_;

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-class WalStreamsTest : public ServerFixture {
+class GroupCommitTest : public ServerFixture {
  protected:
   // Stages the values 1, 2, 4 and so on while the disk is paused, and then resumes the disk.
   std::vector<AttemptId> stage_backlog(int stage_count) {
@@ -35,13 +35,13 @@ class WalStreamsTest : public ServerFixture {
   }
 };
 
-TEST_F(WalStreamsTest, SmallBacklogSharesOneSegment) {
+TEST_F(GroupCommitTest, SmallBacklogSharesOneSegment) {
   start_server();
   stage_backlog(6);
   EXPECT_EQ(count_segments(), 1);
 }
 
-TEST_F(WalStreamsTest, RestartReplaysEveryOpenSegment) {
+TEST_F(GroupCommitTest, RestartReplaysEveryOpenSegment) {
   options_.wal_backlog_bytes = 1;
   start_server();
   const std::vector<AttemptId> attempt_ids = stage_backlog(6);
@@ -51,7 +51,7 @@ TEST_F(WalStreamsTest, RestartReplaysEveryOpenSegment) {
   EXPECT_EQ(pull_latest_value(), 63);
 }
 
-TEST_F(WalStreamsTest, MarkerExposesCorruptionInAnIdleStream) {
+TEST_F(GroupCommitTest, MarkerExposesCorruptionInAnIdleStream) {
   options_.wal_backlog_bytes = 1;
   start_server();
   stage_backlog(2);
@@ -61,6 +61,37 @@ TEST_F(WalStreamsTest, MarkerExposesCorruptionInAnIdleStream) {
   run_for(200ms);
   EXPECT_THAT(exit_status_.value_or(Status()).message(),
               HasSubstr("000000000002.wal is corrupt at byte 0"));
+}
+
+TEST_F(GroupCommitTest, InvalidStageIsRefusedAndLeftOutOfItsGroup) {
+  start_server();
+  const AttemptId attempt_id = make_attempt();
+  pb::Message message;
+  message.mutable_stage_request()->set_attempt_id(attempt_id);
+  message.mutable_stage_request()->set_map_version(state_.get_shard_map().version());
+  const Buffer corrupt_slice =
+      encode_slice(0, 0, Operation::kUpdate, std::array{kKey}, std::array<std::byte, 8>{});
+  corrupt_slice.span().back() = std::byte{1};
+
+  is_disk_paused_ = true;
+  send_stage(make_attempt(), 100);  // Occupies the writer, so that the next stages share a group.
+  const uint64_t corrupt_request = deliver_message(kWorkerConnection, message, corrupt_slice);
+  const uint64_t repeated_request = deliver_message(kWorkerConnection, message, corrupt_slice);
+  EXPECT_THAT(replies_.at(send_stage(attempt_id, 1)).message.refusal().reason(),
+              HasSubstr("expected identical bytes"));
+  const AttemptId valid_attempt_id = make_attempt();
+  send_stage(valid_attempt_id, 2);
+  is_disk_paused_ = false;
+  run_for({});
+  for (const uint64_t request_id : {corrupt_request, repeated_request}) {
+    EXPECT_THAT(replies_.at(request_id).message.refusal().reason(), HasSubstr("has checksum"));
+  }
+
+  EXPECT_EQ(find_stage_outcome(send_stage(attempt_id, 1)), pb::StageReply::DURABLE);
+  commit_attempt(attempt_id);
+  commit_attempt(valid_attempt_id);
+  start_server();
+  EXPECT_EQ(pull_latest_value(), 3);
 }
 
 }  // namespace
