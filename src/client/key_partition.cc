@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps {
@@ -28,7 +29,7 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
   for (size_t index = 0; index < keys.size(); ++index) {
     ++offsets_[shards[index] + 1];
     // The scatter below has more streams than the hardware prefetcher follows.
-    __builtin_prefetch(&indexes_[index]);
+    prefetch_line(&indexes_[index]);
   }
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   std::vector<uint32_t> positions = offsets_;

@@ -43,8 +43,8 @@ void for_each_row(const std::byte* array, std::span<const uint32_t> indexes, siz
   if (row_bytes >= kMinPrefetchedRowBytes) {
     for (size_t prefetched_row = 0; prefetched_row < indexes.size(); ++prefetched_row) {
       const std::byte* address = array + indexes[prefetched_row] * row_bytes;
-      __builtin_prefetch(address);
-      __builtin_prefetch(address + std::min(row_bytes - 1, kCacheLineBytes));
+      prefetch_line(address);
+      prefetch_line(address + std::min(row_bytes - 1, kCacheLineBytes));
       if (prefetched_row >= kPrefetchDistance) process_row(row++);
     }
   }

@@ -36,7 +36,7 @@ TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_coun
 Result<uint64_t> TableSchema::validate_read(const Slice& slice) const {
   uint64_t reply_bytes = 0;
   for (const Block& block : slice.blocks) {
-    RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
+    RETURN_IF_ERROR(validate_table(block));
     if (block.operation != Operation::kRead) {
       return make_error(ErrorCode::kInvalidArgument, "a pull of table {} contains a write block",
                         table_names_[block.table]);
@@ -49,17 +49,26 @@ Result<uint64_t> TableSchema::validate_read(const Slice& slice) const {
 Status TableSchema::validate_update(const Slice& slice) const {
   RETURN_IF_ERROR(verify_checksum(slice));
   for (const Block& block : slice.blocks) {
-    RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
+    RETURN_IF_ERROR(validate_table(block));
     RETURN_IF_ERROR(validate_block_values(block));
+  }
+  return validate_keys(slice);
+}
+
+Status TableSchema::validate_keys(const Slice& slice) const {
+  for (const Block& block : slice.blocks) RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
+  return {};
+}
+
+Status TableSchema::validate_table(const Block& block) const {
+  if (block.table >= get_table_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "table index is {}; the job has {} tables",
+                      block.table, get_table_count());
   }
   return {};
 }
 
 Status TableSchema::validate_block_keys(const Block& block, ShardId shard) const {
-  if (block.table >= get_table_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "table index is {}; the job has {} tables",
-                      block.table, get_table_count());
-  }
   std::array<uint64_t, kValidationBatchSize> buffer;
   for (size_t first_index = 0; first_index < block.key_count; first_index += buffer.size()) {
     const std::span<const uint64_t> keys = block.unpack_keys(first_index, buffer);

@@ -21,10 +21,14 @@ class TableSchema {
   // Returns the size of the reply to a slice of a pull, or kInvalidArgument.
   Result<uint64_t> validate_read(const Slice& slice) const;
 
+  // Checks that each key belongs to the slice's shard. validate_read leaves this to its caller.
+  Status validate_keys(const Slice& slice) const;
+
   // Checks a staged slice's checksum, tables, row sizes, keys and values.
   Status validate_update(const Slice& slice) const;
 
  private:
+  Status validate_table(const Block& block) const;
   Status validate_block_keys(const Block& block, ShardId shard) const;
   Status validate_block_values(const Block& block) const;
 

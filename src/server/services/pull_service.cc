@@ -102,6 +102,7 @@ void PullService::send_values(std::span<Pull> pulls) {
     const ShardRows* rows;
     const Slice* slice;
     std::byte* output;
+    Status status;
   };
   const RetainedLog& log = replicas_.get_log();
   std::vector<Read> reads;
@@ -122,10 +123,21 @@ void PullService::send_values(std::span<Pull> pulls) {
     pull.reply.mutable_pull_reply()->set_progress(log.get_entry(lowest_index).progress);
   }
   context_.run_in_parallel(reads.size(), total_bytes, [&](size_t index) {
-    reads[index].rows->read_slice(*reads[index].slice, reads[index].output);
+    Read& read = reads[index];
+    read.status = replicas_.get_schema().validate_keys(*read.slice);
+    if (read.status.ok()) read.rows->read_slice(*read.slice, read.output);
   });
+  std::span<const Read> remaining_reads = reads;
   for (size_t index = 0; index < pulls.size(); ++index) {
-    send_message(transport_, pulls[index].connection, pulls[index].reply, {replies[index]});
+    const Pull& pull = pulls[index];
+    const std::span<const Read> pull_reads = remaining_reads.first(pull.slices.size());
+    remaining_reads = remaining_reads.subspan(pull_reads.size());
+    const auto invalid_read = std::ranges::find_if_not(pull_reads, &Status::ok, &Read::status);
+    if (invalid_read == pull_reads.end()) {
+      send_message(transport_, pull.connection, pull.reply, {replies[index]});
+    } else {
+      send_message(transport_, pull.connection, make_refusal(pull.reply, invalid_read->status));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps {

@@ -44,9 +44,12 @@ void ServerFixture::create_job(uint32_t staleness_bound) {
   append_to_log(record);
   log_server_start(0, options_.name, last_hello_.process_nonce());
   log_server_start(1, "partner", 1);
-  auto& placement = *record.mutable_shard_map_changed()->add_placements();
-  placement.add_server_ids(0);
-  placement.add_server_ids(1);
+  for (ShardId shard = 0; shard < spec_.shard_count(); ++shard) {
+    auto& placement = *record.mutable_shard_map_changed()->add_placements();
+    placement.set_shard(shard);
+    placement.add_server_ids(0);
+    placement.add_server_ids(1);
+  }
   append_to_log(record);
 }
 
