@@ -20,6 +20,11 @@ struct LogOptions {
   Duration outage_timeout = std::chrono::seconds(60);
   // The period at which a standby reads the log.
   Duration poll_interval = std::chrono::milliseconds(50);
+  // Most of a transaction's cost to etcd and the servers is fixed. So a batch that has only commits
+  // waits until it holds group_fraction of the units in flight, or until max_group_interval after
+  // the previous transaction's start. See journal/commit-groups.md.
+  double group_fraction = 0.25;
+  Duration max_group_interval = std::chrono::milliseconds(10);
   // A batch is closed by the first record that takes it past this size.
   size_t max_batch_bytes = size_t{128} << 10;
   // The log is truncated when at least this many batches can be removed.

@@ -12,6 +12,7 @@ add_executable(failure_cases_test failure_cases_test.cc store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 add_test(NAME failure_cases_test COMMAND failure_cases_test)
 
-add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc)
+add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc
+               commit_group_test.cc)
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 add_test(NAME coordinator_faults_test COMMAND coordinator_faults_test)

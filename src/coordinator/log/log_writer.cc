@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "coordinator/job_phase.h"
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
@@ -100,8 +102,29 @@ void LogWriter::schedule_write() {
   if (is_writing_ || std::exchange(is_write_scheduled_, true)) return;
   context_.executor.post(guard_.wrap([this] {
     is_write_scheduled_ = false;
-    if (!is_writing_) start_write();
+    start_due_write();
   }));
+}
+
+void LogWriter::start_due_write() {
+  if (is_writing_) return;
+  if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty()) return;
+  const Duration delay =
+      context_.options.log.max_group_interval - context_.get_time_since(write_start_time_);
+  if (delay <= Duration::zero() || !is_group_incomplete()) return start_write();
+  if (std::exchange(is_group_timer_set_, true)) return;
+  context_.executor.post_after(delay, guard_.wrap([this] {
+    is_group_timer_set_ = false;
+    start_due_write();
+  }));
+}
+
+bool LogWriter::is_group_incomplete() const {
+  const auto& records = open_batch_.records();
+  return closed_writes_.empty() && !records.empty() &&
+         records.size() + 1 <= context_.options.log.group_fraction * in_flight_unit_count_ &&
+         std::all_of(records.begin(), records.end(),
+                     std::mem_fn(&pb::LogRecord::has_unit_committed));
 }
 
 void LogWriter::start_write() {
@@ -202,9 +225,7 @@ void LogWriter::finish_write() {
   cache_.set_tail(std::move(write.tail), std::move(write.transaction.puts.back().value));
 
   // The next transaction overlaps with the replies to this one.
-  if (!closed_writes_.empty() || !open_batch_.records().empty() || !open_tasks_.empty()) {
-    start_write();
-  }
+  start_due_write();
   if (has_batch) callbacks_.on_batch_durable();
   for (Task& task : write.tasks) task();
 }

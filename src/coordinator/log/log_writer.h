@@ -37,6 +37,9 @@ class LogWriter {
 
   void append(pb::LogRecord record);
 
+  // See LogOptions::group_fraction.
+  void set_units_in_flight(size_t unit_count) { in_flight_unit_count_ = unit_count; }
+
   // Appends job_created, and removes the previous job's log and history in the same transaction.
   void create_job(const pb::JobSpec& spec);
 
@@ -67,6 +70,8 @@ class LogWriter {
 
   void close_write();
   void schedule_write();
+  void start_due_write();
+  bool is_group_incomplete() const;
   void start_write();
   void build_transaction(Write& write);
   void plan_truncation(Write& write);
@@ -87,6 +92,8 @@ class LogWriter {
 
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;
+  bool is_group_timer_set_ = false;
+  size_t in_flight_unit_count_ = 0;
   TimePoint write_start_time_;
   TimePoint repeat_time_;
   Status last_error_;

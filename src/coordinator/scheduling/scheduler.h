@@ -62,6 +62,9 @@ class Scheduler {
   // Requires find_lease(attempt_id).
   void accept_commit(AttemptId attempt_id, TimePoint now);
 
+  // Returns the number of units that have been granted and have no winner.
+  size_t count_units_in_flight() const { return units_.size(); }
+
   // Call with the durable state after each batch. Only this opens new clocks for grants.
   void handle_durable_state(const JobState& state, TimePoint now);
 

@@ -41,6 +41,7 @@ void CommitService::handle_commit(ConnectionId connection, const pb::Message& me
     return;  // The worker repeats the request.
   } else {
     scheduler->accept_commit(pending.attempt_id, context_.executor.now());
+    log_.set_units_in_flight(scheduler->count_units_in_flight());
     append_commit(request, lease->unit);
     workers_.schedule_flush();
   }
