@@ -41,6 +41,8 @@ With `update_pulled`, encoding and decoding take 5 ns for each key at dimension 
 dimension 16. In profiles of `benchmarks/pull_push` the workers, kernel included, had 17-20% of the
 samples, etcd 16% and the servers 63-67%, so further work went to the servers.
 
+These buffers are in the cache; in a real run they are not. [pull-push.md](pull-push.md) has the changes for that case.
+
 ## Memory
 
 An idle worker was 20.7 MB resident, of which 18.2 MB were pages of shared files. About 4 MB came from

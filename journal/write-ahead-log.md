@@ -23,7 +23,7 @@ format and writer.
 A recycled file has old bytes after its end, so neither the file size nor zeros mark the end. A
 record's checksum is seeded with its segment number and offset, which makes old records invalid.
 
-Only one write is ever in flight. An invalid record that has a valid successor was therefore synced,
+A segment has only one write in flight. An invalid record that has a valid successor was therefore synced,
 and is corrupt. To extend that to the last record, an idle server writes an empty marker within
 100 ms. A separate file with the synced length would cost a second sync for each group.
 
@@ -31,6 +31,19 @@ After a process crash, recovery can read bytes that were never synced, and a lat
 take them back. Recovery syncs each file and directory before it uses them. A slice enters a replica
 only after its sync, and a repeated stage request joins the write in progress or is written again, so
 no acknowledgement rests on an unsynced copy.
+
+## Several writes in flight
+
+One writer leaves the disk without its work while it copies a group, waits for the event loop, and syncs a marker
+and the directory between segments.
+
+| Option | Verdict |
+|---|---|
+| Several writes to one segment | A crash can leave a valid record after a torn one, so each record would have to name the synced length. Not built. |
+| Several streams, each with its own segment and one write in flight | Chosen. Recovery already reads segments in any order, and the commit log orders the updates, so format and recovery are unchanged. |
+
+A further write starts only when 2 MiB are waiting, so a light load uses one stream and syncs no more often than
+before. [pull-push.md](pull-push.md) has the measurements.
 
 ## Undecided slices
 

@@ -1,0 +1,90 @@
+# Pull + push against ps-lite
+
+The goal was twice the rate of tuned ps-lite in `benchmarks/pull_push`, with two replicas and fdatasync.
+It is missed at both dimensions. Figures are from 16 cores of a Zen 5 virtual machine whose other
+cores and disk were in use, unless marked idle. Single runs there vary by about 7%.
+
+## The peer had been undertuned
+
+An earlier comparison had ps-lite at 38M keys/s for dimension 1 and 14M for dimension 16. A new harness on
+the same keys, with an Abseil table, prefetched buckets and rows, huge pages, raised heap thresholds and
+zero-copy calls, is much faster. Its answer is checked. One run for each setting:
+
+| Dimension | Servers + workers, pulls in flight per worker: M keys/s |
+|---|---|
+| 1 | 8 + 8, 4: 54.6; 8 + 8, 16: 64.5; 6 + 10, 4: 55.6; 12 + 4, 8: 53.7; 10 + 3, 16: 59.4; 12 + 8, 2: 48.3 |
+| 16 | 12 + 4, 4: 21.9; 12 + 4, 12: 24.5; 8 + 8, 4: 25.9; 12 + 8, 2: 24.7; 16 + 6, 4: 26.4 |
+
+The goal is therefore about 125M and 50M keys/s.
+
+## Roofline
+
+The disk behaves like one serial copier. `O_DIRECT` writes from huge pages, in GB/s:
+
+| Threads, write size | Overwriting | Appending |
+|---|---|---|
+| 1, 4 MiB | 3.1, 3.6 | |
+| 4, 1 MiB | 2.8, 3.3 | |
+| 4, 4 MiB | 3.2, 4.7 | 2.7, 2.8; 2.6 after `fallocate` |
+| 4, 4 MiB, without fdatasync | 3.7, 3.8 | |
+| 4, 32 MiB | 3.5, 3.6 | 2.9 |
+| 16, 4 MiB | 3.7, 3.8 | |
+
+Neither queue depth nor preallocation raises the limit of about 3.6 GB/s. All servers share it:
+
+| | Dimension 1 | 16, bfloat16 | 16, float32 |
+|---|---|---|---|
+| Network bytes per key | 36 | 120 | 216 |
+| WAL bytes per key, both replicas | 24 | 80 | 144 |
+| Measured disk bytes per key, with checkpoints and the export | 33 | 113 | 210 |
+| Disk limit with the WAL alone, M keys/s | 150 | 45 | 25 |
+| Disk limit with the measured bytes | 109 | 32 | 17 |
+| CPU ns per key that the goal allows on 16 cores | 128 | 320 | 320 |
+| Measured CPU ns per key, with start-up and the export | 175 | 600 | 730 |
+
+At dimension 16 the goal needs 4.0 and 7.2 GB/s for the WAL alone, which this disk cannot write. At dimension
+1 it needs both less CPU time and fewer checkpoint bytes. The benchmark's gradients are all 1, so compressing
+values would gain much here and little on real gradients; it was not built.
+
+A pushed value is copied once by the client, and for each replica into the socket, out of it, and into the
+WAL's buffer. One core reads uncached memory at 13 GB/s and copies it at 7 GB/s, and with 24 workers on 16
+cores nearly every buffer is uncached. The profile at dimension 1 is flat: 35% in the servers' own code, 18% in
+their kernel time, 19% in the workers' network threads, 11% in their main threads and 8% in etcd.
+
+tmpfs removes the disk but is not free: allocating and filling its pages took 32% of the samples at dimension 16.
+
+## Changes, each by itself
+
+| Change | Before | After | Method |
+|---|---|---|---|
+| Three WAL streams | 11.4, 10.8, 9.9M keys/s | 14.0, 12.1, 11.3 | Dimension 16, float32, alternating |
+| | 62.0, 61.6, 60.4 | 60.8, 59.1, 58.6 | Dimension 1, idle: no gain |
+| Validation on the WAL's threads and in the parallel read | 50.5, 51.7, 51.8 | 55.2, 54.9, 56.6 | Dimension 1, tmpfs, 2 servers, alternating |
+| | 64.0, 67.1, 66.1 | 65.4, 68.8, 68.4 | The same with 4 servers |
+| | 65.0, 71.7, 64.7, 62.6 | 65.0, 66.7, 63.3, 62.8 | 4 servers on the disk: no gain |
+| A record copied with non-temporal stores and hashed in chunks of 128 KiB | 6.6, 7.7 GB/s | 12.1, 12.4 | Microbenchmark, uncached |
+| Prefetching in the partition of 25,000 keys | 156 to 238 us | 78 to 87 us | The same |
+| Prefetching 64-byte rows: gather; scatter | 501; 387 us | 236; 244 us | The same; `memcpy` takes 243 us |
+
+The client also packs keys once for a pull and its update, and no longer copies the caller's rows before it
+gathers them. That was not timed alone. With the last three rows it lowered the CPU time per key from 193 to 182 ns
+at dimension 1 and from 636 to 599 ns at dimension 16 with bfloat16, one run each, at an unchanged rate.
+
+One series contradicts the gain of the streams. On another, idle machine, dimension 16 ran at 10.0, 12.4 and 10.0M
+keys/s with one stream and at 7.3, 7.0 and 10.2M with three. Three streams always ran second there, after 140 GB
+of writes in a row, and unchanged code varied from 8.2 to 12.7M. Whether that host throttled the disk is not established.
+
+## Wrong guesses and rejected options
+
+- That the disk alone limits dimension 1. A server's event loop was also running or runnable for 76% of the time
+  and waiting for its helper threads for 14%. A unit waits for the slowest of four such loops twice, so neither the
+  cores (75% busy) nor the disk are saturated, and relieving one of them moves the rate little.
+- Writing from the receive buffers without a copy. Hashing alone runs at 13 GB/s, so the copy now adds under 10%. Not built.
+- Ranks instead of indexes, so that the caller's array is traversed in order: no faster than prefetching.
+- Within the noise, one run each: Reno instead of BBR, `SCHED_BATCH`, huge pages for malloc, an apply quantum of
+  8 MiB, one thread for etcd. Four pulls in flight instead of two: 59.7, 66.4 and 61.8 against 61.4, 60.3 and 58.2, idle.
+- Estimated only: sorted, delta-coded keys would save at most 13 of 96 bits, and not resending pulled keys 8 of 36
+  network bytes and none on the disk. The first needs a sort, and the second state on the server for each pull.
+
+A WAL limit of 600 MiB instead of 256 cuts the disk bytes at dimension 1 from 33 to 28 per key: 65.5, 71.3 and
+63.7M keys/s against 59.7, 66.4 and 61.8, idle.
