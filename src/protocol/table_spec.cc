@@ -126,6 +126,9 @@ Status validate_fields(const pb::TableSpec& spec) {
   if (!std::isfinite(spec.intercept().initial_value())) {
     return reject("the intercept's initial_value is {}", spec.intercept().initial_value());
   }
+  if (const float fraction = spec.min_staleness_fraction(); !(fraction >= 0 && fraction <= 1)) {
+    return reject("min_staleness_fraction is {}; expected 0 to 1", fraction);
+  }
   const float max_multiplier = spec.max_staleness_multiplier();
   const bool has_state = make_row_layout(spec).state_count > 0;
   if (!std::isfinite(max_multiplier) || (max_multiplier > 1 && !has_state)) {

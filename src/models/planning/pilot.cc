@@ -113,7 +113,7 @@ double train_candidate(std::span<const UnitExamples> units, bool is_grouped_by_l
           table.has_rate_multiplier() ? apply_rate_multiplier(group, *update++) : group;
       Row& row = rows[key];
       AdagradRule::apply(key_group, {&row.weight, &row.accumulator, nullptr, 1}, &key_gradient,
-                         kStalenessFraction);
+                         std::max(kStalenessFraction, table.min_staleness_fraction()));
     }
   }
   return loss_sum;
@@ -171,7 +171,7 @@ PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb
   const double input_row_count = workload.manifest().estimated_row_count();
   const std::vector<UnitExamples> units =
       make_units(sample, profile.is_grouped_by_label,
-                 std::min(get_unit_size_limit(input_row_count), kMaxRowsPerUnit));
+                 std::min(get_unit_size_limit(input_row_count, spec.tables(0)), kMaxRowsPerUnit));
   Losses losses;
   BackgroundThreads().run_in_parallel(kCandidateCount, kCandidateCount, [&](size_t candidate) {
     const double exponent = kMinExponent + static_cast<double>(candidate);

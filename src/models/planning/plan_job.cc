@@ -7,6 +7,7 @@
 #include "models/planning/job_settings.h"
 #include "models/planning/plan_table.h"
 #include "models/planning/plan_units.h"
+#include "models/planning/small_job.h"
 #include "models/training/integer_updates.h"
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
@@ -117,6 +118,8 @@ void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec) {
   spec.set_initial_example_count(initial_example_count);
   if (spec.estimated_example_count() == 0) return;
   pb::TableSpec& table = *spec.mutable_tables(0);
+  // A minimum would weigh every earlier run like this one, so frequent keys could not follow drift.
+  if (initial_example_count > 0) remove_min_staleness(table);
   if (!table.has_intercept() || table.column_groups(0).damping() == 0) return;
   table.set_max_staleness_multiplier(1 + static_cast<double>(initial_example_count) /
                                              spec.estimated_example_count());

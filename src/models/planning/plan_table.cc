@@ -191,6 +191,9 @@ void apply_rare_value_pilot(const JobOptions& options, const SampledRows& sample
   constexpr float kLengthCentering = 0.5F;
   // A rate above the best one costs more than a rate below it.
   constexpr float kRateSafetyFactor = 0.9F;
+  // Frequent keys need the damping at this rate even if few units are in flight.
+  constexpr float kMinStalenessFraction = 0.03F;
+  table.set_min_staleness_fraction(std::max(table.min_staleness_fraction(), kMinStalenessFraction));
   const ValueProfile& values = profile.values;
   workload.mutable_training()->set_value_scale(kValueScaleMultiplier * values.large_magnitude);
   workload.mutable_training()->set_length_centering(kLengthCentering);

@@ -58,10 +58,12 @@ double get_min_full_row_count(const pb::ModelSettings& model, const InputProfile
 // While the model is far off, a large unit's gradient is mostly systematic. Its square would
 // inflate the accumulators, and damp the keys for the rest of the job.
 UnitSizes choose_unit_sizes(const JobOptions& options, const InputProfile& profile,
-                            const pb::Workload& workload, double total_row_count,
-                            double clock_row_count, uint32_t partition_count) {
+                            const pb::Workload& workload, const pb::TableSpec& table,
+                            double total_row_count, double clock_row_count,
+                            uint32_t partition_count) {
   const double max_row_count = options.unit_size.value_or(get_max_row_count(workload));
-  const double max_small_row_count = std::min(get_unit_size_limit(total_row_count), max_row_count);
+  const double max_small_row_count =
+      std::min(get_unit_size_limit(total_row_count, table), max_row_count);
   const double min_row_count =
       std::min(get_min_full_row_count(workload.model(), profile), max_small_row_count);
   const double full_row_count = options.unit_size.value_or(
@@ -144,8 +146,8 @@ Status plan_units(const JobOptions& options, const InputProfile& profile, pb::Wo
   uint32_t partition_count = options.partition_count.value_or(
       tolerates_delay(spec) ? get_fleet_partition_count(options) : kMinPartitionCount);
   const double clock_row_count = total_row_count / get_target_clock_count(kind, profile);
-  const UnitSizes sizes = choose_unit_sizes(options, profile, workload, total_row_count,
-                                            clock_row_count, partition_count);
+  const UnitSizes sizes = choose_unit_sizes(options, profile, workload, spec.tables(0),
+                                            total_row_count, clock_row_count, partition_count);
   if (!options.partition_count) {
     // Integer sums do not depend on the delay, so even a small input can use the whole fleet.
     const double max_clock_row_count = is_predictive(kind) ? clock_row_count : total_row_count / 4;

@@ -155,6 +155,7 @@ class FloatKernel final : public RowKernel {
         table_seed_(table_seed),
         intercept_key_(spec.intercept().key()),
         intercept_value_(spec.intercept().initial_value()),
+        min_staleness_fraction_(spec.min_staleness_fraction()),
         max_staleness_multiplier_(spec.max_staleness_multiplier()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
         has_rate_multiplier_(spec.has_rate_multiplier()),
@@ -186,6 +187,7 @@ class FloatKernel final : public RowKernel {
                      float staleness_fraction) const override {
     const RowLayout layout = get_layout();
     WireValues<Element> updates{wire_values};
+    staleness_fraction = std::max(staleness_fraction, min_staleness_fraction_);
     if (std::is_same_v<Rule, AdagradRule> && !layout.has_metadata &&
         layout.push_dimension == layout.dimension &&
         std::ranges::all_of(groups_, has_batched_kernel)) {
@@ -372,6 +374,7 @@ class FloatKernel final : public RowKernel {
   uint64_t table_seed_;
   uint64_t intercept_key_;
   float intercept_value_;
+  float min_staleness_fraction_;
   float max_staleness_multiplier_;
   uint16_t admission_count_;  // 0 without admission.
   bool has_rate_multiplier_;

@@ -177,6 +177,21 @@ TEST(RowKernelTest, KeyWithLessHistoryThanExpectedIsDampedMore) {
   }
 }
 
+TEST(RowKernelTest, StalenessFractionIsRaisedToItsMinimum) {
+  pb::TableSpec spec = *parse_table_spec(
+      "t:float32:1:damped-adagrad:learning_rate=1:initial_accumulator=9:damping=1");
+  spec.set_min_staleness_fraction(0.25F);
+  for (const auto& [fraction, expected_fraction] : {std::pair(0.0F, 0.25F), {0.5F, 0.5F}}) {
+    TestRow row(spec);
+    row.apply_update({4}, fraction);
+    EXPECT_NEAR(row.get_values()[0], -4 / (5 + 16 * expected_fraction), 1e-6);
+  }
+  for (const float fraction : {-0.1F, 1.1F, NAN}) {
+    spec.set_min_staleness_fraction(fraction);
+    EXPECT_FALSE(validate_table_spec(spec).ok()) << fraction;
+  }
+}
+
 TEST(RowKernelTest, UpdateRestartsExpiry) {
   const pb::TableSpec spec = *parse_table_spec("t:float32:1:add:expiry_runs=1");
   const RowLayout layout = make_row_layout(spec);

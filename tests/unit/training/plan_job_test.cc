@@ -106,8 +106,31 @@ TEST(PlanJobTest, SmallJobRaisesOnlyTheDefaultRateOfDuplicateFields) {
     const Plan plan = make_plan("duplicate_fields=26," + rows, options);
     return plan.spec.tables(0).column_groups(0).learning_rate();
   };
-  EXPECT_GT(plan_rate("rows=2e4", {}), 1.3 * plan_rate("rows=1e7", {}));
-  EXPECT_EQ(plan_rate("rows=2e4", {.learning_rate = 0.03F}), 0.03F);
+  EXPECT_GT(plan_rate("rows=4e4", {}), 1.3 * plan_rate("rows=1e7", {}));
+  EXPECT_EQ(plan_rate("rows=4e4", {.learning_rate = 0.03F}), 0.03F);
+}
+
+TEST(PlanJobTest, TinyJobHasConstantDampingUnlessItsStepsAreSpecified) {
+  const auto plan_fraction = [](const std::string& parameters, const JobOptions& options) {
+    return make_plan(parameters, options).spec.tables(0).min_staleness_fraction();
+  };
+  EXPECT_EQ(plan_fraction("rows=2000", {}), 1);
+  EXPECT_EQ(plan_fraction("rows=30000", {}), 0);
+  EXPECT_EQ(plan_fraction("rows=2000", {.optimizer = "ftrl"}), 0);
+  EXPECT_EQ(plan_fraction("rows=2000", {.learning_rate = 0.1F}), 0);
+  EXPECT_EQ(plan_fraction("rows=2000", {.damping = 5}), 0);
+}
+
+TEST(PlanJobTest, WarmStartRevertsTheConstantDampingOfATinyJob) {
+  Plan plan = make_plan("rows=2000");
+  for (int call = 0; call < 2; ++call) {
+    adapt_to_warm_start(10'000, plan.spec);
+    const pb::TableSpec& table = plan.spec.tables(0);
+    EXPECT_EQ(table.min_staleness_fraction(), 0);
+    EXPECT_NEAR(table.column_groups(0).damping(), 9.75, 0.01);
+    EXPECT_NEAR(table.column_groups(0).learning_rate(), 0.1, 0.03);
+    EXPECT_NEAR(table.column_groups(0).initial_accumulator(), 6, 0.5);
+  }
 }
 
 TEST(PlanJobTest, LateKeysIncreaseTheClockCount) {

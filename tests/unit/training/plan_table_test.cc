@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint32_t kRowCount = 8192;
 constexpr uint64_t kLargeInputRowCount = 10'000'000;
+constexpr uint64_t kSmallInputRowCount = 21'000;  // Fewer rows would rescale the rate.
 constexpr uint32_t kFieldCount = 32;
 
 struct SampleOptions {
@@ -80,8 +81,8 @@ TEST(PlanTableTest, LearningRateFollowsTheStrengthOfTheSignal) {
 
 TEST(PlanTableTest, RateIncreaseIsExtrapolatedOnlyToALargerInput) {
   const SampledRows sample = make_sample({.logit_stddev = 6});
-  const float rate = plan_learning_rate(sample, {}, kRowCount);
-  EXPECT_GT(rate, 1.5 * plan_learning_rate(make_sample({}), {}, kRowCount));
+  const float rate = plan_learning_rate(sample, {}, kSmallInputRowCount);
+  EXPECT_GT(rate, 1.5 * plan_learning_rate(make_sample({}), {}, kSmallInputRowCount));
   EXPECT_GT(plan_learning_rate(sample), 1.25 * rate);
 }
 
