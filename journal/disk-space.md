@@ -38,3 +38,9 @@ capacities from 4 KiB up, so it also runs with limits of 0.
 
 The price: a server on a nearly full disk slows the whole job instead of dropping out, and a catch-up that
 cannot proceed stops grants sooner than before.
+
+## A larger minimum
+
+Raising the smallest WAL limit from 256 to 600 MiB cut `benchmarks/pull_push` at dimension 1 from 33 to 28 disk
+bytes per key. On an idle machine it went from 59.7, 66.4 and 61.8M keys/s to 65.5, 71.3 and 63.7. The limit is
+now 512 MiB, which was not timed itself, and the bound is therefore `6R + 4 GiB`.

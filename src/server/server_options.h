@@ -34,7 +34,7 @@ struct ServerOptions {
   // small disk.
   uint64_t checkpoint_batch_count = 50'000;
   Duration checkpoint_interval = std::chrono::seconds(60);
-  uint64_t checkpoint_wal_bytes = uint64_t{256} << 20;
+  uint64_t checkpoint_wal_bytes = uint64_t{512} << 20;
 
   uint64_t wal_segment_bytes = uint64_t{32} << 20;
   // The WAL writes to up to wal_stream_count segments at once. While a write is in flight, another
