@@ -58,3 +58,23 @@ Phases of 300 clocks were shorter than the large table's checkpoint cycle of 1,0
 no full-size checkpoint or, with a short interval, several times their share. Phases are now 1,100 clocks,
 and the benchmark prints the checkpoint bytes of each. Its figures are therefore not comparable with the
 earlier ones.
+
+## Results
+
+Local runs of 200M keys had reached 62 to 90% of the small table's rate, and we expected about 75% at full
+size. That was wrong. M keys/s for 15M and 400M keys; every run was exact, with at most 30.4 bytes per key:
+
+| Run | Zipf | Share | Uniform | Share | Longest pull, ms |
+|---|---|---|---|---|---|
+| `b345d6a`, idle machine without AVX-512 | 64.7, 28.3 | 44% | 52.2, 24.3 | 47% | 23, 43 |
+| The same; the host withheld 25 CPU seconds | 61.2, 26.1 | 43% | 47.7, 20.2 | 42% | 29, 54 |
+| The same | 66.7, 26.6 | 40% | 57.0, 28.1 | 49% | 25, 48 |
+| `e9caff1`, Zen 5, on tmpfs and so without durability | 74.3, 38.5 | 52% | 63.0, 46.7 | 74% | 23, 44 |
+
+On disk the large job's median probe took 1.4 to 2.7 ms, against 5.6 on tmpfs, so its servers were often idle.
+`benchmarks/disk_limit` on the Zen 5 machine overwrote 2 GiB at 3.0 and 3.3 GB/s, but 36 GiB at 1.2. The small
+job cycles through 3 GB of files and the large one through 50, at 30 bytes per key. On tmpfs the Zipf phase
+pays for the first touch of those files' pages, so only its uniform phase shows the rate without the disk.
+
+What is left is to write fewer bytes. Checkpoints are 10 of the 30; a WAL limit of four times the rows would
+save 5, and double the disk space and the restart time. Keys are 16 of the WAL's 20, and do not compress.
