@@ -71,13 +71,14 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--dimension", type=int, default=1)
     parser.add_argument("--wire", choices=["float32", "bfloat16"], default="float32")
     parser.add_argument("--units", type=int, help="default: 24,000 / dimension ** 0.25")
+    parser.add_argument("--pipeline-depth", type=int, default=2, help="pulls in flight per worker")
     return parser.parse_known_args()
 
 
 def make_job(arguments: argparse.Namespace) -> spotps.Job:
     options = {"wire": "bfloat16"} if arguments.wire == "bfloat16" else {}
     table = spotps.Table("weights", "float32", arguments.dimension, "adagrad", options)
-    partition_count = 4 * arguments.workers
+    partition_count = max(4, arguments.pipeline_depth) * arguments.workers
     unit_count = arguments.units or int(24_000 / arguments.dimension**0.25)
     return spotps.Job([table], partition_count, max(unit_count // partition_count, 1),
                       server_count=arguments.servers)
@@ -89,7 +90,8 @@ def main() -> None:
     core_count = limit_cores()
     job = make_job(arguments)
     unit_count = job.partition_count * job.clock_count
-    command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(KEYS_PER_UNIT)]
+    command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(KEYS_PER_UNIT),
+               str(arguments.pipeline_depth)]
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as run_directory:
         output_directory = Path(run_directory) / "out"
         with spotps.LocalCluster(job, output_directory, worker_command=command,

@@ -14,8 +14,16 @@ zero-copy calls, is much faster. Its answer is checked. One run for each setting
 |---|---|
 | 1 | 8 + 8, 4: 54.6; 8 + 8, 16: 64.5; 6 + 10, 4: 55.6; 12 + 4, 8: 53.7; 10 + 3, 16: 59.4; 12 + 8, 2: 48.3 |
 | 16 | 12 + 4, 4: 21.9; 12 + 4, 12: 24.5; 8 + 8, 4: 25.9; 12 + 8, 2: 24.7; 16 + 6, 4: 26.4 |
+| 1, later | 8 + 8, 16: 71.5; 8 + 8, 48: 79.3; 10 + 6, 32: 75.4 |
+| 16, later | 8 + 8, 4: 29.2; 8 + 8, 12: 31.7; 12 + 8, 8: 30.3; 16 + 6, 12: 29.7 |
 
-The goal is therefore about 125M and 50M keys/s.
+The goal is therefore about 160M and 64M keys/s. One alternating round at commit `e9caff1`, in M keys/s:
+
+| | spotps | spotps on tmpfs, not durable | ps-lite, float32 |
+|---|---|---|---|
+| Dimension 1 | 69.2 | 74.6 | 79.2 |
+| Dimension 16, float32 | 11.3 | 14.8 | 32.1 |
+| Dimension 16, bfloat16 | 19.2 | 23.3 | |
 
 ## Roofline
 
@@ -36,14 +44,14 @@ Neither queue depth nor preallocation raises the limit of about 3.6 GB/s. All se
 |---|---|---|---|
 | Network bytes per key | 36 | 120 | 216 |
 | WAL bytes per key, both replicas | 24 | 80 | 144 |
-| Measured disk bytes per key, with checkpoints and the export | 33 | 113 | 210 |
+| Measured disk bytes per key, with checkpoints and the export | 28 | 113 | 210 |
 | Disk limit with the WAL alone, M keys/s | 150 | 45 | 25 |
-| Disk limit with the measured bytes | 109 | 32 | 17 |
-| CPU ns per key that the goal allows on 16 cores | 128 | 320 | 320 |
+| Disk limit with the measured bytes | 128 | 32 | 17 |
+| CPU ns per key that the goal allows on 16 cores | 100 | 250 | 250 |
 | Measured CPU ns per key, with start-up and the export | 175 | 600 | 730 |
 
-At dimension 16 the goal needs 4.0 and 7.2 GB/s for the WAL alone, which this disk cannot write. At dimension
-1 it needs both less CPU time and fewer checkpoint bytes. The benchmark's gradients are all 1, so compressing
+At dimension 16 the goal needs 5.1 and 9.2 GB/s for the WAL alone, which this disk cannot write. At dimension
+1 it needs 3.8 GB/s, and 43% less CPU time. The benchmark's gradients are all 1, so compressing
 values would gain much here and little on real gradients; it was not built.
 
 A pushed value is copied once by the client, and for each replica into the socket, out of it, and into the
@@ -71,8 +79,12 @@ gathers them. That was not timed alone. With the last three rows it lowered the 
 at dimension 1 and from 636 to 599 ns at dimension 16 with bfloat16, one run each, at an unchanged rate.
 
 One series contradicts the gain of the streams. On another, idle machine, dimension 16 ran at 10.0, 12.4 and 10.0M
-keys/s with one stream and at 7.3, 7.0 and 10.2M with three. Three streams always ran second there, after 140 GB
-of writes in a row, and unchanged code varied from 8.2 to 12.7M. Whether that host throttled the disk is not established.
+keys/s with one stream and at 7.3, 7.0 and 10.2M with three. Three streams always ran second there, after about 145 GB
+of writes in a row, and unchanged code varied from 8.2 to 12.7M. bfloat16, which ran last, gave 14.6 to 16.6M against 17.1 to 18.3M
+before all these changes. Whether that host throttled the disk is not established.
+
+Deeper pipelines help both systems. `--pipeline-depth 8`, which also doubles the partitions, gives 72.9 and 73.9M keys/s
+at dimension 1 against 67.5 and 69.7; depth 24 with 8 workers gives 76.1 and 73.6. The default stays 2.
 
 ## Wrong guesses and rejected options
 

@@ -8,14 +8,14 @@ namespace spotps {
 namespace {
 
 constexpr TableId kTable = 0;
-constexpr uint32_t kPipelineDepth = 2;
 
 struct StartedUnit {
   Unit unit;
   PendingPull pull;
 };
 
-Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys) {
+Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
+                 uint32_t pipeline_depth) {
   const JobInfo& job = worker.get_job();
   std::vector<uint64_t> keys(key_count);
   std::vector<float> rows(key_count * job.tables[kTable].dimension);
@@ -23,7 +23,7 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys) {
   std::deque<StartedUnit> started_units;
   while (true) {
     std::optional<Unit> unit;
-    if (started_units.size() < kPipelineDepth) {
+    if (started_units.size() < pipeline_depth) {
       unit = started_units.empty() ? worker.next_unit() : worker.try_next_unit();
     }
     if (unit) {
@@ -44,9 +44,10 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys) {
 
 }  // namespace
 
-Status run_pull_push_worker(size_t key_count, const KeySource& read_keys) {
-  Result<Worker> worker = Worker::connect({.pipeline_depth = kPipelineDepth});
-  Status status = worker.ok() ? run_units(*worker, key_count, read_keys) : worker.status();
+Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth) {
+  Result<Worker> worker = Worker::connect({.pipeline_depth = pipeline_depth});
+  Status status =
+      worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth) : worker.status();
   if (status.ok()) status = worker->finish();
   return status.code() == ErrorCode::kAborted ? Status() : status;
 }

@@ -13,7 +13,8 @@ using KeySource =
     std::function<Status(int64_t clock, uint64_t unit_index, std::span<uint64_t> keys)>;
 
 // Joins the job at $SPOTPS_COORDINATORS. For each unit it pulls key_count keys of table 0 and
-// pushes a gradient of 1 for each.
-Status run_pull_push_worker(size_t key_count, const KeySource& read_keys);
+// pushes a gradient of 1 for each, with up to pipeline_depth pulls in flight.
+Status run_pull_push_worker(size_t key_count, const KeySource& read_keys,
+                            uint32_t pipeline_depth = 2);
 
 }  // namespace spotps

@@ -1,4 +1,7 @@
-"""The Python worker of pull_push.py. Usage: pull_push_worker.py KEY_FILE KEYS_PER_UNIT"""
+"""The Python worker of pull_push.py.
+
+Usage: pull_push_worker.py KEY_FILE KEYS_PER_UNIT PIPELINE_DEPTH
+"""
 
 import sys
 from collections import deque
@@ -7,15 +10,13 @@ import numpy as np
 
 import spotps
 
-PIPELINE_DEPTH = 2
 
-
-def run_units(worker: spotps.Worker, key_path: str, key_count: int) -> None:
+def run_units(worker: spotps.Worker, key_path: str, key_count: int, pipeline_depth: int) -> None:
     batches = np.asarray(np.memmap(key_path, np.uint64, "r")).reshape(-1, key_count)
     gradients = np.ones((key_count, worker.job.tables["weights"].dimension), np.float32)
     started_units: deque[tuple[spotps.Unit, int, spotps.PendingPull]] = deque()
     while True:
-        if len(started_units) < PIPELINE_DEPTH and (
+        if len(started_units) < pipeline_depth and (
                 unit := worker.next_unit(block=not started_units)):
             index = (unit.clock * worker.job.partition_count + unit.partition) % len(batches)
             started_units.append((unit, index, unit.start_pull("weights", batches[index])))
@@ -29,5 +30,5 @@ def run_units(worker: spotps.Worker, key_path: str, key_count: int) -> None:
 
 
 if __name__ == "__main__":
-    with spotps.Worker(pipeline_depth=PIPELINE_DEPTH) as connected_worker:
-        run_units(connected_worker, sys.argv[1], int(sys.argv[2]))
+    with spotps.Worker(pipeline_depth=int(sys.argv[3])) as connected_worker:
+        run_units(connected_worker, sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
