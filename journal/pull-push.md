@@ -81,7 +81,9 @@ at dimension 1 and from 636 to 599 ns at dimension 16 with bfloat16, one run eac
 One series contradicts the gain of the streams. On another, idle machine, dimension 16 ran at 10.0, 12.4 and 10.0M
 keys/s with one stream and at 7.3, 7.0 and 10.2M with three. Three streams always ran second there, after about 145 GB
 of writes in a row, and unchanged code varied from 8.2 to 12.7M. bfloat16, which ran last, gave 14.6 to 16.6M against 17.1 to 18.3M
-before all these changes. Whether that host throttled the disk is not established.
+before all these changes. Whether that host throttled the disk is not established. A further series on the first machine, in the order
+3, 1, 1, 3, 3, 1, confirms the gain there: 11.2, 11.4 and 10.7M against 8.9, 8.4 and 9.7 with float32, and 19.6, 19.0 and
+20.5M against 16.6, 16.7 and 17.4 with bfloat16.
 
 Deeper pipelines help both systems. `--pipeline-depth 8`, which also doubles the partitions, gives 72.9 and 73.9M keys/s
 at dimension 1 against 67.5 and 69.7; depth 24 with 8 workers gives 76.1 and 73.6. The default stays 2.
