@@ -26,7 +26,7 @@ TRAINING_ROW_COUNT = 25_000_000
 HELD_OUT_ROW_COUNT = 1_000_000
 FILE_COUNT = 16
 GENERATOR_OPTIONS = ["--seed", "1", "--click-rate", "0.25", "--format", "criteo"]
-DEFAULT_WORKER_COUNT = 10
+DEFAULT_WORKER_COUNT = 8
 DEFAULT_SERVER_COUNT = 3
 # For each model: the sequential reference's options, and the allowed excess over its loss.
 REFERENCE_OPTIONS: dict[str, list[str]] = {"lr": [], "fm": ["--setting", "0.07,4,0.025,3,0.003,0"]}

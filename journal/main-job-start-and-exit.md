@@ -67,7 +67,7 @@ the work would only leave the timed interval, and `train` promises to leave noth
 | Seconds, median of three | 5.06 | 3.90 | 3.93 | 4.16 |
 
 Fewer workers get larger units, with fewer distinct keys per example. In other series, 16 workers took
-4.4 s, 2 servers 4.7 s and 4 servers 4.2 s. The benchmark now uses 10 workers. The default of `train`
+4.4 s, 2 servers 4.7 s and 4 servers 4.2 s. The benchmark then used 10 workers. The default of `train`
 stays 4: the plan depends on the worker count, and a job must resume with the same command on a
 machine of any size.
 
@@ -99,3 +99,38 @@ another.
 `etcd --version` takes 22 ms, and ran in `train` and then in each coordinator. `train` keeps its check,
 so that a refusal creates no files, and passes the executable's path, inode and change time to its
 coordinators. They check again only if the file has changed.
+
+## From a6df76d to e9caff1
+
+This range has the faster parser, deduplication and products, commit groups, and changes to the client
+and the servers. Seconds from start to exit, alternating on 16 cores of two idle Zen 3 machines:
+
+| Job | Before | After |
+|---|---|---|
+| 10 workers, first machine | 3.63, 3.74, 3.63 | 3.83, 3.53, 3.95 |
+| 10 workers, second machine, median and range of six | 3.93 (3.75-4.18) | 3.60 (3.46-3.75) |
+| 8 workers, first machine | 3.82, 3.84, 3.63 | 3.53, 3.46, 3.48 |
+| 8 workers, second machine | 3.86 (3.71-4.12) | 3.57 (3.37-4.03) |
+| Factorization machine, first machine | 15.8, 14.0, 14.2 | 16.1, 12.1, 12.2 |
+
+The first row shows no gain, and its cause was not found: profiles on the second machine had no function
+that became clearly slower. The benchmark now uses 8 workers, with the same held-out loss.
+
+Half of the shared-memory ceiling would be 2.15 s. Start, export and deletion take 0.8 s, which leaves
+21 CPU seconds for training, against 38 now. Each example has about 6 distinct keys in its unit, and
+each of those is looked up three times on the servers; larger units would cut that, but cost quality.
+
+## The peer's settings
+
+wormhole's held-out log-loss on the same input, one run each:
+
+| Program | Setting | Log-loss |
+|---|---|---|
+| `linear` | `lr_eta` 0.05, 0.07, 0.1, 0.14 | 0.46383, 0.46314, 0.46306, 0.46363 |
+| `difacto` | `lr_eta` 0.05 with the factors' `lambda_l2` 0.1 and 1 | 0.46448, 0.46350 |
+| `difacto` | `lr_eta` 0.07 with `lambda_l2` 4 | 0.46342 |
+
+spotps has 0.4628 and 0.4636. With `num_threads = 1` and `OMP_NUM_THREADS=1`, `linear` ran at only 0.73M
+examples/s, with a third of its samples at two addresses, probably OpenMP's spin loop. Setting
+`OMP_THREAD_LIMIT=1`, `OMP_WAIT_POLICY=passive` and `rand_shuffle = 0` cut its CPU time by 41%, and a
+fair comparison needs them.

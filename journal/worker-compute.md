@@ -92,6 +92,10 @@ longer numbered by first occurrence, on which nothing depended. In the main job 
 4.9 to 3.3 CPU seconds. Skipping the key comparison of a displaced slot gained 3%, and a table of twice
 the size another 3%; neither was kept.
 
+On an idle Zen 3 machine the three passes gained little or nothing: 5.3, 5.8 and 5.3 CPU seconds in the
+main job before, and 5.4, 5.6 and 4.7 after. Compiled for AVX2 they still gain 13% to 22% on Zen 5, so
+the likely limit is Zen 3's smaller L2 cache.
+
 ## Gradient
 
 Features become 4-byte indexes into the unit's distinct keys, so both products run on arrays that fit
@@ -124,5 +128,8 @@ Zen 5 cores, in ns per example; each cell is the mean of 24 medians.
 | Prefetching key indexes 4 KB ahead | 59 | 506 |
 | And both cache lines of the row 128 features ahead | 59 | 381 |
 | In a later series, before and after prefetching in the pass for self terms | | 429, 388 |
+
+In the main job the logistic products fell from 2.1 to 1.3 CPU seconds on Zen 5, but only from 1.6-1.9
+to 1.4-1.6 on the idle Zen 3 machine.
 
 Reads of 32 or 64 KiB instead of 128, meant to leave more of the L2 cache to the table, gained nothing.
