@@ -137,7 +137,7 @@ not help: single seeds moved by up to 66 points, in both directions. Over 12 see
 
 The typical run is as good as the reference, which is the best of six chosen on the held-out rows. But
 the share ranges from 82 to 154 with the seed, since the whole gain is 0.1-3% of the loss. No setting
-keeps 98% on every seed, and that miss stands.
+keeps 98% on every seed, and that miss stands. `small-inputs.md` continues this.
 
 ## Held-out runs
 
@@ -243,3 +243,48 @@ Every cell improved, and 9 of 12 meet the target, against 2 before. `lr` on docu
 seed 201, misses on two seeds, and `fm` on one by 0.1 points. Clusters of 16 workers without revocations
 gave +0.17%, -0.18%, +0.95% and +0.26% on seed 401. The other real-valued kinds of `datasets.py` kept
 their loss to five digits.
+
+## Documents again: four causes
+
+`lr` on documents still missed: +0.56% on a cluster, and +1.08% on seed 401, which now became a tuning
+seed. The guess was that only the pilot's rate was off.
+
+| Seed 401, 1M rows, each at about its best rate | Excess |
+|---|---|
+| Before: value scale 0.29, accumulator 0.67, the pilot's rate of 1.65 | +1.08% |
+| Value scale 0.3 with accumulator 0.1, 1 and 10 | +1.35%, +0.32%, +0.64% |
+| Value scale 1, accumulator 1 | +0.15% |
+| Value scale 1, accumulator 4; then damping 4 and 30 instead of 12.8 | +0.41%; +2.14%, +1.85% |
+| The same without centring by the row length | -0.26% |
+| Value scale 0.5, accumulator 1.5, length centring 0.8, 0.5 (chosen) and 0 | -0.30%, -0.50%, -0.54% |
+
+1. **Centring by the row length**, at 0.93, cost 0.67 points by itself. Rows of norm 1 have little
+   curvature in that direction, so it probably never converged.
+2. **The value scale and the accumulator** were both still half their best size.
+3. **The pilot's sample was too small.** With 16,384 rows its prior decided: it chose 2.0, 1.5 and 3.1
+   for logit deviations of 2.5, 1.3 and 5, whose best rates are about 3.1, 1.3 and 5.8. With 8 times the
+   probe length it chose 2.9, 1.4 and 4.6, and the fitted multiplier 2.2 could go. Over 10 data sets the
+   least share of the gain was 100.1, 99.3, 95.7 and 90.6 at 0.85, 1, 1.15 and 1.3 times that rate, so
+   0.9 was chosen. Only such input pays: planning takes 0.48 s and 160 MB instead of 0.16 s and 40 MB.
+   1.5 times the factor rate took `fm` from 99.2 to 101.0.
+4. **The result depended on the delay.** The first cluster gave +0.21%, not -0.5%, and one simulated worker
+   up to +0.70%. `damping * s * H` is also the Newton term that frequent words need at this rate, and it
+   vanishes with `s`. A table now has `min_staleness_fraction`.
+
+| Seed 401 | 64 workers | 1 worker |
+|---|---|---|
+| No minimum | -0.39% | +0.47% |
+| Minimum 0.03 (chosen) | -0.68% | -1.06% |
+| Minimum 0.08 with damping 4, which gives up two thirds of the protection against delay | -1.07% | -1.12% |
+
+A warm start drops the minimum, because a frequent key's step would shrink with all earlier nights. Warm
+starts on documents were not measured.
+
+| Seeds that no constant was fitted to; they did show cause 4 | Before | After | After, 1 worker |
+|---|---|---|---|
+| `lr`, seeds 601 to 606 | -0.04% to +1.06% | -1.02% to -0.57% | -1.38% to -0.90% |
+| `lr`, logit deviation 1.3, 10% clicks | +0.52% (93.7) | -0.04% (100.5) | -0.08% (101.0) |
+| `lr`, logit deviation 5 | +3.80% (95.0) | -0.36% (100.5) | -1.11% (101.5) |
+| `fm`, seeds 601 and 602 | -0.06%, -0.12% | -0.20%, -0.23% | -0.21%, -0.25% |
+
+The held-out cluster cell went from +0.56% to -0.78%.
