@@ -16,8 +16,10 @@ from .checker import check_history, summarize_history
 from .recording import Interruption, Recording, RunSpec
 
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
-             "slow_server", "coordinator_pauses")
+             "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
+LARGE_UPDATE_PROBABILITY = 0.1
+SMALL_DISK_BYTES = 512 << 20
 # Each job lasts about as long as its scenario, and a tighter bound makes clocks slower.
 CLOCK_COUNTS_BY_BOUND = {0: 200, 1: 330, 3: 400}
 INITIAL_RUN = RunSpec("restarts", seed=0, staleness_bound=3, uses_tls=False, clock_count=30)
@@ -50,6 +52,16 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
     if scenario == "checkpoints":
         return replace(spec, checkpoint_interval_ms=SHORT_CHECKPOINT_INTERVAL_MS,
                        interruptions=(Interruption("training", True, clock_fraction=0.7),))
+    if scenario == "failovers":
+        return replace(spec, clock_count=spec.clock_count * 3 // 2)
+    if scenario == "large_updates":
+        return replace(spec, clock_count=spec.clock_count // 2,
+                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+                       interruptions=(Interruption("training", True, clock_fraction=0.8),))
+    if scenario == "small_disks":
+        return replace(spec, clock_count=spec.clock_count // 2,
+                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+                       server_disk_bytes=SMALL_DISK_BYTES)
     if scenario != "restarts":
         return spec
     kills_everything = (seed + bound_index) // 2 % 2 == 1

@@ -12,6 +12,7 @@ from check_integer_sums import read_commits
 
 from . import records, workload
 from .cluster import ObservedCluster, find_cluster
+from .disk_use import check_disk_use
 from .records import History, Violation
 
 SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
@@ -47,6 +48,8 @@ class RunSpec:
     interruptions: tuple[Interruption, ...] = ()
     initial_model: Path | None = None
     checkpoint_interval_ms: int | None = None
+    large_update_probability: float = 0
+    server_disk_bytes: int | None = None
 
     def get_name(self) -> str:
         transport = "tls" if self.uses_tls else "tcp"
@@ -79,6 +82,8 @@ class Recording:
         while self._run_train(start_count) and not (self.output_directory / "model").exists():
             start_count += 1
         self.notes += [f"missed {interruption.phase}" for interruption in self._interruptions]
+        if self._spec.server_disk_bytes:
+            self.violations += check_disk_use(self.output_directory / "logs")
         if not (self.output_directory / "model").exists():
             self.violations.append(Violation("unfinished", f"see {self._directory}/train.log"))
             return False
@@ -88,7 +93,8 @@ class Recording:
     def _make_train_command(self) -> list[str]:
         spec = self._spec
         worker_command = shlex.join(["exec", sys.executable, "-m", "history.worker",
-                                     str(self._history_directory), str(self._finish_path)])
+                                     str(self._history_directory), str(self._finish_path),
+                                     str(spec.large_update_probability)])
         return [str(self._binary), "train", "--model=custom", *workload.TABLE_OPTIONS,
                 f"--partitions={PARTITION_COUNT}", f"--clocks={spec.clock_count}",
                 f"--staleness={spec.staleness_bound}", f"--workers={WORKER_COUNT}",
@@ -110,6 +116,9 @@ class Recording:
         import_paths = [self._binary.parent / "python", Path(__file__).resolve().parents[1]]
         environment = {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths)),
                        "OPENBLAS_NUM_THREADS": "1"}
+        if self._spec.server_disk_bytes:
+            environment |= {"LD_PRELOAD": str(self._binary.parent / "libdisk_faults.so"),
+                            "JOB_DISK_BYTES": str(self._spec.server_disk_bytes)}
         with (self._directory / "train.log").open("ab") as log_file, subprocess.Popen(
                 command, env=environment, stdout=log_file, stderr=log_file) as tool:
             try:

@@ -1,6 +1,6 @@
 """A worker on the public Python API that records each request before it, and each answer after it.
 
-Usage: python3 -m history.worker HISTORY_DIRECTORY FINISH_FILE
+Usage: python3 -m history.worker HISTORY_DIRECTORY FINISH_FILE LARGE_UPDATE_PROBABILITY
 The job's last unit is held until FINISH_FILE exists, so that idle replicas can be compared.
 """
 
@@ -27,10 +27,12 @@ FINISH_POLL_SECONDS = 0.05
 
 
 class RecordingWorker:
-    def __init__(self, worker: spotps.Worker, recorder: Recorder, finish_path: Path) -> None:
+    def __init__(self, worker: spotps.Worker, recorder: Recorder, finish_path: Path,
+                 large_update_probability: float) -> None:
         self._worker = worker
         self._recorder = recorder
         self._finish_path = finish_path
+        self._large_update_probability = large_update_probability
         self._pending_pushes: list[tuple[int, Callable[[], bool]]] = []
 
     def run_units(self) -> None:
@@ -55,7 +57,9 @@ class RecordingWorker:
             self._recorder.write_rows("update", unit.attempt_id, table, rows)
             unit.update(table, rows.keys, rows.values)
         if not is_sparse:
-            unit.update(workload.BULK_TABLE, *workload.draw_bulk_update(generator))
+            is_large = generator.random() < self._large_update_probability
+            draw_update = workload.draw_large_update if is_large else workload.draw_bulk_update
+            unit.update(workload.BULK_TABLE, *draw_update(generator))
         if generator.random() < SLOW_UNIT_PROBABILITY:
             time.sleep(SLOW_UNIT_SECONDS)
         self._record_answers()
@@ -89,10 +93,10 @@ class RecordingWorker:
 
 
 def main() -> None:
-    history_directory, finish_path = map(Path, sys.argv[1:])
+    history_directory, finish_path = map(Path, sys.argv[1:3])
     recorder = Recorder(history_directory, os.environ["SPOTPS_WORKER_NAME"])
     with spotps.Worker() as worker:
-        RecordingWorker(worker, recorder, finish_path).run_units()
+        RecordingWorker(worker, recorder, finish_path, float(sys.argv[3])).run_units()
 
 
 if __name__ == "__main__":

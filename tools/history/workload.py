@@ -26,6 +26,9 @@ SKEWED_KEY_COUNT = 2000
 SKEWED_KEYS_PER_UNIT = 30
 BULK_KEY_COUNT = 200_000
 BULK_KEYS_PER_UNIT = 1500
+# Each of four servers gets 2.6 MiB of a large update, and a shard's checkpoint has several records.
+LARGE_UPDATE_KEY_COUNT = 80_000
+LARGE_UPDATE_KEY_RANGE = 1_000_000
 
 
 def get_shards(keys: Array) -> Array:
@@ -72,3 +75,9 @@ def draw_update(generator: np.random.Generator, table: str, is_sparse: bool) -> 
 def draw_bulk_update(generator: np.random.Generator) -> tuple[Array, Array]:
     return (draw_skewed_keys(generator, BULK_KEY_COUNT, BULK_KEYS_PER_UNIT),
             generator.standard_normal((BULK_KEYS_PER_UNIT, BULK_DIMENSION), dtype=np.float32))
+
+
+def draw_large_update(generator: np.random.Generator) -> tuple[Array, Array]:
+    first_key = generator.integers(LARGE_UPDATE_KEY_RANGE - LARGE_UPDATE_KEY_COUNT)
+    return (np.arange(first_key, first_key + LARGE_UPDATE_KEY_COUNT, dtype=np.uint64),
+            generator.random((LARGE_UPDATE_KEY_COUNT, BULK_DIMENSION), dtype=np.float32))
