@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 namespace spotps {
 
@@ -15,5 +16,12 @@ inline constexpr auto kBitPositions = [] {
   }
   return table;
 }();
+
+// Returns a mask whose bit i is flags[i]. Reads 8 flags, each 0 or 1.
+[[gnu::always_inline]] inline uint64_t pack_flags(const uint8_t* flags) {
+  uint64_t word = 0;
+  std::memcpy(&word, flags, sizeof(word));
+  return word * 0x0102040810204080 >> 56;
+}
 
 }  // namespace spotps

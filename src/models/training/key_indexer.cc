@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/bit_positions.h"
 #include "base/prefetch.h"
 #include "base/vectorize.h"
 
@@ -61,27 +62,14 @@ SPOTPS_VECTORIZED void compute_probes(SlotTable table, std::span<const uint64_t>
   }
 }
 
-// For each mask of 8 bits, the positions of its set bits, one per byte.
-constexpr auto kBitPositions = [] {
-  std::array<uint64_t, 256> table{};
-  for (size_t mask = 0; mask < table.size(); ++mask) {
-    for (int bit = 7; bit >= 0; --bit) {
-      if (mask >> bit & 1) table[mask] = table[mask] << 8 | bit;
-    }
-  }
-  return table;
-}();
-
 // Stores the offsets of the flags that are 1 without a branch, and returns their number. The other
 // flags are 0, up to the next multiple of 8.
 [[gnu::always_inline]] inline size_t list_set_flags(const uint8_t* flags, size_t flag_count,
                                                     uint8_t* offsets) {
   size_t count = 0;
   for (size_t offset = 0; offset < flag_count; offset += 8) {
-    uint64_t word = 0;
-    std::memcpy(&word, flags + offset, sizeof(word));
-    const uint64_t mask = word * 0x0102040810204080 >> 56;
-    word = kBitPositions[mask] + offset * 0x0101010101010101;
+    const uint64_t mask = pack_flags(flags + offset);
+    const uint64_t word = kBitPositions[mask] + offset * 0x0101010101010101;
     std::memcpy(offsets + count, &word, sizeof(word));
     count += std::popcount(mask);
   }

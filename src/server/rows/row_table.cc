@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/bit_positions.h"
 #include "base/hash.h"
 #include "base/vectorize.h"
 #include "server/rows/table_snapshot.h"
@@ -101,14 +102,11 @@ void run_with_prefetch(size_t count, Prefetch prefetch, Visit visit) {
 // Calls visit(index) for each index below count whose flag is 1. Reads flags up to a multiple of 8.
 template <typename Visit>
 void for_each_flagged(const uint8_t* flags, size_t count, Visit visit) {
-  constexpr uint64_t kGatherBits = 0x0102040810204080;
   for (size_t first_index = 0; first_index < count; first_index += 64) {
     const size_t flag_count = std::min<size_t>(64, count - first_index);
     uint64_t bits = 0;
     for (size_t offset = 0; offset < flag_count; offset += 8) {
-      uint64_t word = 0;
-      std::memcpy(&word, flags + first_index + offset, sizeof(word));
-      bits |= (word * kGatherBits >> 56) << offset;
+      bits |= pack_flags(flags + first_index + offset) << offset;
     }
     for (; bits != 0; bits &= bits - 1) visit(first_index + std::countr_zero(bits));
   }
