@@ -41,7 +41,8 @@ enum class OpenMode {
 
 struct DiskSpace {
   uint64_t used_bytes = 0;  // By the files directly in a directory.
-  uint64_t free_bytes = 0;  // In its file system, for an unprivileged user.
+  // In its file system, for an unprivileged user. INT64_MAX if the file system reports no size.
+  uint64_t free_bytes = 0;
 };
 
 // Blocking, thread-safe file operations. A creation, rename or removal can be undone by a crash

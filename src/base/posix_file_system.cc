@@ -152,8 +152,11 @@ class PosixFileSystem final : public FileSystem {
 
   Result<DiskSpace> measure_disk_space(const std::string& directory) override {
     std::error_code error;
-    DiskSpace space{.free_bytes = std::filesystem::space(directory, error).available};
+    const std::filesystem::space_info sizes = std::filesystem::space(directory, error);
     RETURN_IF_ERROR(convert_error(error, "measure the free space of", directory));
+    DiskSpace space{.free_bytes = INT64_MAX};
+    // An unknown size is 0 in statfs, as on ramfs or an unlimited tmpfs, and -1 in space_info.
+    if (sizes.capacity != 0) space.free_bytes = std::min(space.free_bytes, sizes.available);
     ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
     for (const std::string& name : names) {
       const uint64_t size = file_size(std::filesystem::path(directory) / name, error);

@@ -46,7 +46,7 @@ bool exceeds_free_space(int descriptor, uint64_t end_offset) {
 
 extern "C" int statvfs(const char* path, struct statvfs* result) noexcept {
   const uint64_t free_bytes = get_free_bytes(path);
-  *result = {.f_frsize = 1, .f_blocks = free_bytes, .f_bfree = free_bytes, .f_bavail = free_bytes};
+  *result = {.f_frsize = 1, .f_blocks = INT64_MAX, .f_bfree = free_bytes, .f_bavail = free_bytes};
   return 0;
 }
 

@@ -40,5 +40,16 @@ TEST(PosixFileSystemTest, SyncsTheEntryOfADirectoryThatAnInterruptedCallCreated)
   std::filesystem::remove_all(root);
 }
 
+TEST(PosixFileSystemTest, TreatsOnlyAFileSystemWithoutASizeAsUnlimited) {
+  ASSERT_EQ(std::filesystem::space("/proc/sys").capacity, 0);
+  const Result<DiskSpace> unsized_space = get_posix_file_system().measure_disk_space("/proc/sys");
+  ASSERT_TRUE(unsized_space.ok());
+  EXPECT_EQ(unsized_space->free_bytes, INT64_MAX);
+
+  const Result<DiskSpace> sized_space = get_posix_file_system().measure_disk_space(".");
+  ASSERT_TRUE(sized_space.ok());
+  EXPECT_LE(sized_space->free_bytes, std::filesystem::space(".").capacity);
+}
+
 }  // namespace
 }  // namespace spotps
