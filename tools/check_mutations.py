@@ -70,8 +70,8 @@ MUTATIONS = [
     Mutation(
         "keeping undecided slices across a checkpoint",
         "src/server/replication/storage_manager.cc",
-        "replica->collect_staged_segments(segments);",
-        "",
+        "{\n    replica->collect_staged_segments(segments);",
+        "{",
     ),
 ]
 
