@@ -89,6 +89,18 @@ feature. `3.328` is a fraction even in a file with semicolons. Another column or
 predictions by at most 4e-8, through the order of summation. CR line ends, title rows and `sep=` lines
 are refused.
 
+## File systems and CPUs
+
+| Assumption | Compared with | Result |
+|---|---|---|
+| `statvfs` gives the free space | statfs(2): "Fields that are undefined for a particular filesystem are set to 0" | **Mismatch.** A file system without a size, such as a FUSE file system without `statfs`, counted as full, so the WAL limits followed the job's own files downwards. It now counts as unlimited. |
+| Every vector path has a fallback | The unit tests of `base`, `data`, `protocol`, `client`, `server`, the optimizers and training, under QEMU 7.2 with `-cpu qemu64` (no AVX) and `-cpu Haswell` (no AVX-512) | All pass; the test of the Criteo fast path skips itself on the first. No whole job ran there. |
+| The Criteo fast path accepts only what the general parser accepts | Its code, for CRLF, an empty or short last cell, extra or missing columns and no final newline | Agrees. Its reads stay within the 64 bytes of padding. |
+
+The WAL's new streams were read without an outside source. Each has its own file and aligned buffer,
+syncs the directory before a segment's first record, and calls fdatasync after every `O_DIRECT` write.
+Each run of non-temporal stores ends with `sfence`, before any ordinary store or write of that buffer.
+
 ## Sanitizers
 
 `tools/fuzz-wire` drives one server with byte streams, raw frames, and stages and pulls with valid
