@@ -134,3 +134,9 @@ spotps has 0.4628 and 0.4636. With `num_threads = 1` and `OMP_NUM_THREADS=1`, `l
 examples/s, with a third of its samples at two addresses, probably OpenMP's spin loop. Setting
 `OMP_THREAD_LIMIT=1`, `OMP_WAIT_POLICY=passive` and `rand_shuffle = 0` cut its CPU time by 41%, and a
 fair comparison needs them.
+
+Its scheduler also polls every second and exits on a 2 s timer; both were shortened to 10 ms. At d721cdc,
+with other jobs on the remaining cores and on the disk, three alternating runs then gave 5.51M to 5.86M
+examples/s against 1.13M to 1.19M for `linear`, a factor of 4.8 between the medians. The time outside
+training was 1.4 s instead of an idle machine's 0.8. The factorization machine had 1.21M to 1.59M against
+0.42M to 0.44M, a factor of 3.4.
