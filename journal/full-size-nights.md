@@ -9,13 +9,14 @@
 | `14dc71f` | 133 s | 6.1 s | 689 | Healthy workers lose their sessions after the failover |
 | `8c1b814` | 128 s | 6.7 s | 142 | The machine was destroyed too late, during the export. The stall had no failover to explain it. |
 | `8c1b814` | 148 s | 6.6 s | 575 | A full disk |
+| `c9f3c02` | 140 s | 6.9 s | 153 | Nothing. No server used more than 3.1 GiB of disk. |
 
 About 150 to 170 revocations are real, counting 64 workers that are cut off. The third run, without a failover
-during training, is the only one whose count fits that.
+during training, and the fifth, with connections to the standbys, are the ones whose counts fit that.
 
 ## The full disk
 
-In the last run, a server that shared its 8 GiB with an etcd member stopped with "No space left on device",
+In the fourth run, a server that shared its 8 GiB with an etcd member stopped with "No space left on device",
 50 s after it had taken on replicas of the destroyed machine. The job continued without it. With `R` about
 0.7 GB, the documented `6R + 3 GiB` is about 7.3 GB, so the disk had almost no margin and none for etcd. We did
 not record what filled it, so whether the server kept to that bound is not established. Experiments

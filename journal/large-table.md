@@ -69,6 +69,9 @@ size. That was wrong. M keys/s for 15M and 400M keys; every run was exact, with 
 | `b345d6a`, idle machine without AVX-512 | 64.7, 28.3 | 44% | 52.2, 24.3 | 47% | 23, 43 |
 | The same; the host withheld 25 CPU seconds | 61.2, 26.1 | 43% | 47.7, 20.2 | 42% | 29, 54 |
 | The same | 66.7, 26.6 | 40% | 57.0, 28.1 | 49% | 25, 48 |
+| `f2d9c4a`, with a WAL limit of 512 MiB, idle Zen 3 | 75.7, 24.0 | 32% | 62.2, 26.5 | 43% | 25, 49 |
+| The same | 75.3, 28.0 | 37% | 61.8, 20.9 | 34% | 20, 62 |
+| The same | 68.1, 23.2 | 34% | 58.8, 26.0 | 44% | 20, 41 |
 | `e9caff1`, Zen 5, on tmpfs and so without durability | 74.3, 38.5 | 52% | 63.0, 46.7 | 74% | 23, 44 |
 
 On disk the large job's median probe took 1.4 to 2.7 ms, against 5.6 on tmpfs, so its servers were often idle.

@@ -45,3 +45,11 @@ Not built: load reports from the servers. They would miss queues in the network,
 The tunnel. Fewer bytes would help: a worker sends each key three times, and the replica that answered the
 pull could keep its keys for the stage, which would save a quarter. That needs state per attempt on the
 server, and a fallback for every retry.
+
+## One small job is a poor base
+
+On another set of machines a single 3-server job ran at 2.16M examples/s, against the 3.96M above, and looked
+like a regression from grouped commits or the WAL streams. Eight such jobs at once, half of them on the older
+code and then swapped, showed none: 2.37 to 3.31M at `a6df76d` (mean 2.99) and 2.35 to 3.51M at `c9f3c02`
+(mean 3.09). The machines of the slow run gave 3.31M then; why it was slow is not known. The documented base is
+now that mean.
