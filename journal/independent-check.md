@@ -195,7 +195,7 @@ in these 37 runs, and none exceeded a 10 s limit. One failed, with finding 9.
 |---|---|---|
 | 9 | The fault tool exited with 1 and wrote no `faults.json` when an `empty_disk` coincided with the end of the job: a file disappeared while it deleted the old directory, probably because `train` was deleting `cluster/`. The model was exact. | Fixed in 65d921a; the race has not been provoked again |
 | 10 | The manual omitted the range of `--checkpoint-interval-ms`. | Documented in 14dc71f |
-| 11 | **A miss of P4's 10 s**, as predicted above. With the active coordinator's machine cut off from the workers, commits stopped for about 13 s, and the eviction came 10.4 s into the new term. The job had 16 workers and `--partitions 1600`, from which the coordinator assumes 800 workers. With 32 partitions the figures were 5 s and 2.4 s. Both models were exact. | Open at a3083a7 |
+| 11 | **A miss of P4's 10 s**, as predicted above. With the active coordinator's machine cut off from the workers, commits stopped for about 13 s, and the eviction came 10.4 s into the new term. The job had 16 workers and `--partitions 1600`, from which the coordinator assumes 800 workers. With 32 partitions the figures were 5 s and 2.4 s. Both models were exact. | Fixed in 17cc08c; see the next section |
 
 `tools/check-history` cannot show finding 11: its 16 partitions make every timeout that grows with the
 fleet negligible.
@@ -209,3 +209,65 @@ At the same time, the README's commands ran in a clean clone of a3083a7. `make d
 with the build, and `make test` then 2 min 7 s: 17 of 17 CTest suites and 269 Python tests passed, and
 one was skipped. The Debian packages were already installed, so their installation was not tested.
 The `generate`, `train` and `predict` examples ran in an earlier clean clone of the same day.
+
+## The check after the WAL streams, the disk-space limits and the standby connections
+
+The changes to servers, clients, coordinators and the transport from 65d921a to c9f3c02 were read
+independently of their writing; the models' planning was not. That found no violation of P1 to P5.
+
+| Change | What could break | Why it does not |
+|---|---|---|
+| Several WAL segments at once | A torn write taken for corruption; a reused segment number | Each segment has one write in flight. A number is written under only after its file is durable, and a spare is deleted only while a higher one exists. |
+| The same | A closed segment released before its slices are registered | Both happen in one task of the event loop. |
+| Validation on the writer's thread | An invalid entry replayed after a restart | It is left out of the record. |
+| Limits that follow free space | An overload that only a grant can end | Checkpoints, catch-up and the removal of a retired replica need no grant. |
+| Parallel checkpoint scans | A race on the memory pool or on a table's snapshots | The pool has a mutex, a shard has one checkpoint at a time, and the event loop waits. |
+| Delayed group commit | A batch that is never written | A timer bounds the wait. Answers still follow durability. |
+| Standby connections | An idle connection that a NAT has dropped delays a failover by 8 s | TCP keepalive runs every 15 s. |
+| Eviction grace | Finding 11 | The same trial now stops commits for 5 s, with the eviction 2.2 s into the term. Exact. |
+
+| Changed test | Change | As strict? |
+|---|---|---|
+| `expect_delivery_before_close` | Waits until the connection is established | It no longer covers a close before that, whose contract changed on purpose and has its own test. The simulated network still delivers such frames, which is the harder case. |
+| `KeyIndexerTest` | Indexes need not follow first occurrence | Weaker in that order only; it still requires one index for each distinct key. |
+| `RegularRowsTakeTheFastPath`, `check_regular_row_parser` | Several rows at a time | Stricter |
+| `LargeFleetFaultsTest`, `WalTest` | Shared set-up; an explicit stream | The same assertions |
+
+`tools/check_mutations.py` had stopped working at c53a918, because one pattern matched twice. A test
+now checks the patterns. At 23831fe the simulation catches all eight mutations within 570 seeds.
+
+| New scenario | Faults | Evidence that it reaches the mechanism |
+|---|---|---|
+| `large_updates` | A tenth of the units send 2.6 MiB to each server. All servers are killed every 4.1 s, and every process once. | Servers mostly had two or three segments open. |
+| `small_disks` | The same updates on disks of 512 MiB, with server kills and an empty disk. A full disk is a violation. | The run fails unless a server logs that its disk limits the WAL. |
+| `failovers` | Four failovers: two after 13 s of one term, and two 4 to 10 s after those. | None beyond the fault records. |
+
+The first version of `large_updates` had twice as many clocks. Its faults ended after 36 of 105 s, so
+the clocks were halved. That version passed once with a stall of 9.7 s, and was run three more times
+to explain it:
+
+| Conditions | Longest clock stall |
+|---|---|
+| Two runs and a ThreadSanitizer cluster on the same 16 cores, load average above 40 | **19.4 and 18.6 s: both fail**, one also with a reassignment of 11.8 s. Every value was right. |
+| Alone, load average 15 | 1.8 s |
+| Alone, with only a kill of all servers every 14 s, on 400 to 500 MiB of WAL each | 1.7 s |
+
+Both stalls began when every process was killed, 30 s after the last server restart, and they ended at
+the same moment. The probable cause is that replaying the WAL took longer than the 4.1 s between kills,
+so it started over four times. A server makes no durable progress until its replay ends. The
+committed scenario has less WAL at that point, so it is less likely to show this.
+
+`tools/check-history` ran once, whole, at c9f3c02, on 16 cores at a load average of 29 to 38. All 37
+runs passed, with 4,197 faults, 319,635 reads, 156,669 acknowledgements and 1,203 rejections. Outside
+`overlaps`, the slowest reassignment took 5.9 s and the longest clock stall 6.4 s; in it, 18.5 and 20.0 s.
+
+A GCC ThreadSanitizer build of c9f3c02 reported no race in an `fm` job, nor in an exact integer job with
+450,000 keys per unit, TLS, a checkpoint every second, a kill of all servers, a failover and an empty
+disk. Debian's `map_field.h` changes its layout under that sanitizer, and the export then crashes in the
+uninstrumented Protobuf library. The build used a copy of the header without that branch.
+
+| | Finding | State |
+|---|---|---|
+| 12 | **A miss of P4**, in simulation seed 27124 of 30,000 at c9f3c02. A worker was cut off from the servers during a push, and no other unit could start. The backup that tells a cut worker from slow servers required the first ready worker to be idle. That was the cut worker itself, so the unit was never reassigned, and a healthy server was evicted on its report. | Fixed: the ready workers rotate while such a backup is due. That alone made `ServerOutageMakesNoWorkerAStraggler` fail, with one needless backup as the servers returned, and so did rotating only while nothing commits. The first commit after an outage now postpones the next such backup. The whole history check was not repeated after this. |
+
+From reading, not tried: that backup still does not start if every idle worker is classed as slow.

@@ -108,6 +108,8 @@ void Scheduler::accept_commit(AttemptId attempt_id, TimePoint now) {
   WorkerState& winner = workers_.at(worker_id);
   const AttemptState& attempt = *winner.find_attempt(attempt_id);
   servers_verified_at_ = std::max(servers_verified_at_, attempt.granted_at);
+  // When a server outage ends, the other blocked attempts are about to finish and need no backup.
+  if (now_ - std::exchange(committed_at_, now_) > timing_.get_wait_deadline(0)) probed_at_ = now_;
   if (attempt.prior_attempt_count > 0) timing_.refund_speculation(units_.at(unit).speculation_cost);
   timing_.add_idle_time(now_ - attempt.started_at - attempt.get_compute_time(now_),
                         workers_.size());

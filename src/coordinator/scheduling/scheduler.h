@@ -188,6 +188,7 @@ class Scheduler {
   // Servers were reachable at this time: an attempt granted then has committed.
   TimePoint servers_verified_at_;
   TimePoint probed_at_;
+  TimePoint committed_at_;  // The last accepted commit.
 
   std::string pause_reason_;
   bool has_failed_ = false;

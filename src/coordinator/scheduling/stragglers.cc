@@ -170,9 +170,17 @@ bool Scheduler::should_replace_blocked(const WorkerState& worker, const AttemptS
   const Duration probe_interval = timing_.get_wait_deadline(0) / 2;
   const bool is_probe_due =
       now_ - attempt.blocked_since > probe_interval * (attempt.prior_attempt_count + 1) &&
-      now_ - probed_at_ > probe_interval && has_idle_worker();
-  if (is_probe_due) probed_at_ = now_;
-  return is_probe_due;
+      now_ - probed_at_ > probe_interval;
+  if (!is_probe_due || ready_workers_.empty()) return false;
+  if (has_idle_worker()) {
+    probed_at_ = now_;
+    return true;
+  }
+  // The first ready worker would get the backup. One with a blocked push must not stay first.
+  WorkerState& first_worker = *ready_workers_.begin()->second;
+  remove_from_ready_set(first_worker);
+  update_readiness(first_worker);
+  return false;
 }
 
 bool Scheduler::is_about_to_block(UnitId unit) const {

@@ -74,6 +74,29 @@ TEST_F(SchedulerTest, OnlyDurableCommitsOpenAClock) {
   EXPECT_THAT(take_grants(1), ElementsAre(UnitId{2, 0}));
 }
 
+TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
+  start_job(make_spec(1, 0));
+  add_worker(1, 1);
+  ASSERT_THAT(take_grants(1), ElementsAre(UnitId{0, 0}));
+  pb::WorkerReport report;
+  pb::WorkerReport::Attempt& attempt = *report.add_attempts();
+  attempt.set_attempt_id(attempt_ids_.at({0, 0}));
+  attempt.set_phase(pb::ATTEMPT_PUSHING);
+  scheduler_->handle_report(1, report, now_);
+  add_worker(2, 1);
+
+  std::vector<UnitId> backup_units;
+  for (const TimePoint start_time = now_; backup_units.empty() && now_ - start_time < 3s;) {
+    now_ += SchedulerOptions().tick_interval;
+    attempt.set_blocked_us((now_ - start_time) / 1us);
+    scheduler_->handle_report(1, report, now_);
+    scheduler_->handle_report(2, {}, now_);
+    scheduler_->tick(now_);
+    backup_units = take_grants(2);
+  }
+  EXPECT_THAT(backup_units, ElementsAre(UnitId{0, 0}));
+}
+
 TEST_F(SchedulerTest, NewTermGrantsExactlyTheUncommittedUnits) {
   state_ = make_running_job(make_spec(2, 2));
   log_commit({0, 0}, make_attempt_id(1, 1));
