@@ -10,9 +10,10 @@
 | `8c1b814` | 128 s | 6.7 s | 142 | The machine was destroyed too late, during the export. The stall had no failover to explain it. |
 | `8c1b814` | 148 s | 6.6 s | 575 | A full disk |
 | `c9f3c02` | 140 s | 6.9 s | 153 | Nothing. No server used more than 3.1 GiB of disk. |
+| `3e665e0` | 137 s | 6.8 s | 155 | Nothing |
 
 About 150 to 170 revocations are real, counting 64 workers that are cut off. The third run, without a failover
-during training, and the fifth, with connections to the standbys, are the ones whose counts fit that.
+during training, and the last two, with connections to the standbys, are the ones whose counts fit that.
 
 ## The full disk
 
