@@ -270,7 +270,8 @@ uninstrumented Protobuf library. The build used a copy of the header without tha
 |---|---|---|
 | 12 | **A miss of P4**, in simulation seed 27124 of 30,000 at c9f3c02. A worker was cut off from the servers during a push, and no other unit could start. The backup that tells a cut worker from slow servers required the first ready worker to be idle. That was the cut worker itself, so the unit was never reassigned, and a healthy server was evicted on its report. | Fixed in 3e665e0: the ready workers rotate while such a backup is due. That alone made `ServerOutageMakesNoWorkerAStraggler` fail, with one needless backup as the servers returned, and so did rotating only while nothing commits. The first commit after an outage now postpones the next such backup. |
 
-From reading, not tried: that backup still does not start if every idle worker is classed as slow.
+A reading predicted that this backup still did not start if every idle worker was classed as slow, and a unit
+test confirmed it. The rotation is therefore gone: such a backup is marked, and any worker without attempts takes it.
 
 `tools/check-history --jobs 9` ran once more, whole, at 3e665e0, on 32 cores. All 37 runs passed, with
 4,161 faults, 319,472 reads, 156,652 acknowledgements and 1,141 rejections. Outside `overlaps`, the

@@ -85,6 +85,10 @@ std::optional<UnitId> Scheduler::find_pending_unit(const WorkerState& worker) co
       if (partitions_.get_owner(unit.partition) == worker.id) return unit;
       continue;
     }
+    if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
+      if (worker.attempts.empty()) return unit;
+      continue;
+    }
     if (!holds_unit(worker, unit) &&
         (unit_state.accepts_any_worker || is_preferred(worker, unit_state))) {
       return unit;

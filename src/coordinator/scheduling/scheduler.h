@@ -96,6 +96,9 @@ class Scheduler {
     std::vector<WorkerId> failed_worker_ids;
     // No worker meets is_preferred, so the next attempt may go to any.
     bool accepts_any_worker = false;
+    // The pending backup tests the servers, so any worker without attempts takes it, even a slow
+    // one.
+    bool is_probe = false;
   };
 
   // scheduler.cc: events.

@@ -139,6 +139,7 @@ void Scheduler::check_running_attempt(const WorkerState& worker, const AttemptSt
   UnitState& unit_state = units_.at(attempt.unit);
   if (unit_state.attempt_ids.back() != attempt.id || pending_units_.contains(attempt.unit)) return;
 
+  unit_state.is_probe = false;
   if (worker.is_silent) {
     unit_state.interrupted_at = worker.reported_at;
   } else if (worker.is_stalled || (is_blocked && should_replace_blocked(worker, attempt))) {
@@ -171,16 +172,13 @@ bool Scheduler::should_replace_blocked(const WorkerState& worker, const AttemptS
   const bool is_probe_due =
       now_ - attempt.blocked_since > probe_interval * (attempt.prior_attempt_count + 1) &&
       now_ - probed_at_ > probe_interval;
-  if (!is_probe_due || ready_workers_.empty()) return false;
-  if (has_idle_worker()) {
-    probed_at_ = now_;
-    return true;
-  }
-  // The first ready worker would get the backup. One with a blocked push must not stay first.
-  WorkerState& first_worker = *ready_workers_.begin()->second;
-  remove_from_ready_set(first_worker);
-  update_readiness(first_worker);
-  return false;
+  if (!is_probe_due) return false;
+  const bool has_unblocked_worker = std::ranges::any_of(
+      ready_workers_, [](const auto& entry) { return entry.second->attempts.empty(); });
+  // Without such a worker, the search is repeated at the next tick, not for each blocked attempt.
+  probed_at_ = has_unblocked_worker ? now_ : now_ - probe_interval;
+  units_.at(attempt.unit).is_probe = has_unblocked_worker;
+  return has_unblocked_worker;
 }
 
 bool Scheduler::is_about_to_block(UnitId unit) const {

@@ -58,6 +58,29 @@ class SchedulerTest : public ::testing::Test {
     log_commit(unit, attempt_ids_.at(unit));
   }
 
+  void report_push(WorkerId worker_id, UnitId unit, Duration compute_time, Duration blocked_time) {
+    pb::WorkerReport report;
+    pb::WorkerReport::Attempt& attempt = *report.add_attempts();
+    attempt.set_attempt_id(attempt_ids_.at(unit));
+    attempt.set_phase(pb::ATTEMPT_PUSHING);
+    attempt.set_compute_us(compute_time / 1us);
+    attempt.set_blocked_us(blocked_time / 1us);
+    scheduler_->handle_report(worker_id, report, now_);
+  }
+
+  // Keeps worker 1's push of unit blocked for up to 3 s, and returns worker 2's first grants.
+  std::vector<UnitId> wait_for_backup(UnitId unit) {
+    std::vector<UnitId> backup_units;
+    for (const TimePoint start_time = now_; backup_units.empty() && now_ - start_time < 3s;) {
+      now_ += SchedulerOptions().tick_interval;
+      report_push(1, unit, {}, now_ - start_time);
+      scheduler_->handle_report(2, {}, now_);
+      scheduler_->tick(now_);
+      backup_units = take_grants(2);
+    }
+    return backup_units;
+  }
+
   TimePoint now_;
   JobState state_;
   std::unique_ptr<Scheduler> scheduler_;
@@ -78,23 +101,28 @@ TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySe
   start_job(make_spec(1, 0));
   add_worker(1, 1);
   ASSERT_THAT(take_grants(1), ElementsAre(UnitId{0, 0}));
-  pb::WorkerReport report;
-  pb::WorkerReport::Attempt& attempt = *report.add_attempts();
-  attempt.set_attempt_id(attempt_ids_.at({0, 0}));
-  attempt.set_phase(pb::ATTEMPT_PUSHING);
-  scheduler_->handle_report(1, report, now_);
+  report_push(1, {0, 0}, {}, {});
   add_worker(2, 1);
+  EXPECT_THAT(wait_for_backup({0, 0}), ElementsAre(UnitId{0, 0}));
+}
 
-  std::vector<UnitId> backup_units;
-  for (const TimePoint start_time = now_; backup_units.empty() && now_ - start_time < 3s;) {
-    now_ += SchedulerOptions().tick_interval;
-    attempt.set_blocked_us((now_ - start_time) / 1us);
-    scheduler_->handle_report(1, report, now_);
-    scheduler_->handle_report(2, {}, now_);
-    scheduler_->tick(now_);
-    backup_units = take_grants(2);
+TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughTheOnlyIdleWorkerIsSlow) {
+  start_job(make_spec(16, 0));
+  add_worker(2, 3);
+  const std::vector<UnitId> slow_units = take_grants(2);
+  add_worker(1, 1);
+  for (int count = 0; count < 12; ++count) {
+    const UnitId unit = take_grants(1).at(0);
+    report_push(1, unit, 200ms, {});
+    accept_commit(unit);
   }
-  EXPECT_THAT(backup_units, ElementsAre(UnitId{0, 0}));
+  const UnitId blocked_unit = take_grants(1).at(0);
+  report_push(1, blocked_unit, 200ms, {});
+  for (const UnitId unit : slow_units) {
+    report_push(2, unit, 1s, {});
+    accept_commit(unit);
+  }
+  EXPECT_THAT(wait_for_backup(blocked_unit), ElementsAre(blocked_unit));
 }
 
 TEST_F(SchedulerTest, NewTermGrantsExactlyTheUncommittedUnits) {
