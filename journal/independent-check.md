@@ -273,7 +273,18 @@ uninstrumented Protobuf library. The build used a copy of the header without tha
 A reading predicted that this backup still did not start if every idle worker was classed as slow, and a unit
 test confirmed it. The rotation is therefore gone: such a backup is marked, and any worker without attempts takes it.
 
-`tools/check-history --jobs 9` ran once more, whole, at 3e665e0, on 32 cores. All 37 runs passed, with
-4,161 faults, 319,472 reads, 156,652 acknowledgements and 1,141 rejections. Outside `overlaps`, the
-slowest reassignment took 5.5 s and the longest clock stall 6.0 s; in it, 21.4 and 22.1 s. The fix of
-finding 12 has had no independent reading.
+`tools/check-history --jobs 9` ran once, whole, after each fix, on 32 cores. All 37 runs passed at
+3e665e0, and again at 80d224a, there with 4,119 faults, 319,504 reads, 156,660 acknowledgements and
+1,170 rejections. Outside `overlaps`, the slowest reassignment took 5.9 s and the longest clock stall
+6.7 s; in it, 22.8 and 23.7 s.
+
+Both fixes were read independently of their writing. No unit stays pending while an available worker can
+finish its attempts. The search for a worker without attempts scans the ready set at most once per tick
+(not timed at 800 workers). Two tests were added and none changed. The reading left three open findings,
+none of them reproduced:
+
+| | Finding |
+|---|---|
+| 13 | `is_probe` stays set while the backup is pending, even if the blocked worker then stalls. If the idle worker leaves or takes another unit first, workers with attempts skip the backup until one has none. With a large staleness bound, that could exceed P4's 10 s. |
+| 14 | A probing backup ignores `failed_worker_ids` and `fault_count`. During a long server outage, one faulty idle worker can fail the same unit four times, which fails the job. |
+| 15 | Probing backups now also start while grants are paused, which `has_idle_worker` excluded. That adds at most one push every 2 s to overloaded servers. Neither new test covers it. |
