@@ -69,7 +69,7 @@ bool Scheduler::has_pending_backup() const {
 
 bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
   return worker.fault_count == 0 && !timing_.is_slow(worker) &&
-         std::ranges::count(unit_state.failed_worker_ids, worker.id) == 0;
+         !unit_state.has_failed_on(worker.id);
 }
 
 bool Scheduler::holds_unit(const WorkerState& worker, UnitId unit) const {
@@ -86,7 +86,7 @@ std::optional<UnitId> Scheduler::find_pending_unit(const WorkerState& worker) co
       continue;
     }
     if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
-      if (worker.attempts.empty()) return unit;
+      if (worker.attempts.empty() && !unit_state.has_failed_on(worker.id)) return unit;
       continue;
     }
     if (!holds_unit(worker, unit) &&

@@ -99,6 +99,10 @@ class Scheduler {
     // The pending backup tests the servers, so any worker without attempts takes it, even a slow
     // one.
     bool is_probe = false;
+
+    bool has_failed_on(WorkerId worker_id) const {
+      return std::ranges::count(failed_worker_ids, worker_id) > 0;
+    }
   };
 
   // scheduler.cc: events.

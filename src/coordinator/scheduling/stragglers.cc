@@ -18,6 +18,8 @@ constexpr Duration kMinRecallAge = std::chrono::milliseconds(160);
 void Scheduler::tick(TimePoint now) {
   advance_time(now);
   const Duration elapsed_time = now_ - std::exchange(ticked_at_, now_);
+  // A probe that no worker took at once becomes an ordinary backup.
+  for (const UnitId unit : pending_units_) units_.at(unit).is_probe = false;
   for (auto entry = workers_.begin(); entry != workers_.end();) {
     WorkerState& worker = (entry++)->second;
     worker.is_silent = now_ - worker.reported_at > options_.silence_threshold;
@@ -139,7 +141,6 @@ void Scheduler::check_running_attempt(const WorkerState& worker, const AttemptSt
   UnitState& unit_state = units_.at(attempt.unit);
   if (unit_state.attempt_ids.back() != attempt.id || pending_units_.contains(attempt.unit)) return;
 
-  unit_state.is_probe = false;
   if (worker.is_silent) {
     unit_state.interrupted_at = worker.reported_at;
   } else if (worker.is_stalled || (is_blocked && should_replace_blocked(worker, attempt))) {
