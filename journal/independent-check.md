@@ -280,7 +280,7 @@ test confirmed it. The rotation is therefore gone: such a backup is marked, and 
 
 Both fixes were read independently of their writing. No unit stays pending while an available worker can
 finish its attempts. The search for a worker without attempts scans the ready set at most once per tick
-(not timed at 800 workers). Two tests were added and none changed. The reading left three open findings,
+(not timed at 800 workers). Two tests were added and none changed. The reading left three findings,
 none of them reproduced:
 
 | | Finding |
@@ -288,3 +288,7 @@ none of them reproduced:
 | 13 | `is_probe` stays set while the backup is pending, even if the blocked worker then stalls. If the idle worker leaves or takes another unit first, workers with attempts skip the backup until one has none. With a large staleness bound, that could exceed P4's 10 s. |
 | 14 | A probing backup ignores `failed_worker_ids` and `fault_count`. During a long server outage, one faulty idle worker can fail the same unit four times, which fails the job. |
 | 15 | Probing backups now also start while grants are paused, which `has_idle_worker` excluded. That adds at most one push every 2 s to overloaded servers. Neither new test covers it. |
+
+4d60e8c addresses 13 and 14, without tests of their own: the mark lasts one tick, and a worker on which the unit
+has failed does not take a marked backup. 15 stays, since a pause exempts every other backup too. The author of that
+change then ran the unchanged history check once: 37 of 37 runs passed, as did 120,000 simulation seeds.
