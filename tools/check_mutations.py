@@ -27,13 +27,13 @@ class Mutation:
 MUTATIONS = [
     Mutation(
         "lease check: a revoked attempt is acknowledged",
-        "src/coordinator/sessions/commit_service.cc",
+        "src/coordinator/job/commit_service.cc",
         "if (outcome == AttemptOutcome::kCommitted) {",
         "if (outcome != AttemptOutcome::kUndecided) {",
     ),
     Mutation(
         "lease check: a second attempt keeps its lease",
-        "src/coordinator/scheduling/scheduler.cc",
+        "src/coordinator/scheduler/scheduler.cc",
         "revoke_attempt(loser, losing_attempt_id, now_);",
         "",
     ),
@@ -57,7 +57,7 @@ MUTATIONS = [
     ),
     Mutation(
         "map version check",
-        "src/coordinator/sessions/commit_service.cc",
+        "src/coordinator/job/commit_service.cc",
         "request.map_version() != log_.get_pending_state().get_shard_map().version()",
         "request.map_version() == 0",
     ),

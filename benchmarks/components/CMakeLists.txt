@@ -3,7 +3,7 @@ add_executable(client_encoding client_encoding.cc)
 target_link_libraries(client_encoding PRIVATE spotps_client)
 
 add_executable(etcd_latency etcd_latency.cc)
-target_link_libraries(etcd_latency PRIVATE spotps_coordinator)
+target_link_libraries(etcd_latency PRIVATE spotps_etcd)
 
 add_executable(input_speed input_speed.cc)
 target_link_libraries(input_speed PRIVATE spotps_cli)
@@ -12,4 +12,4 @@ add_executable(server_stages server_stages.cc)
 target_link_libraries(server_stages PRIVATE spotps_server)
 
 add_executable(worker_stages worker_stages.cc)
-target_link_libraries(worker_stages PRIVATE spotps_models)
+target_link_libraries(worker_stages PRIVATE spotps_submit)

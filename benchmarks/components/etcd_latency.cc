@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "coordinator/etcd/etcd_store.h"
+#include "etcd/etcd_store.h"
 #include "net/event_loop.h"
 
 int main(int argc, char** argv) {

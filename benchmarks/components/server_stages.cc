@@ -7,8 +7,8 @@
 #include <random>
 
 #include "protocol/table_spec.h"
-#include "server/rows/shard_rows.h"
 #include "server/storage/wal_directory.h"
+#include "table/shard_rows.h"
 
 namespace spotps {
 namespace {

@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "models/planning/plan_job.h"
 #include "models/training/gradient.h"
+#include "submit/planning/plan_job.h"
 
 namespace spotps {
 namespace {

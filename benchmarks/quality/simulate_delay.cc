@@ -16,7 +16,7 @@
 #include "data/parallel_scan.h"
 #include "models/predictor.h"
 #include "models/training/gradient.h"
-#include "server/optimizers/row_kernel.h"
+#include "table/row_kernel.h"
 
 namespace spotps {
 namespace {

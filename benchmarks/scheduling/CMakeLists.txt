@@ -1,5 +1,5 @@
 add_executable(scheduling_ablations ablations.cc
-               ${PROJECT_SOURCE_DIR}/tests/unit/scheduling/fleet_simulation.cc)
+               ${PROJECT_SOURCE_DIR}/tests/unit/scheduler/fleet_simulation.cc)
 target_include_directories(scheduling_ablations PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(scheduling_ablations PRIVATE spotps_client spotps_coordinator)
 

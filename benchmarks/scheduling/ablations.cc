@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "unit/scheduling/fleet_scenarios.h"
+#include "unit/scheduler/fleet_scenarios.h"
 
 namespace spotps {
 namespace {

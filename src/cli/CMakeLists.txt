@@ -1,4 +1,4 @@
-spotps_add_library(cli spotps_coordinator spotps_server spotps_models)
+spotps_add_library(cli spotps_dashboard spotps_submit spotps_coordinator spotps_server)
 
 add_executable(spotps main.cc)
 target_link_libraries(spotps PRIVATE spotps_cli)

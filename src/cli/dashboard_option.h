@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/dashboard/dashboard.h"
+#include "dashboard/dashboard.h"
 
 namespace spotps {
 

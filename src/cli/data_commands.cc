@@ -9,9 +9,9 @@
 #include "cli/command.h"
 #include "cli/input_options.h"
 #include "data/conversion.h"
-#include "data/storage/local_files.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/synthetic/text_export.h"
+#include "object_store/local_files.h"
 
 namespace spotps {
 namespace {
@@ -58,9 +58,9 @@ Status check_output_is_not_input(const ConvertOptions& options) {
     // make_manifest reports the locations that cannot be listed.
     const auto files = list_local_files(location);
     if (!files.ok()) continue;
-    for (const pb::InputFile& file : *files) {
+    for (const FileInfo& file : *files) {
       std::error_code error;
-      if (!std::filesystem::equivalent(file.location(), options.output_path, error)) continue;
+      if (!std::filesystem::equivalent(file.location, options.output_path, error)) continue;
       return make_error(ErrorCode::kInvalidArgument, "--output {} is one of the input files",
                         options.output_path);
     }

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "models/planning/plan_job.h"
+#include "submit/planning/plan_job.h"
 
 namespace spotps {
 

@@ -3,8 +3,8 @@
 
 #include "cli/command.h"
 #include "cli/connection_options.h"
-#include "coordinator/etcd/member_addresses.h"
-#include "coordinator/etcd/membership_service.h"
+#include "etcd/member_addresses.h"
+#include "etcd/membership_service.h"
 
 namespace spotps {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/connection_options.h"
-#include "models/submission/run_job.h"
+#include "submit/run_job.h"
 
 namespace spotps {
 

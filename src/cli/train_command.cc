@@ -11,9 +11,9 @@
 #include "cli/launcher/local_cluster.h"
 #include "cli/launcher/train_state.h"
 #include "cli/run_options.h"
-#include "coordinator/etcd/etcd_executable.h"
-#include "models/planning/job_settings.h"
+#include "etcd/etcd_executable.h"
 #include "net/certificates.h"
+#include "submit/planning/job_settings.h"
 
 namespace spotps {
 namespace {

@@ -1,6 +1,6 @@
 #include "coordinator/active_coordinator.h"
 
-#include "coordinator/job_phase.h"
+#include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
 
 namespace spotps {

@@ -2,13 +2,13 @@
 
 #include <optional>
 
-#include "coordinator/job_status.h"
-#include "coordinator/placement/replica_manager.h"
-#include "coordinator/sessions/commit_service.h"
-#include "coordinator/sessions/operator_service.h"
-#include "coordinator/sessions/server_sessions.h"
-#include "coordinator/sessions/standby_sessions.h"
-#include "coordinator/sessions/worker_sessions.h"
+#include "coordinator/cluster/replica_manager.h"
+#include "coordinator/cluster/server_sessions.h"
+#include "coordinator/cluster/standby_sessions.h"
+#include "coordinator/job/commit_service.h"
+#include "coordinator/job/job_status.h"
+#include "coordinator/job/operator_service.h"
+#include "coordinator/job/worker_sessions.h"
 
 namespace spotps {
 

@@ -4,7 +4,7 @@
 
 #include "base/executor.h"
 #include "coordinator/coordinator_options.h"
-#include "coordinator/key_value_store.h"
+#include "etcd/key_value_store.h"
 #include "net/transport.h"
 
 namespace spotps {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/active_coordinator.h"
-#include "coordinator/job_phase.h"
-#include "coordinator/leader_monitor.h"
+#include "coordinator/cluster/leader_monitor.h"
+#include "coordinator/job/job_phase.h"
 #include "coordinator/log/log_follower.h"
 #include "protocol/messaging.h"
 

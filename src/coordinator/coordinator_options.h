@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "coordinator/scheduling/scheduler.h"
+#include "coordinator/scheduler/scheduler.h"
 
 namespace spotps {
 

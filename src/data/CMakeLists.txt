@@ -1,3 +1,2 @@
-find_package(pugixml REQUIRED)
 find_package(ZLIB REQUIRED)
-spotps_add_library(data spotps_base absl::strings pugixml::pugixml ZLIB::ZLIB)
+spotps_add_library(data spotps_object_store absl::strings ZLIB::ZLIB)

@@ -5,7 +5,7 @@
 
 #include "data/binary/binary_reader.h"
 #include "data/conversion.h"
-#include "data/storage/byte_source.h"
+#include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/columns.h"
 

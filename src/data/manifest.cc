@@ -8,8 +8,8 @@
 #include <mutex>
 
 #include "data/file_inspection.h"
+#include "data/input_files.h"
 #include "data/parallel_scan.h"
-#include "data/storage/byte_source.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/tokens.h"
 

@@ -1,1 +1,1 @@
-spotps_add_library(server spotps_protocol)
+spotps_add_library(server spotps_table)

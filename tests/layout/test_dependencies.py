@@ -1,42 +1,72 @@
-"""Includes between the directories of src/ point one way."""
+"""Includes between the directories of src/ point one way, and each has its own namespace."""
 
 import re
 from pathlib import Path
 
 import pytest
 
-REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
-# Each component may include itself and these. "spotps" is the public headers in include/.
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
+# Each component may include itself, these components and, transitively, their dependencies.
 DEPENDENCIES = {
-    "spotps": set(),
-    "base": {"spotps"},
+    "base": set(),
     "net": {"base"},
-    "protocol": {"net", "base"},
-    "data": {"base"},
-    "client": {"protocol", "net", "base", "spotps"},
-    "models": {"client", "data", "protocol", "base", "spotps"},
-    "server": {"protocol", "net", "base"},
-    "coordinator": {"client", "protocol", "net", "base"},
-    "cli": {"coordinator", "server", "models", "client", "data", "protocol", "net", "base",
-            "spotps"},
+    "protocol": {"net"},
+    "object_store": {"base"},
+    "data": {"object_store"},
+    "table": {"protocol"},
+    "etcd": {"net"},
+    "client": {"protocol"},
+    "models": {"client", "table", "data"},
+    "server": {"table"},
+    "coordinator": {"etcd", "protocol"},
+    "submit": {"models"},
+    "dashboard": {"client"},
+    "cli": {"dashboard", "submit", "coordinator", "server"},
 }
+# These implement or extend the public API in include/, whose namespace is spotps itself.
+PUBLIC_API_FILES = {"base/errors.cc", "base/errors.h", "client/runtime/unit.cc",
+                    "client/runtime/worker.cc"}
 INCLUDE_PATTERN = re.compile(r'^(?:#include|import) ["<]([\w.]+)/', re.MULTILINE)
+NAMESPACE_PATTERN = re.compile(r"^namespace (spotps[\w:]*) \{", re.MULTILINE)
+
+
+def list_source_files(directory):
+    paths = [path for path in directory.rglob("*") if path.suffix in (".cc", ".h", ".proto")]
+    assert paths
+    return paths
+
+
+def find_includes(directory, component_names):
+    return [f"{path} includes {name}/" for path in list_source_files(directory)
+            for name in INCLUDE_PATTERN.findall(path.read_text()) if name in component_names]
+
+
+def get_allowed_components(component):
+    return {component}.union(*map(get_allowed_components, DEPENDENCIES[component]))
 
 
 def test_every_component_is_listed_after_its_dependencies():
     components = list(DEPENDENCIES)
-    directories = {path.name for path in (REPOSITORY_DIRECTORY / "src").iterdir() if path.is_dir()}
-    assert directories | {"spotps"} == set(components)
+    assert {path.name for path in SOURCE_DIRECTORY.iterdir() if path.is_dir()} == set(components)
     for index, component in enumerate(components):
         assert DEPENDENCIES[component] <= set(components[:index]), component
 
 
 @pytest.mark.parametrize("component", DEPENDENCIES)
 def test_component_includes_only_its_dependencies(component):
-    directory = REPOSITORY_DIRECTORY / ("include" if component == "spotps" else "src") / component
-    forbidden_names = {*DEPENDENCIES, ".."} - DEPENDENCIES[component] - {component}
-    paths = [path for path in directory.rglob("*") if path.suffix in (".cc", ".h", ".proto")]
-    assert paths
-    violations = [f"{path} includes {name}/" for path in paths
-                  for name in INCLUDE_PATTERN.findall(path.read_text()) if name in forbidden_names]
+    forbidden_names = {*DEPENDENCIES, ".."} - get_allowed_components(component)
+    assert find_includes(SOURCE_DIRECTORY / component, forbidden_names) == []
+
+
+def test_public_headers_include_no_component():
+    assert find_includes(SOURCE_DIRECTORY.parent / "include", {*DEPENDENCIES, ".."}) == []
+
+
+@pytest.mark.parametrize("component", DEPENDENCIES)
+def test_component_defines_names_only_in_its_own_namespace(component):
+    violations = [f"{path} opens namespace {name}"
+                  for path in list_source_files(SOURCE_DIRECTORY / component)
+                  if str(path.relative_to(SOURCE_DIRECTORY)) not in PUBLIC_API_FILES
+                  for name in NAMESPACE_PATTERN.findall(path.read_text())
+                  if name.split("::")[:2] != ["spotps", component]]
     assert violations == []

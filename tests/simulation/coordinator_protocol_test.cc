@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/coordinator_node.h"
-#include "coordinator/job_validation.h"
+#include "coordinator/job/job_validation.h"
 #include "protocol/table_spec.h"
 #include "simulation/simulated_network.h"
 #include "simulation/simulated_store.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "coordinator/key_value_store.h"
+#include "etcd/key_value_store.h"
 #include "simulation/simulated_process.h"
 
 namespace spotps::simulation {

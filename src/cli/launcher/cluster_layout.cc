@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/file_system.h"
-#include "coordinator/etcd/member_addresses.h"
+#include "etcd/member_addresses.h"
 #include "net/tcp_transport.h"
 
 namespace spotps {

@@ -14,7 +14,7 @@
 
 #include "base/executor.h"
 #include "base/file_system.h"
-#include "coordinator/etcd/member_options.h"
+#include "etcd/member_options.h"
 
 namespace spotps {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/directory_lock.h"
 #include "cli/launcher/cluster_layout.h"
-#include "models/planning/plan_job.h"
-#include "models/submission/run_job.h"
+#include "submit/planning/plan_job.h"
+#include "submit/run_job.h"
 
 namespace spotps {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "coordinator/key_value_store.h"
 #include "coordinator/log/log_cache.h"
 #include "coordinator/log/store_keys.h"
+#include "etcd/key_value_store.h"
 #include "protocol/messages.pb.h"
 
 // The history is the job's committed units of clocks >= 0 in log order. A unit index counts them

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "coordinator/job_phase.h"
+#include "coordinator/job/job_phase.h"
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "coordinator/key_value_store.h"
+#include "etcd/key_value_store.h"
 #include "protocol/identifiers.h"
 
 namespace spotps {

@@ -4,7 +4,7 @@
 
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
-#include "data/storage/byte_source.h"
+#include "data/input_files.h"
 #include "data/text/tokens.h"
 
 namespace spotps {
@@ -198,7 +198,7 @@ class BinaryReader final : public FileReader {
 
 Result<bool> is_binary_file(const pb::InputFile& file) {
   if (file.byte_count() < kBinaryMagic.size()) return false;
-  ASSIGN_OR_RETURN(const auto source, open_byte_source(file));
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   ASSIGN_OR_RETURN(const std::string magic, read_bytes(*source, 0, kBinaryMagic.size()));
   return magic == kBinaryMagic;
 }
@@ -207,7 +207,7 @@ Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file) {
   if (file.byte_count() < kBinaryHeaderSize + kBinaryTrailerSize) {
     return make_corruption_error(file, "header", 0);
   }
-  ASSIGN_OR_RETURN(const auto source, open_byte_source(file));
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   RETURN_IF_ERROR(check_format_version(file, *source));
   return read_footer(file, *source);
 }
@@ -218,7 +218,7 @@ uint64_t get_end_row(const pb::BinaryIndex& index) {
 
 Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
                                                        const pb::InputFile& file) {
-  ASSIGN_OR_RETURN(auto source, open_byte_source(file));
+  ASSIGN_OR_RETURN(auto source, open_input_file(file));
   ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file, *source));
   return std::make_unique<BinaryReader>(manifest, file, std::move(source), std::move(footer));
 }

@@ -6,7 +6,7 @@
 
 #include "data/binary/binary_format.pb.h"
 #include "data/binary/block_codec.h"
-#include "data/storage/output_file.h"
+#include "object_store/output_file.h"
 
 namespace spotps {
 

@@ -7,9 +7,9 @@
 
 #include "base/ordered_tasks.h"
 #include "data/feature_keys.h"
-#include "data/storage/output_file.h"
 #include "data/synthetic/synthetic_reader.h"
 #include "data/text/columns.h"
+#include "object_store/output_file.h"
 
 namespace spotps {
 namespace {

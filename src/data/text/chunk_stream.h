@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "data/storage/byte_stream.h"
+#include "data/byte_stream.h"
 #include "data/text/text_decoder.h"
 
 namespace spotps {

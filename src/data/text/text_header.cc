@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "data/byte_stream.h"
 #include "data/feature_keys.h"
-#include "data/storage/byte_stream.h"
 #include "data/text/cell_splitter.h"
 #include "data/text/columns.h"
 #include "data/text/text_decoder.h"
@@ -238,7 +238,7 @@ Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType lab
 
 Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
                                    uint64_t sample_size) {
-  ASSIGN_OR_RETURN(const auto source, open_byte_source(file));
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   const uint64_t data_size = file.byte_count() - header.data_offset;
   const uint64_t sample_count = data_size <= sample_size ? 1 : 8;
   std::string text(std::min(data_size, sample_size / sample_count), '\0');

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "data/storage/byte_source.h"
+#include "data/input_files.h"
 #include "data/text/text_decoder.h"
 
 namespace spotps {
@@ -121,7 +121,7 @@ class TextReader final : public FileReader {
 
 Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
                                                      const pb::InputFile& file) {
-  ASSIGN_OR_RETURN(auto source, open_byte_source(file));
+  ASSIGN_OR_RETURN(auto source, open_input_file(file));
   return std::make_unique<TextReader>(manifest, file, std::move(source));
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "models/store/part_format.h"
+#include "table/part_format.h"
 
 namespace spotps {
 

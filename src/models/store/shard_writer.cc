@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "base/file_system.h"
-#include "models/store/part_format.h"
+#include "table/part_format.h"
 
 namespace spotps {
 namespace {

@@ -12,10 +12,10 @@
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
-#include "models/store/part_format.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_json.h"
 #include "protocol/table_spec.h"
+#include "table/part_format.h"
 
 namespace spotps {
 namespace {

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/ordered_tasks.h"
-#include "models/store/part_format.h"
+#include "table/part_format.h"
 
 namespace spotps {
 namespace {

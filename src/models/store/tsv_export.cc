@@ -4,8 +4,8 @@
 
 #include "base/buffer.h"
 #include "base/ordered_tasks.h"
-#include "models/store/part_format.h"
 #include "models/store/record_blocks.h"
+#include "table/part_format.h"
 
 namespace spotps {
 namespace {

@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "server/replication/retained_log.h"
-#include "server/rows/shard_rows.h"
 #include "server/storage/write_ahead_log.h"
+#include "table/shard_rows.h"
 
 namespace spotps {
 

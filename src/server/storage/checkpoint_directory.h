@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "server/rows/shard_rows.h"
 #include "server/storage/record_file.h"
+#include "table/shard_rows.h"
 
 namespace spotps {
 

@@ -1,4 +1,4 @@
-#include "coordinator/placement/eviction_policy.h"
+#include "coordinator/cluster/eviction_policy.h"
 
 #include <gtest/gtest.h>
 

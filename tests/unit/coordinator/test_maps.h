@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "coordinator/placement/placement.h"
+#include "coordinator/cluster/placement.h"
 #include "protocol/shard_map.h"
 
 namespace spotps {

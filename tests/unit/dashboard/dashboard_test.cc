@@ -3,9 +3,9 @@
 #include <httplib.h>
 #include <sys/resource.h>
 
-#include "coordinator/dashboard/http_server.h"
-#include "coordinator/dashboard/metrics.h"
-#include "coordinator/dashboard/status_poller.h"
+#include "dashboard/http_server.h"
+#include "dashboard/metrics.h"
+#include "dashboard/status_poller.h"
 
 namespace spotps {
 namespace {

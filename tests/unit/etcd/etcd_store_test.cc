@@ -1,5 +1,5 @@
 // The store and the WAL reader against a real etcd.
-#include "coordinator/etcd/etcd_store.h"
+#include "etcd/etcd_store.h"
 
 #include <gtest/gtest.h>
 
@@ -7,10 +7,10 @@
 #include <fstream>
 #include <random>
 
-#include "coordinator/etcd/etcd_executable.h"
-#include "coordinator/etcd/member_addresses.h"
-#include "coordinator/etcd/member_process.h"
-#include "coordinator/etcd/raft_wal.h"
+#include "etcd/etcd_executable.h"
+#include "etcd/member_addresses.h"
+#include "etcd/member_process.h"
+#include "etcd/raft_wal.h"
 #include "net/event_loop.h"
 
 namespace spotps {

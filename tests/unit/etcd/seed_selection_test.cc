@@ -1,4 +1,4 @@
-#include "coordinator/etcd/seed_selection.h"
+#include "etcd/seed_selection.h"
 
 #include <gtest/gtest.h>
 

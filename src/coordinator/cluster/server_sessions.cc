@@ -1,0 +1,236 @@
+#include "coordinator/cluster/server_sessions.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/job/job_phase.h"
+#include "coordinator/job/job_validation.h"
+#include "protocol/messaging.h"
+#include "protocol/shard_map.h"
+
+namespace spotps {
+
+ServerSessions::ServerSessions(CoordinatorContext& context, LogWriter& log)
+    : context_(context), log_(log), monitor_(context) {}
+
+void ServerSessions::close_connections() {
+  monitor_.reset({});
+  for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
+}
+
+void ServerSessions::handle_hello(ConnectionId connection, const pb::Message& message) {
+  if (sessions_.contains(connection)) return;
+  const pb::ServerHello& hello = message.server_hello();
+  if (const Status error = validate_server_hello(hello, get_pending_map()); !error.ok()) {
+    return send_message(context_.transport, connection, make_refusal(message, error));
+  }
+  if (const Status error = check_log_position(hello); !error.ok()) {
+    // A deposed coordinator meets such servers too; its conditional write fails.
+    return log_.call_when_durable(
+        [this, connection, error, refusal = make_refusal(message, error)] {
+          if (refusal.job_id() == log_.get_durable_state().get_spec().job_id()) {
+            log_.fail_job(error.message());
+          }
+          send_message(context_.transport, connection, refusal);
+        });
+  }
+  close_sessions([&](const Session& session) {
+    return session.hello.process_nonce() == hello.process_nonce();
+  });
+  Session& session = sessions_[connection];
+  session.job_id = message.job_id();
+  session.hello = hello;
+  admit_server(connection, session);
+}
+
+void ServerSessions::handle_report(ConnectionId connection, const pb::ServerReport& report) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
+  Session& session = entry->second;
+  if (session.stream) session.stream->acknowledge(report.received_index());
+  if (!session.server_id) return;
+  if (!report.log_conflict().empty()) return log_.fail_job(report.log_conflict());
+  const ServerId server_id = *session.server_id;
+  monitor_.record_contact(server_id);
+  const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
+  if (!session.stream || report.incarnation() != map.servers(server_id).incarnation()) return;
+  monitor_.record_report(server_id, report);
+  if (log_.is_job_open()) log_synced_replicas(server_id, report.synced());
+}
+
+void ServerSessions::handle_close(ConnectionId connection) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) {
+    return monitor_.handle_close(connection);
+  }
+  const Session& session = entry->second;
+  if (session.server_id) monitor_.handle_session_end(*session.server_id, session.hello.address());
+  sessions_.erase(entry);
+}
+
+void ServerSessions::handle_durable_state(bool has_job_ended) {
+  const JobState& state = log_.get_durable_state();
+  if (has_job_ended && !has_job_ended_) monitor_.repeat_probes(state.get_shard_map());
+  has_job_ended_ = has_job_ended;
+  if (state.get_created_index() != created_index_) {
+    created_index_ = state.get_created_index();
+    close_sessions([](const Session& session) { return session.is_admitted; });
+    monitor_.reset(state.get_shard_map());
+    admit_waiting_servers();
+  }
+  for (auto& [connection, session] : sessions_) {
+    if (session.stream) session.stream->send_updates();
+  }
+}
+
+void ServerSessions::tick(FleetSize fleet) {
+  monitor_.tick(fleet);
+  close_sessions([&](const Session& session) {
+    return session.server_id && get_servers()[*session.server_id].liveness == Liveness::kLost;
+  });
+  admit_waiting_servers();
+  for (auto& [connection, session] : sessions_) {
+    if (session.stream) {
+      session.stream->send_updates();
+    } else if (context_.get_time_since(session.heartbeat_time) >=
+                   context_.options.server_heartbeat_interval &&
+               context_.transport.get_queued_bytes(connection) == 0) {
+      session.heartbeat_time = context_.get_running_time();
+      pb::Message heartbeat;
+      heartbeat.set_job_id(session.job_id);
+      heartbeat.mutable_log_update();
+      send_message(context_.transport, connection, heartbeat);
+    }
+  }
+}
+
+bool ServerSessions::are_servers_informed() const {
+  const LogIndex tail_index = log_.get_cache().get_tail_index();
+  return std::ranges::all_of(get_servers(), [&](const ServerHealth& server) {
+    return server.is_port_closed || server.report.received_index() >= tail_index;
+  });
+}
+
+Status ServerSessions::check_log_position(const pb::ServerHello& hello) const {
+  const LogCache& cache = log_.get_cache();
+  if (hello.log_index() == 0 ||
+      (hello.log_index() <= cache.get_tail_index() &&
+       cache.find_hash(hello.log_index()).value_or(hello.log_hash()) == hello.log_hash())) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLoss,
+                    "server {} has log batch {} with hash {:x}, which the log of {} batches in "
+                    "etcd lacks: etcd was rolled back or replaced",
+                    hello.name(), hello.log_index(), hello.log_hash(), cache.get_tail_index());
+}
+
+void ServerSessions::admit_waiting_servers() {
+  std::vector<ConnectionId> connections;
+  for (const auto& [connection, session] : sessions_) {
+    if (!session.is_admitted) connections.push_back(connection);
+  }
+  for (const ConnectionId connection : connections) {
+    admit_server(connection, sessions_.at(connection));
+  }
+}
+
+// Leaves the session waiting if there is no job, or if another process has its name.
+void ServerSessions::admit_server(ConnectionId connection, Session& session) {
+  const JobState& state = log_.get_durable_state();
+  if (!check_job_id(state, session.job_id).ok() ||
+      !validate_server_hello(session.hello, get_pending_map()).ok()) {
+    context_.transport.close(connection);  // Its next hello is refused.
+    sessions_.erase(connection);
+    return;
+  }
+  if (log_.is_job_open()) {
+    session.server_id = register_server(session.hello);
+    if (!session.server_id) return;
+  } else if (!has_finished_job(state) || (!has_job_ended_ && session.job_id == 0)) {
+    return;
+  }
+  session.is_admitted = true;
+  const LogIndex tail_index = log_.get_cache().get_tail_index();
+  if (session.server_id &&
+      get_pending_map().servers(*session.server_id).incarnation() > tail_index) {
+    log_.call_when_durable([this, connection] { start_stream(connection); });
+  } else {
+    start_stream(connection);
+  }
+}
+
+void ServerSessions::start_stream(ConnectionId connection) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
+  Session& session = entry->second;
+  session.stream.emplace(context_, log_.get_cache(), connection, session.hello.log_index());
+  if (session.server_id) monitor_.record_contact(*session.server_id);
+}
+
+std::optional<ServerId> ServerSessions::register_server(const pb::ServerHello& hello) {
+  const auto& servers = get_pending_map().servers();
+  const auto server = std::ranges::find(servers, hello.name(), &pb::ShardMap::Server::name);
+  const auto server_id = static_cast<ServerId>(server - servers.begin());
+  const bool is_known = server != servers.end();
+  const bool is_new_process = !is_known || server->process_nonce() != hello.process_nonce();
+  if (is_known && is_new_process) {
+    // Two processes cannot listen on one address, so the same address proves a restart.
+    const Liveness liveness = get_servers()[server_id].liveness;
+    const bool is_replaceable =
+        liveness == Liveness::kLost ||
+        (liveness == Liveness::kUnknown && server->address() == hello.address());
+    // An incarnation is a log index, so two of one server must not share a batch.
+    if (!is_replaceable || server->incarnation() > log_.get_cache().get_tail_index()) {
+      return std::nullopt;
+    }
+  }
+  if (is_new_process) {
+    spdlog::info("server {} has started at {} on machine {}", hello.name(), hello.address(),
+                 hello.machine());
+    pb::LogRecord record;
+    auto& started = *record.mutable_server_started();
+    started.set_server_id(server_id);
+    started.set_name(hello.name());
+    started.set_address(hello.address());
+    started.set_machine(hello.machine());
+    started.set_process_nonce(hello.process_nonce());
+    log_.append(std::move(record));
+  }
+  monitor_.handle_session_start(server_id, is_new_process);
+  return server_id;
+}
+
+// Logs only the entries that change the map, because a server repeats them until it sees them.
+void ServerSessions::log_synced_replicas(ServerId server_id, const pb::ReplicasSynced& synced) {
+  const pb::ShardMap& map = get_pending_map();
+  std::map<ShardId, LogIndex> durable_indexes;
+  const int entry_count = std::min(synced.shards_size(), synced.durable_indexes_size());
+  for (int index = 0; index < entry_count; ++index) {
+    const ShardId shard = synced.shards(index);
+    if (shard >= static_cast<ShardId>(map.shards_size())) continue;
+    const auto* replica = find_replica(map.shards(shard), server_id);
+    if (replica && !replica->synced() && replica->join_index() <= synced.durable_indexes(index)) {
+      durable_indexes[shard] = synced.durable_indexes(index);
+    }
+  }
+  if (durable_indexes.empty()) return;
+  pb::LogRecord record;
+  auto& logged = *record.mutable_replicas_synced();
+  logged.set_server_id(server_id);
+  logged.set_incarnation(map.servers(server_id).incarnation());
+  for (const auto& [shard, durable_index] : durable_indexes) {
+    logged.add_shards(shard);
+    logged.add_durable_indexes(durable_index);
+  }
+  log_.append(std::move(record));
+}
+
+void ServerSessions::close_sessions(const std::function<bool(const Session&)>& predicate) {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    const auto& [connection, session] = *entry++;
+    if (!predicate(session)) continue;
+    context_.transport.close(connection);
+    handle_close(connection);
+  }
+}
+
+}  // namespace spotps

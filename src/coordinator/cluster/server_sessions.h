@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "coordinator/cluster/log_stream.h"
+#include "coordinator/cluster/server_monitor.h"
+#include "coordinator/log/log_writer.h"
+
+namespace spotps {
+
+// Registers servers, streams the log to them, and takes their reports.
+class ServerSessions {
+ public:
+  ServerSessions(CoordinatorContext& context, LogWriter& log);
+
+  // Ends every session. No other call may follow.
+  void close_connections();
+
+  // Requires that the message's job_id is 0 or the durable job's.
+  void handle_hello(ConnectionId connection, const pb::Message& message);
+  void handle_report(ConnectionId connection, const pb::ServerReport& report);
+  void handle_close(ConnectionId connection);
+
+  // has_job_ended is false for a job that was finished before this coordinator started; servers
+  // of no job then wait for the next one.
+  void handle_durable_state(bool has_job_ended);
+  void tick(FleetSize fleet);
+
+  // While the job is open, one entry for each server of the pending shard map.
+  const std::vector<ServerHealth>& get_servers() const { return monitor_.get_servers(); }
+
+  // Returns whether every server has received the whole log or has exited.
+  bool are_servers_informed() const;
+
+ private:
+  struct Session {
+    uint64_t job_id = 0;
+    pb::ServerHello hello;
+    bool is_admitted = false;
+    std::optional<ServerId> server_id;  // Unset while it waits, and after the job's end.
+    std::optional<LogStream> stream;    // Set once its registration is durable.
+    TimePoint heartbeat_time;
+  };
+
+  Status check_log_position(const pb::ServerHello& hello) const;
+  void admit_waiting_servers();
+  void admit_server(ConnectionId connection, Session& session);
+  void start_stream(ConnectionId connection);
+  std::optional<ServerId> register_server(const pb::ServerHello& hello);
+  void log_synced_replicas(ServerId server_id, const pb::ReplicasSynced& synced);
+  void close_sessions(const std::function<bool(const Session&)>& predicate);
+  const pb::ShardMap& get_pending_map() const { return log_.get_pending_state().get_shard_map(); }
+
+  CoordinatorContext& context_;
+  LogWriter& log_;
+  ServerMonitor monitor_;
+  std::map<ConnectionId, Session> sessions_;
+  LogIndex created_index_ = 0;
+  bool has_job_ended_ = false;
+};
+
+}  // namespace spotps

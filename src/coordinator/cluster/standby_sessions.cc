@@ -1,0 +1,55 @@
+#include "coordinator/cluster/standby_sessions.h"
+
+#include "protocol/messaging.h"
+
+namespace spotps {
+
+void StandbySessions::handle_ping(ConnectionId connection, const pb::CoordinatorPing& ping) {
+  standbys_[connection] = {.ping = ping, .ping_time = context_.get_running_time()};
+  send_ping(connection, /*is_exiting=*/false);
+}
+
+void StandbySessions::tick() {
+  std::erase_if(standbys_, [&](const auto& entry) {
+    return context_.get_time_since(entry.second.ping_time) >
+           context_.options.election.takeover_timeout;
+  });
+}
+
+bool StandbySessions::is_standby_better_connected(size_t server_count, size_t worker_count) const {
+  return std::ranges::any_of(standbys_, [&](const auto& entry) {
+    const pb::CoordinatorPing& ping = entry.second.ping;
+    return ping.term() == term_ && (ping.redirected_server_count() > server_count ||
+                                    ping.redirected_worker_count() > worker_count);
+  });
+}
+
+size_t StandbySessions::get_departed_worker_count() const {
+  uint32_t worker_count = 0;
+  for (const auto& [connection, standby] : standbys_) {
+    if (standby.ping.term() != term_) continue;
+    worker_count = std::max(worker_count, standby.ping.departed_worker_count());
+  }
+  return worker_count;
+}
+
+bool StandbySessions::may_standby_reach_store() const {
+  if (standbys_.empty()) return context_.options.coordinator_addresses.size() > 1;
+  return std::ranges::any_of(standbys_,
+                             [](const auto& entry) { return entry.second.ping.can_read_store(); });
+}
+
+void StandbySessions::announce_exit() {
+  for (const auto& [connection, standby] : standbys_) send_ping(connection, /*is_exiting=*/true);
+}
+
+void StandbySessions::send_ping(ConnectionId connection, bool is_exiting) {
+  pb::Message message;
+  auto& ping = *message.mutable_coordinator_ping();
+  ping.set_term(term_);
+  ping.set_is_active(true);
+  ping.set_is_exiting(is_exiting);
+  send_message(context_.transport, connection, message);
+}
+
+}  // namespace spotps

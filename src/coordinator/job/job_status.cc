@@ -1,0 +1,88 @@
+#include "coordinator/job/job_status.h"
+
+namespace spotps {
+namespace {
+
+constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+constexpr size_t kMaxSampleCount = 16;
+
+void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
+  for (const auto& registered : map.servers()) {
+    pb::ServerStatus& server = *status.add_servers();
+    server.set_name(registered.name());
+    server.set_address(registered.address());
+    server.set_machine(registered.machine());
+    server.set_state(registered.draining() ? "drained" : "live");
+  }
+  const auto mark_holder = [&](ServerId server_id) -> pb::ServerStatus& {
+    pb::ServerStatus& server = *status.mutable_servers(server_id);
+    if (map.servers(server_id).draining()) server.set_state("draining");
+    return server;
+  };
+  for (const auto& shard : map.shards()) {
+    for (const ServerId server_id : shard.retired_server_ids()) mark_holder(server_id);
+    for (const auto& replica : shard.replicas()) {
+      pb::ServerStatus& server = mark_holder(replica.server_id());
+      server.set_replica_count(server.replica_count() + 1);
+      server.set_synced_replica_count(server.synced_replica_count() + (replica.synced() ? 1 : 0));
+    }
+  }
+}
+
+}  // namespace
+
+pb::JobStatus make_job_status(const JobState& state) {
+  const pb::JobSpec& spec = state.get_spec();
+  pb::JobStatus status;
+  status.set_job_id(spec.job_id());
+  status.set_phase(state.get_phase());
+  status.set_failure_reason(state.get_failure_reason());
+  status.set_model(spec.model());
+  status.set_term(state.get_term().term());
+  status.set_active_coordinator(state.get_term().coordinator_address());
+  status.set_min_clock(state.get_min_clock());
+  status.set_clock_count(spec.clock_count());
+  status.set_partition_count(spec.partition_count());
+  status.set_staleness_bound(spec.staleness_bound());
+  status.set_committed_unit_count(state.get_committed_unit_count());
+  *status.mutable_totals() = state.get_totals();
+  *status.mutable_counters() = state.get_counters();
+  status.set_shard_count(spec.shard_count());
+  status.set_under_replicated_shard_count(state.count_under_replicated_shards());
+  status.set_log_index(state.get_log_index());
+  status.set_estimated_example_count(spec.estimated_example_count());
+  if (spec.has_prices()) *status.mutable_prices() = spec.prices();
+  if (state.get_phase() == pb::PHASE_NO_JOB) status.set_wait_reason("waiting for a job");
+  if (state.get_phase() == pb::PHASE_SEALED) {
+    status.set_wait_reason("waiting for the submitter to export the model");
+  }
+  add_servers(state.get_shard_map(), status);
+  return status;
+}
+
+void RateMeter::add_sample(const JobState& state, TimePoint now) {
+  // The time before the first commit is start-up, not throughput.
+  if (state.get_committed_unit_count() == 0) samples_.clear();
+  if (!samples_.empty() && now - samples_.back().time < kSampleInterval) return;
+  if (samples_.size() == kMaxSampleCount) samples_.pop_front();
+  samples_.push_back({.time = now,
+                      .unit_count = state.get_committed_unit_count(),
+                      .example_count = state.get_totals().example_count(),
+                      .loss_sum = state.get_totals().loss_sum()});
+}
+
+void RateMeter::fill_status(const JobState& state, TimePoint now, pb::JobStatus& status) const {
+  if (samples_.empty() || now <= samples_.front().time) return;
+  const Sample& first = samples_.front();
+  const double seconds = to_seconds(now - first.time);
+  const auto example_count =
+      static_cast<double>(state.get_totals().example_count() - first.example_count);
+  status.set_examples_per_second(example_count / seconds);
+  status.set_units_per_second(
+      static_cast<double>(state.get_committed_unit_count() - first.unit_count) / seconds);
+  if (example_count > 0) {
+    status.set_recent_loss((state.get_totals().loss_sum() - first.loss_sum) / example_count);
+  }
+}
+
+}  // namespace spotps

@@ -1,0 +1,78 @@
+#include "coordinator/job/job_validation.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/identifiers.h"
+#include "protocol/table_spec.h"
+
+namespace spotps {
+namespace {
+
+constexpr int64_t kMaxPartitionCount = 1 << 20;
+constexpr int64_t kMaxClockCount = int64_t{1} << 40;
+constexpr int64_t kMaxTableCount = 4096;
+constexpr int64_t kMaxServerFieldBytes = 255;
+
+Status check_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}; expected a value in [{}, {}]", name,
+                    value, minimum, maximum);
+}
+
+Status validate_tables(const pb::JobSpec& spec) {
+  RETURN_IF_ERROR(check_range("the number of tables", spec.tables_size(), 1, kMaxTableCount));
+  std::set<std::string_view> names;
+  for (const pb::TableSpec& table : spec.tables()) {
+    RETURN_IF_ERROR(validate_table_spec(table));
+    if (!names.insert(table.name()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "two tables are named \"{}\"", table.name());
+    }
+  }
+  return {};
+}
+
+Status validate_scheduling(const pb::SchedulingSpec& scheduling) {
+  if (!pb::SchedulingPolicy_IsValid(scheduling.policy())) {
+    return make_error(ErrorCode::kInvalidArgument, "scheduling policy {} is unknown",
+                      static_cast<int>(scheduling.policy()));
+  }
+  if (scheduling.in_flight_fraction() >= 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "in_flight_fraction is {}; expected at least 0",
+                    scheduling.in_flight_fraction());
+}
+
+}  // namespace
+
+Status validate_job_spec(const pb::JobSpec& spec) {
+  if (spec.job_id() == 0) return make_error(ErrorCode::kInvalidArgument, "job_id is 0");
+  RETURN_IF_ERROR(check_range("partition_count", spec.partition_count(), 1, kMaxPartitionCount));
+  RETURN_IF_ERROR(check_range("load_unit_count", spec.load_unit_count(), 0, kMaxPartitionCount));
+  RETURN_IF_ERROR(check_range("clock_count", spec.clock_count(), 0, kMaxClockCount));
+  RETURN_IF_ERROR(check_range("shard_count", spec.shard_count(), 1, kMaxShardCount));
+  RETURN_IF_ERROR(check_range("server_count", spec.server_count(), kReplicaCount, kMaxServerCount));
+  RETURN_IF_ERROR(validate_scheduling(spec.scheduling()));
+  RETURN_IF_ERROR(validate_tables(spec));
+  if (spec.ByteSizeLong() <= kMaxJobSpecBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the job specification has {} bytes, {} of them for the model settings and the "
+                    "list of input files; expected at most {}. Use fewer, larger files",
+                    spec.ByteSizeLong(), spec.workload().size(), kMaxJobSpecBytes);
+}
+
+Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& map) {
+  for (const auto& [name, value] : {std::pair("the length of the server's name", &hello.name()),
+                                    {"the length of the server's address", &hello.address()},
+                                    {"the length of the server's machine", &hello.machine()}}) {
+    RETURN_IF_ERROR(check_range(name, std::ssize(*value), 1, kMaxServerFieldBytes));
+  }
+  if (map.servers_size() < static_cast<int>(kMaxServerCount) ||
+      std::ranges::count(map.servers(), hello.name(), &pb::ShardMap::Server::name) > 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the job already has {} server names; start server \"{}\" under one of them",
+                    kMaxServerCount, hello.name());
+}
+
+}  // namespace spotps

@@ -1,0 +1,310 @@
+#include "coordinator/job/worker_sessions.h"
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/job/job_phase.h"
+#include "protocol/messaging.h"
+
+namespace spotps {
+namespace {
+
+constexpr size_t kMaxAbortedAttemptsPerRecord = 4096;
+constexpr size_t kMaxWorkerNameBytes = 256;
+
+Status check_log_position(const pb::WorkerHello& hello, const JobState& state) {
+  const pb::TermStarted& term = state.get_term();
+  if (hello.log_index() <= state.get_log_index() &&
+      (hello.term() < term.term() ||
+       (hello.term() == term.term() && hello.term_nonce() == term.nonce()))) {
+    return {};
+  }
+  return make_error(ErrorCode::kDataLoss,
+                    "worker {} has seen term {} and log batch {}, which the log of {} batches in "
+                    "etcd lacks: etcd was rolled back or replaced; start the worker again",
+                    hello.name(), hello.term(), hello.log_index(), state.get_log_index());
+}
+
+}  // namespace
+
+WorkerSessions::WorkerSessions(CoordinatorContext& context, LogWriter& log)
+    : context_(context), log_(log), counter_time_(context.get_running_time()) {}
+
+void WorkerSessions::close_connections() {
+  for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
+}
+
+void WorkerSessions::handle_hello(ConnectionId connection, const pb::Message& message) {
+  const pb::WorkerHello& hello = message.worker_hello();
+  if (hello.name().size() > kMaxWorkerNameBytes) {
+    const Status error =
+        make_error(ErrorCode::kInvalidArgument, "the worker name has {} bytes; expected at most {}",
+                   hello.name().size(), kMaxWorkerNameBytes);
+    return send_message(context_.transport, connection, make_refusal(message, error));
+  }
+  if (const Status error = check_log_position(hello, log_.get_durable_state()); !error.ok()) {
+    // A deposed coordinator meets such workers too; its conditional write fails.
+    return log_.call_when_durable([this, connection, refusal = make_refusal(message, error)] {
+      send_message(context_.transport, connection, refusal);
+    });
+  }
+  // Such a hello may have waited through a pause of this process, and its sender may have closed
+  // the connection since. If the session's connection is broken, heartbeat_timeout ends it.
+  if (hello.has_silent_session() && !sessions_.contains(connection) &&
+      has_scheduled_session(hello.process_nonce())) {
+    return context_.transport.close(connection);
+  }
+  const auto [entry, is_new] = sessions_.try_emplace(connection);
+  Session& session = entry->second;
+  if (is_new) {
+    const auto previous = connections_by_nonce_.find(hello.process_nonce());
+    if (previous != connections_by_nonce_.end()) close_session(previous->second);
+    connections_by_nonce_[hello.process_nonce()] = connection;
+    session.hello = hello;
+    session.job_id = message.job_id();
+  }
+  welcome_worker(connection, session);
+}
+
+void WorkerSessions::handle_report(ConnectionId connection, const pb::WorkerReport& report) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end() || entry->second.worker_id == 0 || !scheduler_) return;
+  Session& session = entry->second;
+  scheduler_->handle_report(session.worker_id, report, context_.executor.now());
+  schedule_flush();
+  if (report.sequence() < session.report_sequence) return;
+  session.report_sequence = report.sequence();
+  session.report_time = context_.get_running_time();
+  session.is_busy = !report.attempts().empty() || !report.unresponsive_server_ids().empty();
+  session.unresponsive_server_ids.assign(report.unresponsive_server_ids().begin(),
+                                         report.unresponsive_server_ids().end());
+  if (report.map_version() < map_version_) session.map_revision = 0;
+}
+
+void WorkerSessions::handle_close(ConnectionId connection) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
+  const Session& session = entry->second;
+  if (scheduler_) scheduler_->remove_worker(session.worker_id, context_.executor.now());
+  connections_by_worker_.erase(session.worker_id);
+  connections_by_nonce_.erase(session.hello.process_nonce());
+  sessions_.erase(entry);
+  schedule_flush();
+}
+
+void WorkerSessions::handle_durable_state(bool has_job_ended) {
+  const JobState& state = log_.get_durable_state();
+  if (state.get_created_index() != created_index_) start_job();
+  is_job_visible_ = has_unfinished_job(state) || has_job_ended;
+  update_shard_map();
+  if (scheduler_) {
+    scheduler_->handle_durable_state(state, context_.executor.now());
+  } else if (has_shard_map(state) && log_.is_job_open() &&
+             log_.get_pending_state().get_phase() == pb::PHASE_RUNNING) {
+    scheduler_ =
+        std::make_unique<Scheduler>(state, context_.options.scheduler, context_.executor.now());
+    for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
+  }
+  schedule_flush();
+}
+
+void WorkerSessions::tick() {
+  if (scheduler_) scheduler_->tick(context_.executor.now());
+  flush_effects();
+  if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
+  const Duration interval = context_.options.worker_heartbeat_interval;
+  if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
+  while (!join_times_.empty() && context_.get_time_since(join_times_.front()) >=
+                                     context_.options.placement.connection_period) {
+    join_times_.pop_front();
+  }
+}
+
+void WorkerSessions::flush_effects() {
+  // Posted after a batch's commit replies, so a worker has its outcomes before it learns the end.
+  if (const Announcement announcement = get_announcement(); announcement != announcement_) {
+    announcement_ = announcement;
+    send_heartbeats(Duration::zero());
+  }
+  if (!log_.is_job_open()) scheduler_.reset();
+  if (!scheduler_) return;
+  SchedulerEffects effects = scheduler_->take_effects(context_.executor.now());
+  for (std::span<const AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
+    const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));
+    pb::LogRecord record;
+    record.mutable_attempts_aborted()->mutable_attempt_ids()->Add(part.begin(), part.end());
+    log_.append(std::move(record));
+    rest = rest.subspan(part.size());
+  }
+  for (auto& [worker_id, update] : effects.updates) {
+    const auto entry = connections_by_worker_.find(worker_id);
+    if (entry == connections_by_worker_.end()) continue;
+    send_update(entry->second, sessions_.at(entry->second), std::move(update));
+  }
+  for (const WorkerId worker_id : effects.timed_out_worker_ids) {
+    const auto entry = connections_by_worker_.find(worker_id);
+    if (entry != connections_by_worker_.end()) close_session(entry->second);
+  }
+  if (effects.failure_reason) {
+    log_counters();
+    log_.fail_job(*effects.failure_reason);
+  }
+}
+
+void WorkerSessions::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  context_.executor.post(guard_.wrap([this] {
+    is_flush_scheduled_ = false;
+    flush_effects();
+  }));
+}
+
+void WorkerSessions::stop_scheduler() {
+  flush_effects();
+  log_counters();
+  scheduler_.reset();
+}
+
+size_t WorkerSessions::count_reporting_workers() const {
+  return std::ranges::count_if(
+      sessions_, [this](const auto& entry) { return has_recent_report(entry.second); });
+}
+
+ServerFailureReports WorkerSessions::collect_server_failure_reports() const {
+  ServerFailureReports failure_reports;
+  for (const auto& [connection, session] : sessions_) {
+    if (!session.is_busy || !has_recent_report(session)) continue;
+    ++failure_reports.busy_worker_count;
+    const auto& server_ids = session.unresponsive_server_ids;
+    for (const ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
+      ++failure_reports.worker_counts_by_server[server_id];
+    }
+  }
+  return failure_reports;
+}
+
+bool WorkerSessions::has_recent_report(const Session& session) const {
+  return context_.get_time_since(session.report_time) <=
+         context_.options.scheduler.heartbeat_timeout / 2;
+}
+
+bool WorkerSessions::has_scheduled_session(uint64_t process_nonce) const {
+  const auto entry = connections_by_nonce_.find(process_nonce);
+  return scheduler_ && entry != connections_by_nonce_.end() &&
+         sessions_.at(entry->second).worker_id != 0;
+}
+
+// Closes the sessions of the previous job's workers, whose next hello is refused.
+void WorkerSessions::start_job() {
+  created_index_ = log_.get_durable_state().get_created_index();
+  scheduler_.reset();
+  rejected_push_count_ = 0;
+  std::vector<ConnectionId> previous_connections;
+  for (const auto& [connection, session] : sessions_) {
+    if (session.job_id != 0) previous_connections.push_back(connection);
+  }
+  for (const ConnectionId connection : previous_connections) close_session(connection);
+}
+
+// A new version is sent at once, because commits depend on it. Synced flags only guide reads, and
+// travel with the next update.
+void WorkerSessions::update_shard_map() {
+  const JobState& state = log_.get_durable_state();
+  const bool has_new_version = map_version_ != state.get_shard_map().version();
+  if (!has_new_version && under_replicated_shard_count_ == 0) return;
+  const uint32_t shard_count = state.count_under_replicated_shards();
+  if (!has_new_version && shard_count == under_replicated_shard_count_) return;
+  map_version_ = state.get_shard_map().version();
+  under_replicated_shard_count_ = shard_count;
+  ++map_revision_;
+  if (!has_new_version) return;
+  for (auto& [connection, session] : sessions_) {
+    if (session.worker_id != 0) send_update(connection, session, {});
+  }
+}
+
+void WorkerSessions::welcome_worker(ConnectionId connection, Session& session) {
+  const JobState& state = log_.get_durable_state();
+  if (has_shard_map(state) && (is_job_visible_ || session.job_id != 0)) {
+    const bool is_new = session.worker_id == 0;
+    if (is_new) {
+      session.worker_id = ++last_worker_id_;
+      session.report_time = context_.get_running_time();
+      connections_by_worker_[session.worker_id] = connection;
+    }
+    if (session.job_id == 0) join_times_.push_back(context_.get_running_time());
+    session.job_id = state.get_spec().job_id();
+    session.map_revision = map_revision_;
+    pb::Message message;
+    message.set_job_id(session.job_id);
+    auto& welcome = *message.mutable_worker_welcome();
+    welcome.set_term(state.get_term().term());
+    welcome.set_term_nonce(state.get_term().nonce());
+    welcome.set_worker_id(session.worker_id);
+    *welcome.mutable_spec() = state.get_spec();
+    *welcome.mutable_shard_map() = state.get_shard_map();
+    send_message(context_.transport, connection, message);
+    if (is_new && scheduler_) {
+      scheduler_->add_worker(session.worker_id, session.hello, context_.executor.now());
+      schedule_flush();
+    }
+  }
+  send_update(connection, session, {});
+}
+
+void WorkerSessions::send_update(ConnectionId connection, Session& session,
+                                 pb::WorkerUpdate update) {
+  const JobState& state = log_.get_durable_state();
+  if (is_job_visible_ || session.job_id != 0) {
+    update.set_phase(state.get_phase());
+    update.set_failure_reason(state.get_failure_reason());
+    update.set_min_clock(state.get_min_clock());
+    update.set_log_index(state.get_log_index());
+  }
+  if (session.worker_id != 0 && session.map_revision != map_revision_) {
+    *update.mutable_shard_map() = state.get_shard_map();
+    session.map_revision = map_revision_;
+  }
+  session.update_time = context_.get_running_time();
+  pb::Message message;
+  message.set_job_id(session.job_id);
+  *message.mutable_worker_update() = std::move(update);
+  send_message(context_.transport, connection, message);
+}
+
+void WorkerSessions::send_heartbeats(Duration interval) {
+  const TimePoint now = context_.get_running_time();
+  heartbeat_time_ = now;
+  std::vector<ConnectionId> blocked_connections;
+  for (auto& [connection, session] : sessions_) {
+    if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {
+      blocked_connections.push_back(connection);
+    } else if (now - session.update_time >= interval) {
+      send_update(connection, session, {});
+    }
+  }
+  for (const ConnectionId connection : blocked_connections) close_session(connection);
+}
+
+void WorkerSessions::close_session(ConnectionId connection) {
+  context_.transport.close(connection);
+  handle_close(connection);
+}
+
+void WorkerSessions::log_counters() {
+  counter_time_ = context_.get_running_time();
+  if (!log_.is_job_open() || (!scheduler_ && rejected_push_count_ == 0)) return;
+  pb::LogRecord record;
+  auto& counters = *record.mutable_counters_added();
+  if (scheduler_) counters = scheduler_->take_counters(context_.executor.now());
+  counters.set_rejected_push_count(std::exchange(rejected_push_count_, 0));
+  log_.append(std::move(record));
+}
+
+WorkerSessions::Announcement WorkerSessions::get_announcement() const {
+  const JobState& state = log_.get_durable_state();
+  if (!is_job_visible_) return {};
+  return {.phase = state.get_phase(), .is_loading = state.get_min_clock() == kLoadClock};
+}
+
+}  // namespace spotps

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "coordinator/callback_guard.h"
+#include "coordinator/coordinator_context.h"
+#include "coordinator/log/log_writer.h"
+#include "coordinator/scheduler/scheduler.h"
+
+namespace spotps {
+
+// What the workers' latest reports say about the servers.
+struct ServerFailureReports {
+  size_t busy_worker_count = 0;
+  std::map<ServerId, size_t> worker_counts_by_server;
+};
+
+// Connects the workers to the scheduler, and logs the scheduler's decisions.
+class WorkerSessions {
+ public:
+  WorkerSessions(CoordinatorContext& context, LogWriter& log);
+
+  // Ends every session. No other call may follow.
+  void close_connections();
+
+  // Requires that the message's job_id is 0 or the durable job's.
+  void handle_hello(ConnectionId connection, const pb::Message& message);
+  void handle_report(ConnectionId connection, const pb::WorkerReport& report);
+  void handle_close(ConnectionId connection);
+
+  // has_job_ended is false for a job that was finished before this coordinator started; workers
+  // then wait for the next one.
+  void handle_durable_state(bool has_job_ended);
+  void tick();
+
+  // Returns nullptr unless the job has a shard map and is running.
+  Scheduler* find_scheduler() const { return scheduler_.get(); }
+
+  // Sends and logs the scheduler's effects now.
+  void flush_effects();
+
+  // Calls flush_effects after the events that have already arrived.
+  void schedule_flush();
+
+  void count_rejected_push() { ++rejected_push_count_; }
+
+  // Logs the last aborts and counters and drops the scheduler. Call before the job is sealed.
+  void stop_scheduler();
+
+  size_t get_session_count() const { return sessions_.size(); }
+  size_t count_reporting_workers() const;
+
+  // Returns how many worker processes have joined within PlacementOptions::connection_period.
+  size_t get_new_worker_count() const { return join_times_.size(); }
+  ServerFailureReports collect_server_failure_reports() const;
+
+ private:
+  struct Session {
+    pb::WorkerHello hello;
+    uint64_t job_id = 0;     // 0 until the worker knows its job.
+    WorkerId worker_id = 0;  // 0 until it is welcomed.
+    uint64_t map_revision = 0;
+    TimePoint update_time;
+    TimePoint report_time;
+    uint64_t report_sequence = 0;
+    bool is_busy = false;
+    std::vector<ServerId> unresponsive_server_ids;
+  };
+  // Workers learn of a change in these without waiting for a heartbeat.
+  struct Announcement {
+    pb::JobPhase phase = pb::PHASE_NO_JOB;
+    bool is_loading = false;
+
+    bool operator==(const Announcement&) const = default;
+  };
+
+  bool has_recent_report(const Session& session) const;
+  bool has_scheduled_session(uint64_t process_nonce) const;
+  void start_job();
+  void update_shard_map();
+  void welcome_worker(ConnectionId connection, Session& session);
+  void send_update(ConnectionId connection, Session& session, pb::WorkerUpdate update);
+  void send_heartbeats(Duration interval);
+  void close_session(ConnectionId connection);
+  void log_counters();
+  Announcement get_announcement() const;
+
+  CoordinatorContext& context_;
+  LogWriter& log_;
+  std::unique_ptr<Scheduler> scheduler_;
+  std::map<ConnectionId, Session> sessions_;
+  std::map<uint64_t, ConnectionId> connections_by_nonce_;
+  std::map<WorkerId, ConnectionId> connections_by_worker_;
+  WorkerId last_worker_id_ = 0;
+  std::deque<TimePoint> join_times_;
+
+  LogIndex created_index_ = 0;
+  bool is_job_visible_ = false;
+  Announcement announcement_;
+  uint64_t map_version_ = 0;
+  uint32_t under_replicated_shard_count_ = 0;
+  uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
+
+  uint64_t rejected_push_count_ = 0;
+  TimePoint counter_time_;
+  TimePoint heartbeat_time_;
+  bool is_flush_scheduled_ = false;
+  CallbackGuard guard_;
+};
+
+}  // namespace spotps

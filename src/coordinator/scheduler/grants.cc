@@ -1,0 +1,184 @@
+// Scheduler: which worker gets which unit.
+
+#include "coordinator/scheduler/scheduler.h"
+
+namespace spotps {
+
+bool Scheduler::is_available(const WorkerState& worker) const {
+  return is_eligible(worker) && !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
+         !worker.has_aborted_attempt;
+}
+
+// Returns the number of attempts that hold or wait for a compute slot, or nullopt if the worker
+// must not get another. A slot takes a second attempt only when its first is nearly finished, so
+// that a unit spends little of the staleness window in a queue.
+std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) const {
+  uint32_t busy_count = 0;
+  uint32_t finishing_count = 0;
+  for (const AttemptState& attempt : worker.attempts) {
+    if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
+    ++busy_count;
+    if (timing_.is_nearly_finished(worker, attempt, now_)) {
+      ++finishing_count;
+    }
+  }
+  const uint32_t depth = worker.pipeline_depth;
+  const bool has_free_slot = busy_count < depth + std::min(finishing_count, depth) &&
+                             worker.attempts.size() < timing_.get_attempt_limit(worker);
+  return has_free_slot ? std::optional(busy_count) : std::nullopt;
+}
+
+void Scheduler::update_readiness(WorkerState& worker) {
+  const bool takes_work = is_available(worker) && now_ >= worker.suspended_until;
+  const std::optional<uint32_t> busy_count = takes_work ? count_busy_slots(worker) : std::nullopt;
+  if (!busy_count) return remove_from_ready_set(worker);
+  const bool is_slow = timing_.is_slow(worker);
+  if (worker.ready_key && std::get<0>(*worker.ready_key) == *busy_count &&
+      std::get<1>(*worker.ready_key) == is_slow) {
+    return;
+  }
+  remove_from_ready_set(worker);
+  ready_workers_.emplace(worker.ready_key.emplace(*busy_count, is_slow, ready_sequence_++),
+                         &worker);
+}
+
+void Scheduler::remove_from_ready_set(WorkerState& worker) {
+  if (worker.ready_key) ready_workers_.erase(*worker.ready_key);
+  worker.ready_key.reset();
+}
+
+void Scheduler::grant_units() {
+  if (has_failed_ || (!pause_reason_.empty() && !has_pending_backup())) return;
+  while (!ready_workers_.empty()) {
+    WorkerState& worker = *ready_workers_.begin()->second;
+    std::optional<UnitId> unit = find_pending_unit(worker);
+    if (!unit) unit = find_new_unit(worker);
+    if (!unit && pending_units_.empty() && !fixed_assignment_) return;
+    // A worker that cannot take any of the open units is considered again at the next tick.
+    remove_from_ready_set(worker);
+    if (!unit) continue;
+    grant_unit(worker, *unit);
+    update_readiness(worker);
+  }
+}
+
+bool Scheduler::has_pending_backup() const {
+  return std::ranges::any_of(pending_units_,
+                             [this](UnitId unit) { return !units_.at(unit).attempt_ids.empty(); });
+}
+
+bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
+  return worker.fault_count == 0 && !timing_.is_slow(worker) &&
+         !unit_state.has_failed_on(worker.id);
+}
+
+bool Scheduler::holds_unit(const WorkerState& worker, UnitId unit) const {
+  return std::ranges::count(worker.attempts, unit, &AttemptState::unit) > 0;
+}
+
+std::optional<UnitId> Scheduler::find_pending_unit(const WorkerState& worker) const {
+  for (const UnitId unit : pending_units_) {
+    const UnitState& unit_state = units_.at(unit);
+    // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
+    if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) continue;
+    if (fixed_assignment_) {
+      if (partitions_.get_owner(unit.partition) == worker.id) return unit;
+      continue;
+    }
+    if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
+      if (worker.attempts.empty() && !unit_state.has_failed_on(worker.id)) return unit;
+      continue;
+    }
+    if (!holds_unit(worker, unit) &&
+        (unit_state.accepts_any_worker || is_preferred(worker, unit_state))) {
+      return unit;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<UnitId> Scheduler::find_new_unit(const WorkerState& worker) const {
+  if (!pause_reason_.empty() || is_in_flight_limit_reached()) return std::nullopt;
+  const std::optional<UnitId> unit = fixed_assignment_ ? partitions_.find_own_unit(worker.id)
+                                                       : partitions_.find_lowest_unit(worker.id);
+  if (!unit || get_required_min_clock(unit->clock, staleness_bound_) > min_clock_) {
+    return std::nullopt;
+  }
+  return unit;
+}
+
+void Scheduler::grant_unit(WorkerState& worker, UnitId unit) {
+  const auto [entry, is_new_unit] = units_.try_emplace(unit);
+  UnitState& unit_state = entry->second;
+  if (is_new_unit) {
+    partitions_.mark_granted(unit);
+  } else {
+    pending_units_.erase(unit);
+  }
+  const bool is_orphaned = orphaned_partitions_.erase(unit.partition) > 0;
+  if (is_orphaned || (!is_new_unit && unit_state.last_worker_id != worker.id)) {
+    count_reassignment(unit_state);
+  }
+  partitions_.set_owner(unit.partition, worker.id);
+
+  const bool is_recovery = !is_new_unit && !workers_.contains(unit_state.last_worker_id);
+  const AttemptId attempt_id = next_attempt_id_++;
+  unit_state.attempt_ids.push_back(attempt_id);
+  unit_state.last_worker_id = worker.id;
+  unit_state.interrupted_at.reset();
+  unit_state.accepts_any_worker = false;
+  leases_[attempt_id] = {.worker_id = worker.id, .unit = unit};
+  if (worker.attempts.empty()) worker.progressed_at = now_;
+  worker.attempts.push_back({.id = attempt_id,
+                             .unit = unit,
+                             .prior_attempt_count = unit_state.attempt_ids.size() - 1,
+                             .is_recovery = is_recovery,
+                             .granted_at = now_,
+                             .started_at = now_,
+                             .listed_at = now_});
+  worker.clock = std::max(worker.clock, unit.clock);
+  if (!clock_advanced_at_) clock_advanced_at_ = caller_time_;
+
+  pb::WorkerUpdate::Grant& grant = *effects_.updates[worker.id].add_grants();
+  grant.set_attempt_id(attempt_id);
+  grant.set_partition(unit.partition);
+  grant.set_clock(unit.clock);
+}
+
+void Scheduler::count_reassignment(const UnitState& unit_state) {
+  counters_.set_reassignment_count(counters_.reassignment_count() + 1);
+  if (!unit_state.attempt_ids.empty()) {
+    counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
+  }
+  if (unit_state.interrupted_at) {
+    counters_.set_max_reassignment_seconds(std::max(counters_.max_reassignment_seconds(),
+                                                    to_seconds(now_ - *unit_state.interrupted_at)));
+  }
+}
+
+// Lets a pending unit go to any worker if the fleet has no preferred one for it.
+void Scheduler::update_pending_units() {
+  if (pending_units_.empty()) return;
+  std::vector<const WorkerState*> healthy_workers;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (is_available(worker) && is_preferred(worker, {})) {
+      healthy_workers.push_back(&worker);
+    }
+  }
+  for (const UnitId unit : pending_units_) {
+    UnitState& unit_state = units_.at(unit);
+    unit_state.accepts_any_worker =
+        std::ranges::none_of(healthy_workers, [&](const WorkerState* worker) {
+          return is_preferred(*worker, unit_state) && !holds_unit(*worker, unit);
+        });
+  }
+}
+
+bool Scheduler::is_in_flight_limit_reached() const {
+  if (spec_.in_flight_fraction() <= 0 || min_clock_ == kLoadClock) return false;
+  const double limit = std::max({1.0, static_cast<double>(spec_.min_units_in_flight()),
+                                 committed_unit_count_ * spec_.in_flight_fraction()});
+  return static_cast<double>(units_.size() + 1) > limit;
+}
+
+}  // namespace spotps

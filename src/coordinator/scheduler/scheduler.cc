@@ -1,0 +1,320 @@
+#include "coordinator/scheduler/scheduler.h"
+
+#include <utility>
+
+namespace spotps {
+namespace {
+
+constexpr uint32_t kMaxPipelineDepth = 1024;
+constexpr uint32_t kMaxSuspensionDoublings = 16;
+
+std::set<UnitId> list_committed_units(const JobState& state) {
+  std::set<UnitId> units;
+  const pb::JobSnapshot snapshot = state.make_snapshot();
+  for (const auto& open_clock : snapshot.open_clocks()) {
+    for (const uint32_t partition : open_clock.partitions()) {
+      units.insert({open_clock.clock(), partition});
+    }
+  }
+  return units;
+}
+
+// During a warm start the table holds the load units only.
+PartitionTable make_partition_table(const JobState& state) {
+  const Clock min_clock = state.get_min_clock();
+  const Clock end_clock = min_clock == kLoadClock ? 0 : state.get_spec().clock_count();
+  return {state.get_unit_count(min_clock), min_clock, end_clock, list_committed_units(state)};
+}
+
+}  // namespace
+
+Scheduler::Scheduler(const JobState& state, const SchedulerOptions& options, TimePoint now)
+    : options_(options),
+      spec_(state.get_spec().scheduling()),
+      partition_count_(state.get_spec().partition_count()),
+      clock_count_(state.get_spec().clock_count()),
+      staleness_bound_(spec_.policy() == pb::POLICY_BARRIER ? 0
+                                                            : state.get_spec().staleness_bound()),
+      // Emulated compute runs one unit at a time, whatever a worker says before it knows the job.
+      max_pipeline_depth_(state.get_spec().compute_time_ms() > 0 ? 1 : kMaxPipelineDepth),
+      next_attempt_id_(make_first_attempt_id(state.get_term().term(), state.get_term().nonce())),
+      min_clock_(state.get_min_clock()),
+      committed_unit_count_(state.get_committed_unit_count()),
+      caller_time_(now),
+      now_(now),
+      ticked_at_(now),
+      partitions_(make_partition_table(state)),
+      timing_(options),
+      servers_verified_at_(now),
+      probed_at_(now) {
+  for (const UnitId unit : list_committed_units(state)) ++winner_counts_[unit.clock];
+  if (spec_.policy() != pb::POLICY_REASSIGN && min_clock_ != kLoadClock) {
+    fixed_assignment_.emplace();
+  }
+}
+
+void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, TimePoint now) {
+  advance_time(now);
+  const auto [entry, is_new] = workers_.try_emplace(worker_id);
+  if (!is_new) return;
+  WorkerState& worker = entry->second;
+  worker.id = worker_id;
+  worker.name = hello.name();
+  worker.is_loader = hello.is_loader();
+  worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U,
+                                     worker.is_loader ? kMaxPipelineDepth : max_pipeline_depth_);
+  worker.clock = min_clock_;
+  worker.reported_at = worker.progressed_at = worker.suspended_until = now_;
+  if (!worker.is_loader) ++trainer_count_;
+  enroll_worker(worker);
+}
+
+void Scheduler::remove_worker(WorkerId worker_id, TimePoint now) {
+  advance_time(now);
+  if (WorkerState* worker = find_worker(worker_id)) erase_worker(*worker);
+}
+
+void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report, TimePoint now) {
+  advance_time(now);
+  WorkerState* worker = find_worker(worker_id);
+  if (worker == nullptr) return;
+  worker->reported_at = now_;
+  worker->is_silent = false;
+  // Releases and failures are reported once, so they count even in a report that arrives late.
+  for (const auto& failure : report.failures()) handle_failure(*worker, failure);
+  for (const AttemptId attempt_id : report.released_attempt_ids()) {
+    if (worker->find_attempt(attempt_id) != nullptr) abort_attempt(*worker, attempt_id, now_);
+  }
+  if (report.sequence() >= worker->report_sequence) {
+    worker->report_sequence = report.sequence();
+    worker->has_unresponsive_server = !report.unresponsive_server_ids().empty();
+    update_attempts(*worker, report);
+  }
+  if (report.draining() && !worker->is_draining) {
+    worker->is_draining = true;
+    if (!fixed_assignment_) release_partitions(*worker);
+  }
+  update_readiness(*worker);
+}
+
+std::optional<Lease> Scheduler::find_lease(AttemptId attempt_id) const {
+  const auto entry = leases_.find(attempt_id);
+  return entry == leases_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void Scheduler::accept_commit(AttemptId attempt_id, TimePoint now) {
+  advance_time(now);
+  const auto [worker_id, unit] = leases_.at(attempt_id);
+  WorkerState& winner = workers_.at(worker_id);
+  const AttemptState& attempt = *winner.find_attempt(attempt_id);
+  servers_verified_at_ = std::max(servers_verified_at_, attempt.granted_at);
+  // When a server outage ends, the other blocked attempts are about to finish and need no backup.
+  if (now_ - std::exchange(committed_at_, now_) > timing_.get_wait_deadline(0)) probed_at_ = now_;
+  if (attempt.prior_attempt_count > 0) timing_.refund_speculation(units_.at(unit).speculation_cost);
+  timing_.add_idle_time(now_ - attempt.started_at - attempt.get_compute_time(now_),
+                        workers_.size());
+  erase_attempt(winner, attempt_id);
+  ++winner.committed_unit_count;
+  winner.fault_count = 0;
+  winner.suspended_until = winner.progressed_at = now_;
+  update_readiness(winner);
+
+  const auto losing_attempt_ids = units_.at(unit).attempt_ids;
+  for (const AttemptId losing_attempt_id : losing_attempt_ids) {
+    WorkerState& loser = workers_.at(leases_.at(losing_attempt_id).worker_id);
+    revoke_attempt(loser, losing_attempt_id, now_);
+    update_readiness(loser);
+  }
+  units_.erase(unit);
+  pending_units_.erase(unit);
+  ++winner_counts_[unit.clock];
+}
+
+void Scheduler::handle_durable_state(const JobState& state, TimePoint now) {
+  advance_time(now);
+  committed_unit_count_ = state.get_committed_unit_count();
+  if (state.get_min_clock() == min_clock_) return;
+  const bool was_loading = min_clock_ == kLoadClock;
+  min_clock_ = state.get_min_clock();
+  winner_counts_.erase(winner_counts_.begin(), winner_counts_.lower_bound(min_clock_));
+  clock_advanced_at_ = caller_time_;
+  if (was_loading) {
+    clock_advanced_at_.reset();
+    partitions_ = make_partition_table(state);
+    orphaned_partitions_.clear();
+    timing_ = TimingModel(options_);
+    slot_count_ = 0;
+    if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace();
+    for (auto& [worker_id, worker] : workers_) enroll_worker(worker);
+  } else if (fixed_assignment_) {
+    for (auto& [worker_id, worker] : workers_) update_readiness(worker);
+  }
+}
+
+void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
+
+SchedulerEffects Scheduler::take_effects(TimePoint now) {
+  advance_time(now);
+  grant_units();
+  return std::exchange(effects_, {});
+}
+
+pb::JobCounters Scheduler::take_counters(TimePoint now) {
+  advance_time(now);
+  return std::exchange(counters_, {});
+}
+
+void Scheduler::advance_time(TimePoint now) {
+  if (now <= caller_time_) return;
+  const Duration gap = now - std::exchange(caller_time_, now);
+  now_ += std::min(gap, std::max(options_.max_event_gap, 2 * options_.tick_interval));
+  if (min_clock_ >= clock_count_) return;
+  counters_.set_worker_seconds(counters_.worker_seconds() + trainer_count_ * to_seconds(gap));
+  if (!clock_advanced_at_ || min_clock_ == kLoadClock) return;
+  counters_.set_training_seconds(counters_.training_seconds() + to_seconds(gap));
+  counters_.set_max_clock_stall_seconds(
+      std::max(counters_.max_clock_stall_seconds(), to_seconds(now - *clock_advanced_at_)));
+}
+
+WorkerState* Scheduler::find_worker(WorkerId worker_id) {
+  const auto entry = workers_.find(worker_id);
+  return entry == workers_.end() ? nullptr : &entry->second;
+}
+
+bool Scheduler::is_eligible(const WorkerState& worker) const {
+  return worker.is_loader == (min_clock_ == kLoadClock);
+}
+
+void Scheduler::enroll_worker(WorkerState& worker) {
+  if (is_eligible(worker)) {
+    slot_count_ += worker.pipeline_depth;
+    if (fixed_assignment_) fixed_assignment_->add_worker(worker.id, now_, partitions_);
+  }
+  update_readiness(worker);
+}
+
+void Scheduler::erase_worker(WorkerState& worker) {
+  const TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
+  while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
+  remove_from_ready_set(worker);
+  if (fixed_assignment_) {
+    fixed_assignment_->remove_worker(worker, partitions_);
+  } else {
+    release_partitions(worker);
+  }
+  if (is_eligible(worker)) slot_count_ -= worker.pipeline_depth;
+  if (!worker.is_loader) {
+    --trainer_count_;
+    if (min_clock_ < clock_count_) counters_.set_revocation_count(counters_.revocation_count() + 1);
+  }
+  const WorkerId worker_id = worker.id;
+  effects_.updates.erase(worker_id);
+  workers_.erase(worker_id);
+}
+
+void Scheduler::release_partitions(const WorkerState& worker) {
+  for (const uint32_t partition : partitions_.release_partitions(worker.id)) {
+    orphaned_partitions_.insert(partition);
+  }
+}
+
+void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& report) {
+  worker.has_aborted_attempt = false;
+  for (const auto& reported_attempt : report.attempts()) {
+    if (AttemptState* attempt = worker.find_attempt(reported_attempt.attempt_id())) {
+      update_attempt(worker, *attempt, reported_attempt);
+    } else if (reported_attempt.phase() != pb::ATTEMPT_PUSHING) {
+      worker.has_aborted_attempt = true;
+    }
+  }
+  // The grant was lost, or the report of its release was.
+  for (size_t index = worker.attempts.size(); index-- > 0;) {
+    const AttemptState& attempt = worker.attempts[index];
+    if (now_ - attempt.listed_at > options_.unlisted_timeout) {
+      revoke_attempt(worker, attempt.id, attempt.listed_at);
+    }
+  }
+}
+
+void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
+                               const pb::WorkerReport::Attempt& reported_attempt) {
+  const pb::AttemptPhase previous_phase = std::exchange(attempt.phase, reported_attempt.phase());
+  const Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
+  attempt.listed_at = now_;
+  attempt.reported_compute_time = std::chrono::microseconds(reported_attempt.compute_us());
+  attempt.inactive_time = std::chrono::microseconds(reported_attempt.inactive_us());
+  attempt.max_inactive_time = std::max(attempt.max_inactive_time, attempt.inactive_time);
+  attempt.blocked_since = now_ - blocked_time;
+  attempt.isolated_time = std::min(attempt.isolated_time, blocked_time);
+  if (attempt.phase == previous_phase) return;
+  worker.progressed_at = now_;
+  if (previous_phase == pb::ATTEMPT_QUEUED) attempt.started_at = now_;
+  if (attempt.phase == pb::ATTEMPT_PUSHING) {
+    worker.add_compute_time(attempt.reported_compute_time);
+    timing_.add_compute_time(attempt.reported_compute_time, workers_.size());
+    timing_.add_inactive_time(attempt.max_inactive_time, workers_.size());
+  }
+}
+
+void Scheduler::handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure) {
+  const AttemptState* attempt = worker.find_attempt(failure.attempt_id());
+  if (attempt == nullptr) return;
+  const UnitId unit = attempt->unit;
+  abort_attempt(worker, failure.attempt_id(), now_);
+  suspend_worker(worker);
+  std::vector<WorkerId>& failed_worker_ids = units_.at(unit).failed_worker_ids;
+  failed_worker_ids.push_back(worker.id);
+  if (has_failed_) return;
+  has_failed_ = failure.is_permanent() || failed_worker_ids.size() >= options_.max_unit_failures;
+  if (!has_failed_) return;
+  const std::string repetitions =
+      failure.is_permanent() ? "" : fmt::format(" {} times, last", failed_worker_ids.size());
+  effects_.failure_reason =
+      fmt::format("unit (partition {}, clock {}) failed{} on worker {}: {}", unit.partition,
+                  unit.clock, repetitions, worker.name, failure.reason());
+}
+
+void Scheduler::suspend_worker(WorkerState& worker) {
+  const uint32_t doubling_count = std::min(worker.fault_count++, kMaxSuspensionDoublings);
+  worker.suspended_until =
+      now_ + std::min(options_.min_suspension * (1 << doubling_count), options_.max_suspension);
+}
+
+void Scheduler::revoke_attempt(WorkerState& worker, AttemptId attempt_id,
+                               TimePoint interrupted_at) {
+  const AttemptState& attempt = *worker.find_attempt(attempt_id);
+  if (attempt.phase == pb::ATTEMPT_COMPUTING) {
+    worker.has_aborted_attempt = true;
+    // A worker that loses every race gives no other sample; assume that it was halfway.
+    const Duration compute_time = attempt.get_compute_time(now_);
+    if (compute_time > timing_.get_expected_time(worker) && !worker.is_silent) {
+      worker.add_compute_time(2 * compute_time);
+    }
+  }
+  if (attempt.isolated_time > timing_.get_long_wait_threshold() ||
+      (attempt.isolated_time > Duration{0} && worker.has_unresponsive_server))
+    suspend_worker(worker);
+  effects_.updates[worker.id].add_revoked_attempt_ids(attempt_id);
+  abort_attempt(worker, attempt_id, interrupted_at);
+}
+
+void Scheduler::abort_attempt(WorkerState& worker, AttemptId attempt_id, TimePoint interrupted_at) {
+  const AttemptState attempt = *worker.find_attempt(attempt_id);
+  if (attempt.phase != pb::ATTEMPT_QUEUED) {
+    counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
+  }
+  effects_.aborted_attempt_ids.push_back(attempt_id);
+  erase_attempt(worker, attempt_id);
+  UnitState& unit_state = units_.at(attempt.unit);
+  if (!unit_state.attempt_ids.empty()) return;
+  pending_units_.insert(attempt.unit);
+  if (!unit_state.interrupted_at) unit_state.interrupted_at = interrupted_at;
+}
+
+void Scheduler::erase_attempt(WorkerState& worker, AttemptId attempt_id) {
+  auto& attempt_ids = units_.at(leases_.extract(attempt_id).mapped().unit).attempt_ids;
+  attempt_ids.erase(std::ranges::find(attempt_ids, attempt_id));
+  worker.attempts.erase(std::ranges::find(worker.attempts, attempt_id, &AttemptState::id));
+}
+
+}  // namespace spotps

@@ -1,0 +1,67 @@
+#include "dashboard/dashboard.h"
+
+#include "client/job_status.h"
+#include "dashboard/assets.h"
+#include "dashboard/http_server.h"
+#include "dashboard/metrics.h"
+#include "dashboard/status_poller.h"
+
+namespace spotps {
+namespace {
+
+HttpResponse make_json_response(int status_code, const Json& json) {
+  return {status_code, "application/json", format_json(json, /*is_indented=*/false)};
+}
+
+auto make_asset_handler(const char* content_type, const char* body) {
+  return [=] { return HttpResponse{200, content_type, body}; };
+}
+
+class PollingDashboard final : public Dashboard {
+ public:
+  explicit PollingDashboard(const ClusterAccess& cluster) : poller_(cluster) {}
+
+  Status start_server(Address address, const std::string& credentials_directory) {
+    ASSIGN_OR_RETURN(address.port, server_.start(address, credentials_directory, make_routes()));
+    url_ = fmt::format("{}://{}/", credentials_directory.empty() ? "http" : "https",
+                       format_address(address));
+    return {};
+  }
+
+  const std::string& get_url() const override { return url_; }
+
+ private:
+  HttpRoutes make_routes() const {
+    return {{"/", make_asset_handler("text/html", kIndexHtml)},
+            {"/dashboard.css", make_asset_handler("text/css", kDashboardCss)},
+            {"/dashboard.js", make_asset_handler("text/javascript", kDashboardJs)},
+            {"/status.json", [this] { return make_status_response(); }},
+            {"/history.json", [this] { return make_json_response(200, poller_.get_history()); }},
+            {"/metrics", [this] {
+               return HttpResponse{200, "text/plain; version=0.0.4",
+                                   format_metrics(poller_.get_status())};
+             }}};
+  }
+
+  HttpResponse make_status_response() const {
+    const Result<pb::JobStatus> status = poller_.get_status();
+    return status.ok() ? make_json_response(200, convert_status_to_json(*status))
+                       : make_json_response(503, {{"error", status.status().message()}});
+  }
+
+  StatusPoller poller_;
+  HttpServer server_;
+  std::string url_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& listen_address,
+                                                    const ClusterAccess& cluster) {
+  ASSIGN_OR_RETURN(const Address address, parse_address(listen_address));
+  auto dashboard = std::make_unique<PollingDashboard>(cluster);
+  RETURN_IF_ERROR(dashboard->start_server(address, cluster.credentials_directory));
+  return dashboard;
+}
+
+}  // namespace spotps

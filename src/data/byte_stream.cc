@@ -1,0 +1,146 @@
+#include "data/byte_stream.h"
+
+#define ZLIB_CONST
+#include <zlib.h>
+#include <zstd.h>
+
+#include <algorithm>
+
+namespace spotps {
+
+class ByteStream::Decompressor {
+ public:
+  virtual ~Decompressor() = default;
+
+  // Advances input and output past the bytes consumed and produced. Returns the library's error
+  // message, or nullptr.
+  virtual const char* decompress(std::string_view& input, std::span<char>& output) = 0;
+
+  // Whether the input so far ends at the end of a gzip member or a zstd frame.
+  bool is_at_frame_end = false;
+};
+
+namespace {
+
+// Small, because make_manifest reads only the first line of each file.
+constexpr size_t kFirstReadSize = 16 << 10;
+
+class GzipDecompressor final : public ByteStream::Decompressor {
+ public:
+  GzipDecompressor() { SPOTPS_CHECK(inflateInit2(&stream_, MAX_WBITS + 16) == Z_OK); }
+  ~GzipDecompressor() override { inflateEnd(&stream_); }
+
+  const char* decompress(std::string_view& input, std::span<char>& output) override {
+    if (is_at_frame_end) {
+      // As in gzip, zero padding may follow a member.
+      input.remove_prefix(std::min(input.find_first_not_of('\0'), input.size()));
+      if (input.empty()) return nullptr;
+      inflateReset(&stream_);
+    }
+    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream_.avail_in = input.size();
+    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
+    stream_.avail_out = output.size();
+    const int code = inflate(&stream_, Z_NO_FLUSH);
+    input.remove_prefix(input.size() - stream_.avail_in);
+    output = output.last(stream_.avail_out);
+    is_at_frame_end = code == Z_STREAM_END;
+    if (code == Z_OK || code == Z_STREAM_END || code == Z_BUF_ERROR) return nullptr;
+    return stream_.msg != nullptr ? stream_.msg : zError(code);
+  }
+
+ private:
+  z_stream stream_{};
+};
+
+class ZstdDecompressor final : public ByteStream::Decompressor {
+ public:
+  // A window of 2^31 bytes admits files from `zstd --long=31`; only such files allocate it.
+  ZstdDecompressor() { ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, 31); }
+  ~ZstdDecompressor() override { ZSTD_freeDCtx(context_); }
+
+  const char* decompress(std::string_view& input, std::span<char>& output) override {
+    if (is_at_frame_end && input.empty()) return nullptr;
+    ZSTD_inBuffer source = {input.data(), input.size(), 0};
+    ZSTD_outBuffer target = {output.data(), output.size(), 0};
+    const size_t code = ZSTD_decompressStream(context_, &target, &source);
+    if (ZSTD_isError(code)) return ZSTD_getErrorName(code);
+    input.remove_prefix(source.pos);
+    output = output.subspan(target.pos);
+    is_at_frame_end = code == 0;
+    return nullptr;
+  }
+
+ private:
+  ZSTD_DCtx* context_ = ZSTD_createDCtx();
+};
+
+std::unique_ptr<ByteStream::Decompressor> select_decompressor(std::string_view prefix) {
+  if (prefix.starts_with("\x1f\x8b")) return std::make_unique<GzipDecompressor>();
+  // A skippable frame, with which pzstd starts its output, has one of 16 magic numbers.
+  const bool is_skippable_frame =
+      prefix.size() >= 4 && (prefix[0] & 0xf0) == 0x50 && prefix.substr(1, 3) == "\x2a\x4d\x18";
+  if (prefix.starts_with("\x28\xb5\x2f\xfd") || is_skippable_frame) {
+    return std::make_unique<ZstdDecompressor>();
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+ByteStream::ByteStream(const pb::InputFile& file, std::unique_ptr<ByteSource> source)
+    : file_(file), source_(std::move(source)) {}
+
+ByteStream::~ByteStream() = default;
+
+Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file) {
+  ASSIGN_OR_RETURN(auto source, open_input_file(file));
+  std::unique_ptr<ByteStream> stream(new ByteStream(file, std::move(source)));
+  RETURN_IF_ERROR(stream->refill_input());
+  stream->decompressor_ = select_decompressor(stream->input_);
+  return stream;
+}
+
+Result<size_t> ByteStream::append_to(std::string& output, size_t byte_count) {
+  output.resize(output.size() + byte_count);
+  std::span<char> remaining = std::span(output).last(byte_count);
+  while (!remaining.empty()) {
+    if (input_.empty()) RETURN_IF_ERROR(refill_input());
+    const bool is_input_exhausted = input_.empty();
+    const size_t previous_size = remaining.size();
+    RETURN_IF_ERROR(produce_output(remaining));
+    if (!is_input_exhausted || remaining.size() < previous_size) continue;
+    if (is_compressed() && !decompressor_->is_at_frame_end) {
+      return make_error(ErrorCode::kDataLoss,
+                        "{} is truncated: the compressed stream is incomplete after {} bytes",
+                        redact_location(file_.location()), file_.byte_count());
+    }
+    break;
+  }
+  output.resize(output.size() - remaining.size());
+  return byte_count - remaining.size();
+}
+
+Status ByteStream::refill_input() {
+  const size_t read_size =
+      std::clamp<uint64_t>(next_offset_, kFirstReadSize, source_->get_preferred_read_size());
+  input_buffer_.resize(std::min<uint64_t>(read_size, file_.byte_count() - next_offset_));
+  if (!input_buffer_.empty()) RETURN_IF_ERROR(source_->read_at(next_offset_, input_buffer_));
+  next_offset_ += input_buffer_.size();
+  input_ = input_buffer_;
+  return {};
+}
+
+Status ByteStream::produce_output(std::span<char>& output) {
+  if (!is_compressed()) {
+    const size_t count = input_.copy(output.data(), output.size());
+    input_.remove_prefix(count);
+    output = output.subspan(count);
+  } else if (const char* message = decompressor_->decompress(input_, output)) {
+    return make_error(ErrorCode::kDataLoss, "{} has corrupt compressed data near byte {}: {}",
+                      redact_location(file_.location()), next_offset_ - input_.size(), message);
+  }
+  return {};
+}
+
+}  // namespace spotps

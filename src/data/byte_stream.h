@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "data/input_files.h"
+
+namespace spotps {
+
+// Sequential access to a file's contents, decompressed if it is gzip or zstd.
+class ByteStream {
+ public:
+  // file must outlive the stream.
+  static Result<std::unique_ptr<ByteStream>> open(const pb::InputFile& file);
+
+  ~ByteStream();
+
+  bool is_compressed() const { return decompressor_ != nullptr; }
+
+  // Appends byte_count bytes to output, or fewer at the end of the stream, and returns how many.
+  // Returns kDataLoss if the compressed data is corrupt or truncated.
+  Result<size_t> append_to(std::string& output, size_t byte_count);
+
+  class Decompressor;
+
+ private:
+  ByteStream(const pb::InputFile& file, std::unique_ptr<ByteSource> source);
+
+  Status refill_input();
+  Status produce_output(std::span<char>& output);
+
+  const pb::InputFile& file_;
+  std::unique_ptr<ByteSource> source_;
+  std::unique_ptr<Decompressor> decompressor_;
+  std::string input_buffer_;
+  std::string_view input_;  // The unconsumed part of input_buffer_.
+  uint64_t next_offset_ = 0;
+};
+
+}  // namespace spotps

@@ -1,0 +1,77 @@
+#include "etcd/etcd_executable.h"
+
+#include <absl/strings/ascii.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <regex>
+
+#include "base/environment.h"
+#include "etcd/member_process.h"
+
+namespace spotps {
+namespace {
+
+using Version = std::array<int, 3>;
+
+// In earlier releases a single member can acknowledge a write before it is synced.
+constexpr Version kMinVersion = {3, 4, 21};
+// Recovery reads and extends a member's files, whose format is not part of etcd's API.
+constexpr Version kMinUntestedVersion = {3, 5, 0};
+// Off by default. Turn it on to run the tests against a later release series; see
+// journal/external-contracts.md.
+constexpr const char* kAllowUntestedVariable = "SPOTPS_ALLOW_UNTESTED_ETCD";
+constexpr const char* kCheckedVariable = "SPOTPS_CHECKED_ETCD";
+
+// The result changes when the file is modified or replaced.
+std::string identify_file(const std::string& path) {
+  struct stat attributes {};
+  ::stat(path.c_str(), &attributes);
+  return fmt::format("{}:{}:{}.{:09}", path, attributes.st_ino, attributes.st_ctim.tv_sec,
+                     attributes.st_ctim.tv_nsec);
+}
+
+Result<Version> read_version(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string output,
+                   capture_output({path, "--version"}, make_etcd_environment()));
+  std::smatch match;
+  if (!std::regex_search(output, match,
+                         std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} --version prints \"{}\"; expected \"etcd Version: X.Y.Z\"", path,
+                      std::string(absl::StripAsciiWhitespace(output)));
+  }
+  return Version{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
+}
+
+}  // namespace
+
+Result<std::string> find_etcd_executable() {
+  Result<std::string> path = find_executable("etcd");
+  if (!path.ok()) {
+    return make_error(ErrorCode::kNotFound, "{}; install the package etcd-server",
+                      path.status().message());
+  }
+  if (get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
+  ASSIGN_OR_RETURN(const Version version, read_version(*path));
+  if (version < kMinVersion) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} has version {}, which can lose acknowledged writes; expected {} or a later 3.4 release",
+        *path, fmt::join(version, "."), fmt::join(kMinVersion, "."));
+  }
+  if (version >= kMinUntestedVersion && get_environment_value({kAllowUntestedVariable}) != "1") {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has version {}, with which recovery is untested; put etcd {} or a later "
+                      "3.4 release first in PATH, or set {}=1",
+                      *path, fmt::join(version, "."), fmt::join(kMinVersion, "."),
+                      kAllowUntestedVariable);
+  }
+  return path;
+}
+
+Environment make_checked_etcd_environment(const std::string& path) {
+  return {{kCheckedVariable, identify_file(path)}};
+}
+
+}  // namespace spotps

@@ -1,0 +1,252 @@
+#include "etcd/grpc_channel.h"
+
+#include <nghttp2/nghttp2.h>
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl.hpp>
+#include <asio/write.hpp>
+#include <optional>
+
+#include "net/address.h"
+#include "net/source_address.h"
+#include "net/tls_context.h"
+
+namespace spotps {
+namespace {
+
+using asio::ip::tcp;
+
+// A gRPC message is a compression flag, a big-endian 32-bit length and the serialized message.
+constexpr size_t kMessagePrefixBytes = 5;
+constexpr int32_t kFlowControlWindowBytes = 1 << 30;
+
+struct Call {
+  std::string request_body;
+  size_t sent_byte_count = 0;
+  std::string response_body;
+  std::string status_code;
+  std::string status_message;
+  bool is_finished = false;
+};
+
+std::string encode_message(const google::protobuf::MessageLite& message) {
+  std::string body(kMessagePrefixBytes, '\0');
+  message.AppendToString(&body);
+  const uint32_t length = htonl(body.size() - kMessagePrefixBytes);
+  std::memcpy(&body[1], &length, sizeof length);
+  return body;
+}
+
+nghttp2_nv make_header(std::string_view name, std::string_view value) {
+  const auto get_bytes = [](std::string_view text) {
+    return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
+  };
+  return {get_bytes(name), get_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
+}
+
+ssize_t read_request_body(nghttp2_session*, int32_t, uint8_t* output, size_t capacity,
+                          uint32_t* flags, nghttp2_data_source*, void* context) {
+  Call& call = *static_cast<Call*>(context);
+  const size_t count =
+      call.request_body.copy(reinterpret_cast<char*>(output), capacity, call.sent_byte_count);
+  call.sent_byte_count += count;
+  if (call.sent_byte_count == call.request_body.size()) *flags |= NGHTTP2_DATA_FLAG_EOF;
+  return static_cast<ssize_t>(count);
+}
+
+int handle_header(nghttp2_session*, const nghttp2_frame*, const uint8_t* name, size_t name_size,
+                  const uint8_t* value, size_t value_size, uint8_t, void* context) {
+  Call& call = *static_cast<Call*>(context);
+  const std::string_view header(reinterpret_cast<const char*>(name), name_size);
+  if (header == "grpc-status") call.status_code.assign(value, value + value_size);
+  if (header == "grpc-message") call.status_message.assign(value, value + value_size);
+  return 0;
+}
+
+int handle_data(nghttp2_session*, uint8_t, int32_t, const uint8_t* data, size_t size,
+                void* context) {
+  static_cast<Call*>(context)->response_body.append(reinterpret_cast<const char*>(data), size);
+  return 0;
+}
+
+int handle_stream_close(nghttp2_session*, int32_t, uint32_t, void* context) {
+  static_cast<Call*>(context)->is_finished = true;
+  return 0;
+}
+
+nghttp2_session* create_session(Call& call) {
+  nghttp2_session_callbacks* callbacks = nullptr;
+  SPOTPS_CHECK(nghttp2_session_callbacks_new(&callbacks) == 0);
+  nghttp2_session_callbacks_set_on_header_callback(callbacks, handle_header);
+  nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, handle_data);
+  nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, handle_stream_close);
+  nghttp2_session* session = nullptr;
+  SPOTPS_CHECK(nghttp2_session_client_new(&session, callbacks, &call) == 0);
+  nghttp2_session_callbacks_del(callbacks);
+  const nghttp2_settings_entry window{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE,
+                                      kFlowControlWindowBytes};
+  nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, &window, 1);
+  nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kFlowControlWindowBytes);
+  return session;
+}
+
+class Http2Channel final : public GrpcChannel {
+ public:
+  explicit Http2Channel(std::string address) : address_(std::move(address)) {}
+  ~Http2Channel() override { nghttp2_session_del(session_); }
+
+  Status open_socket(const Address& address, Duration timeout) {
+    ASSIGN_OR_RETURN(const auto source_address, read_source_address());
+    asio::error_code error;
+    const auto endpoints =
+        tcp::resolver(io_context_).resolve(address.host, std::to_string(address.port), error);
+    Status status = convert_error(error);
+    for (const auto& entry : endpoints) {
+      socket_.close(error);
+      socket_.open(entry.endpoint().protocol(), error);
+      if (!error) socket_.set_option(tcp::no_delay(true), error);
+      if (!error && source_address) socket_.bind({*source_address, 0}, error);
+      status = error ? convert_error(error) : run_operation(timeout, [&](auto handler) {
+                                                socket_.async_connect(entry.endpoint(), handler);
+                                              }).status();
+      if (status.ok()) break;
+    }
+    return status;
+  }
+
+  Status start_tls(std::shared_ptr<asio::ssl::context> context,
+                   const std::optional<std::string>& expected_host, Duration timeout) {
+    tls_context_ = std::move(context);
+    SSL* session = tls_stream_.emplace(socket_, *tls_context_).native_handle();
+    SSL_set_min_proto_version(session, TLS1_2_VERSION);  // The highest that etcd 3.4.23 offers.
+    constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
+    SSL_set_alpn_protos(session, kProtocols.data(), kProtocols.size());
+    if (expected_host) {
+      tls_stream_->set_verify_callback(asio::ssl::host_name_verification(*expected_host));
+      // HTTP/2 requires Server Name Indication for a host name, and TLS forbids it for an address.
+      asio::error_code address_error;
+      asio::ip::make_address(*expected_host, address_error);
+      if (address_error) SSL_set_tlsext_host_name(session, expected_host->c_str());
+    }
+    const auto start_handshake = [&](auto handler) {
+      tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
+    };
+    return run_operation(timeout, start_handshake).status();
+  }
+
+  Status call(const std::string& method, const google::protobuf::MessageLite& request,
+              google::protobuf::MessageLite& response, Duration timeout) override {
+    call_ = {.request_body = encode_message(request)};
+    const std::array headers = {make_header(":method", "POST"),
+                                make_header(":scheme", tls_stream_ ? "https" : "http"),
+                                make_header(":authority", address_),
+                                make_header(":path", method),
+                                make_header("content-type", "application/grpc"),
+                                make_header("te", "trailers")};
+    const nghttp2_data_provider body{.read_callback = read_request_body};
+    RETURN_IF_ERROR(convert_http2_result(
+        nghttp2_submit_request(session_, nullptr, headers.data(), headers.size(), &body, nullptr)));
+    while (!call_.is_finished) {
+      RETURN_IF_ERROR(send_frames(timeout));
+      if (!call_.is_finished) RETURN_IF_ERROR(receive_frames(timeout));
+    }
+    return decode_response(response);
+  }
+
+ private:
+  Status convert_error(asio::error_code error) const {
+    if (!error) return {};
+    return make_error(ErrorCode::kUnavailable, "{}: {}", address_, error.message());
+  }
+
+  Status convert_http2_result(ssize_t result) const {
+    if (result >= 0) return {};
+    return make_error(ErrorCode::kUnavailable, "{}: {}", address_,
+                      nghttp2_strerror(static_cast<int>(result)));
+  }
+
+  // start_operation passes its argument to one asynchronous operation. Returns its byte count.
+  Result<size_t> run_operation(Duration timeout, const auto& start_operation) {
+    std::optional<Result<size_t>> result;
+    start_operation([&](asio::error_code error, size_t byte_count = 0) {
+      result = error ? Result<size_t>(convert_error(error)) : byte_count;
+    });
+    io_context_.restart();
+    io_context_.run_for(timeout);
+    if (!result) io_context_.poll();  // This process may have been paused while the reply arrived.
+    if (result) return *result;
+    asio::error_code ignored_error;
+    socket_.close(ignored_error);
+    io_context_.run();
+    return make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {:.2f} s", address_,
+                      to_seconds(timeout));
+  }
+
+  Status send_frames(Duration timeout) {
+    output_.clear();
+    const uint8_t* bytes = nullptr;
+    while (const ssize_t count = nghttp2_session_mem_send(session_, &bytes)) {
+      RETURN_IF_ERROR(convert_http2_result(count));
+      output_.append(reinterpret_cast<const char*>(bytes), count);
+    }
+    if (output_.empty()) return {};
+    const auto start_write = [&](auto handler) {
+      if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(output_), handler);
+      asio::async_write(socket_, asio::buffer(output_), handler);
+    };
+    return run_operation(timeout, start_write).status();
+  }
+
+  Status receive_frames(Duration timeout) {
+    const auto start_read = [&](auto handler) {
+      if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(input_), handler);
+      socket_.async_read_some(asio::buffer(input_), handler);
+    };
+    ASSIGN_OR_RETURN(const size_t count, run_operation(timeout, start_read));
+    return convert_http2_result(nghttp2_session_mem_recv(session_, input_.data(), count));
+  }
+
+  Status decode_response(google::protobuf::MessageLite& response) const {
+    if (!call_.status_code.empty() && call_.status_code != "0") {
+      return make_error(ErrorCode::kFailedPrecondition, "{}: {} (gRPC status {})", address_,
+                        call_.status_message, call_.status_code);
+    }
+    const std::string& body = call_.response_body;
+    if (call_.status_code.empty() || body.size() < kMessagePrefixBytes ||
+        !response.ParseFromArray(body.data() + kMessagePrefixBytes,
+                                 static_cast<int>(body.size() - kMessagePrefixBytes))) {
+      return make_error(ErrorCode::kUnavailable, "{}: the reply is not a gRPC message", address_);
+    }
+    return {};
+  }
+
+  std::string address_;
+  asio::io_context io_context_{1};
+  tcp::socket socket_{io_context_};
+  std::shared_ptr<asio::ssl::context> tls_context_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
+  Call call_;
+  nghttp2_session* session_ = create_session(call_);
+  std::string output_;
+  std::array<uint8_t, 64 << 10> input_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<GrpcChannel>> GrpcChannel::connect(const std::string& address,
+                                                          const GrpcSecurity& security,
+                                                          Duration timeout) {
+  ASSIGN_OR_RETURN(const Address parsed_address, parse_address(address));
+  auto channel = std::make_unique<Http2Channel>(address);
+  RETURN_IF_ERROR(channel->open_socket(parsed_address, timeout));
+  if (security.credentials_directory.empty()) return channel;
+  ASSIGN_OR_RETURN(auto context, make_tls_context(security.credentials_directory));
+  std::optional<std::string> expected_host;
+  if (security.verifies_host_name) expected_host = parsed_address.host;
+  RETURN_IF_ERROR(channel->start_tls(std::move(context), expected_host, timeout));
+  return channel;
+}
+
+}  // namespace spotps

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/executor.h"
+#include "etcd/grpc_channel.h"
+
+namespace spotps {
+
+// Below the coordinator's data directory. The PID file is replaced each time etcd starts.
+constexpr const char* kEtcdPidFile = "/etcd.pid";
+constexpr const char* kEtcdLogFile = "/etcd.log";
+
+// The etcd member of one coordinator. The addresses are the coordinators' own (see MemberPort).
+struct MemberOptions {
+  std::string executable;
+  std::string address;
+  std::string listen_address;
+  std::vector<std::string> coordinator_addresses;
+  std::string coordinator_directory;
+  std::string data_directory;
+  GrpcSecurity security;  // Of the member, and of its clients.
+  // etcd draws each timeout from [election_timeout, 2 * election_timeout).
+  std::chrono::milliseconds election_timeout{500};
+  // After etcd exited while it was in service; unset for no restart.
+  std::optional<Duration> restart_delay = Duration::zero();
+};
+
+}  // namespace spotps

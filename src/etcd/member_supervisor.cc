@@ -1,0 +1,395 @@
+#include "etcd/member_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/interruptible_sleep.h"
+#include "etcd/first_election.h"
+#include "etcd/member_addresses.h"
+#include "etcd/raft_wal.h"
+
+namespace spotps {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::steady_clock;
+
+constexpr Duration kMinPollInterval = 3ms;
+constexpr Duration kMaxPollInterval = 200ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMembershipChangeTimeout = 3s;
+constexpr Duration kYieldPeriod = 1s;
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kWarningInterval = 5s;
+constexpr Duration kStartRetryDelay = 300ms;
+constexpr int kMaxStartFailureCount = 8;
+// A member without a leader for this many election timeouts stops, if a peer waits for that.
+constexpr int kLeaderlessElectionCount = 6;
+
+bool has_peer_url(const etcd::Member& member, const std::string& url) {
+  return std::ranges::count(member.peer_urls(), url) > 0;
+}
+
+Status check_quorum(EtcdClient& client) {
+  etcd::RangeRequest request;
+  request.set_key("quorum");
+  return client.read_range(request).status();
+}
+
+// Returns the Raft term of a cluster with one voter, and nullopt if the cluster has more.
+Result<std::optional<uint64_t>> fetch_single_voter_term(EtcdClient& client) {
+  ASSIGN_OR_RETURN(const auto list, client.list_members());
+  const bool is_single = std::ranges::count(list.members(), false, &etcd::Member::is_learner) == 1;
+  return is_single ? std::optional(list.header().raft_term()) : std::nullopt;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
+    MemberOptions options, EventLoop& loop, std::string credentials_directory,
+    std::function<void(Status)> on_failure) {
+  std::unique_ptr<MemberSupervisor> self(
+      new MemberSupervisor(std::move(options), std::move(credentials_directory)));
+  ASSIGN_OR_RETURN(self->service_,
+                   MembershipService::start(loop, self->credentials_directory_, self->options_,
+                                            self->make_running_report()));
+  self->thread_ = std::jthread(
+      [supervisor = self.get(), on_failure = std::move(on_failure)](std::stop_token stop_token) {
+        supervisor->stop_token_ = std::move(stop_token);
+        const Status status = supervisor->run();
+        supervisor->process_.reset();
+        if (!status.ok() && !supervisor->stop_token_.stop_requested()) on_failure(status);
+      });
+  return self;
+}
+
+MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credentials_directory)
+    : options_(std::move(options)),
+      credentials_directory_(std::move(credentials_directory)),
+      peer_addresses_(options_.coordinator_addresses) {
+  std::erase(peer_addresses_, options_.address);
+}
+
+Status MemberSupervisor::run() {
+  for (int failure_count = 0; !stop_token_.stop_requested();) {
+    Status status = start_member();
+    if (status.ok()) {
+      failure_count = 0;
+      monitor_member();
+      const Status exit_status = process_->check_running();
+      process_.reset();
+      service_->publish_report(make_running_report());
+      if (exit_status.ok()) continue;
+      spdlog::warn("{}", exit_status.message());
+      if (!options_.restart_delay) break;
+      RETURN_IF_ERROR(sleep_for(*options_.restart_delay));
+      continue;
+    }
+    process_.reset();
+    if (stop_token_.stop_requested()) break;
+    // Only local faults count; a peer's fault can last for any time.
+    const bool is_local = status.code() == ErrorCode::kAborted ||
+                          status.code() == ErrorCode::kIoError ||
+                          status.code() == ErrorCode::kDataLoss;
+    if (is_local && ++failure_count == kMaxStartFailureCount) return status;
+    spdlog::warn("cannot start the etcd member: {}", status.message());
+    RETURN_IF_ERROR(sleep_for(kStartRetryDelay));
+  }
+  return {};
+}
+
+// Returns OK when the member is a voter.
+Status MemberSupervisor::start_member() {
+  ASSIGN_OR_RETURN(const StoredLog log, find_voter_log(options_.data_directory));
+  pb::MemberReport report = make_running_report();
+  report.set_is_stopped(true);
+  std::random_device random;
+  report.set_stop_nonce(uint64_t{random()} << 32 | random());
+  report.set_has_corrupt_log(log.is_corrupt);
+  if (!log.directory.empty()) *report.mutable_log() = log.position;
+  service_->publish_report(report);
+  yield_deadline_.reset();
+
+  const TimePoint start_time = steady_clock::now();
+  for (TimePoint warning_time = start_time + kWarningInterval;;) {
+    Status obstacle;
+    const uint64_t accepted_term = service_->get_seed_term();
+    if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
+      quorum->set_timeout(kMembershipChangeTimeout);
+      const auto addition = replace_member(*quorum);
+      if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
+      obstacle = addition.status();
+    } else {
+      const Result<uint64_t> seed_term = propose_as_seed(report);
+      if (seed_term.ok()) return start_seed(log, *seed_term);
+      obstacle = seed_term.status();
+      if (obstacle.code() == ErrorCode::kDataLoss) return obstacle;
+    }
+    if (steady_clock::now() >= warning_time) {
+      warning_time = steady_clock::now() + kWarningInterval;
+      spdlog::warn("the etcd member cannot start yet: {}", obstacle.message());
+    }
+    const Duration waited_time = steady_clock::now() - start_time;
+    RETURN_IF_ERROR(sleep_for(std::clamp(waited_time / 40, kMinPollInterval, kMaxPollInterval)));
+  }
+}
+
+// Returns when the process has exited or must stop.
+void MemberSupervisor::monitor_member() {
+  Result<EtcdClient> client = connect_to_member(options_.address);
+  TimePoint last_leader_time = steady_clock::now();
+  do {
+    if (!client.ok()) client = connect_to_member(options_.address);
+    const auto status = client.ok() ? client->get_status() : client.status();
+    if (!status.ok()) client = status.status();
+    const bool has_leader = status.ok() && status->leader_id() != 0;
+    service_->publish_report(make_running_report(has_leader));
+    if (has_leader) {
+      last_leader_time = steady_clock::now();
+      if (is_superseded_seed(*client)) {
+        spdlog::warn("a later etcd seed was proposed: stopping this member");
+        return;
+      }
+    } else if (steady_clock::now() - last_leader_time >
+                   kLeaderlessElectionCount * options_.election_timeout &&
+               is_restart_pending()) {
+      spdlog::warn("etcd has no quorum: stopping this member, to restart from the freshest log");
+      return;
+    }
+  } while (sleep_for(kMaxPollInterval).ok() && process_->check_running().ok());
+}
+
+// A single voter is its own quorum, even if a later seed has acknowledged writes that it lacks.
+Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) const {
+  for (const std::string& address : peer_addresses_) {
+    Result<EtcdClient> client = connect_to_member(address);
+    if (!client.ok() || !check_quorum(*client).ok()) continue;
+    const auto term = fetch_single_voter_term(*client);
+    if (term.ok() && term->value_or(min_seed_term) >= min_seed_term) return client;
+  }
+  return Status(ErrorCode::kUnavailable, "the other etcd members have no quorum");
+}
+
+// Removes this coordinator's old identity and adds a new one as a learner, of which etcd allows
+// one.
+Result<etcd::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quorum) {
+  ASSIGN_OR_RETURN(const auto list, quorum.list_members());
+  const std::string peer_url = make_peer_url(options_, options_.address);
+  if (list.members_size() == 1) RETURN_IF_ERROR(yield_to_earlier_peer(list.members(0)));
+  for (const etcd::Member& member : list.members()) {
+    if (!has_peer_url(member, peer_url)) {
+      if (!member.is_learner()) continue;
+      // A timeout would not do: a learner that is promoted meanwhile may be one of only two voters.
+      if (std::ranges::none_of(service_->get_lost_addresses(), [&](const std::string& address) {
+            return has_peer_url(member, make_peer_url(options_, address));
+          })) {
+        return make_error(ErrorCode::kUnavailable,
+                          "the etcd member {} is joining first. If its machine is gone for good, "
+                          "run `spotps recover`",
+                          fmt::join(member.peer_urls(), ","));
+      }
+    }
+    RETURN_IF_ERROR(quorum.remove_member(member.id()));
+  }
+  return quorum.add_learner(peer_url);
+}
+
+// Raft drops a membership change while another is pending, which costs a timeout. So of the two
+// members that join a seed, the later in --coordinators waits for kYieldPeriod.
+Status MemberSupervisor::yield_to_earlier_peer(const etcd::Member& seed) {
+  const auto first = std::ranges::find_if(options_.coordinator_addresses, [&](const auto& address) {
+    return !has_peer_url(seed, make_peer_url(options_, address));
+  });
+  if (!yield_deadline_) yield_deadline_ = steady_clock::now() + kYieldPeriod;
+  if (first == options_.coordinator_addresses.end() || *first == options_.address ||
+      steady_clock::now() > *yield_deadline_) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the etcd member of {} is joining first", *first);
+}
+
+Status MemberSupervisor::join_cluster(EtcdClient& quorum, const etcd::MemberAddResponse& addition,
+                                      uint64_t seed_term) {
+  service_->publish_report(make_running_report());
+  if (service_->get_seed_term() != seed_term) {
+    return {ErrorCode::kUnavailable, "a seed was accepted while this member was being added"};
+  }
+  ASSIGN_OR_RETURN(const std::string directory, create_member_directory(options_.data_directory));
+  ASSIGN_OR_RETURN(process_, MemberProcess::start_added_member(options_, directory, addition));
+  RETURN_IF_ERROR(promote_learner(quorum, addition.member().id()));
+  spdlog::info("the etcd member has joined as {:x}", addition.member().id());
+  // A member serves clients only after it has applied an entry of its own, so its log then covers
+  // the old directory's.
+  RETURN_IF_ERROR(wait_until_serving(/*is_seed=*/false).status());
+  return mark_as_voter(options_.data_directory, directory);
+}
+
+// An error leaves it unknown whether the member was promoted; find_voter_log resolves that.
+Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id) {
+  const auto is_promoted = [member_id](const etcd::Member& member) {
+    return member.id() == member_id && !member.is_learner();
+  };
+  const TimePoint deadline = steady_clock::now() + kStartTimeout;
+  while (true) {
+    RETURN_IF_ERROR(process_->check_running());
+    // etcd refuses until the learner has caught up.
+    Status status = quorum.promote_member(member_id);
+    if (status.code() != ErrorCode::kFailedPrecondition || steady_clock::now() > deadline) {
+      return status;
+    }
+    ASSIGN_OR_RETURN(const auto list, quorum.list_members());
+    if (std::ranges::any_of(list.members(), is_promoted)) return {};
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
+  }
+}
+
+// Returns the seed's term. The peers' acceptance shows that all members were stopped at one
+// instant, with the reported logs.
+Result<uint64_t> MemberSupervisor::propose_as_seed(pb::MemberReport own_report) const {
+  ASSIGN_OR_RETURN(MemberReports reports, collect_peer_reports());
+  const bool has_all_reports = reports.size() == peer_addresses_.size();
+  own_report.set_seed_term(service_->get_seed_term());
+  reports[options_.address] = own_report;
+  ASSIGN_OR_RETURN(const std::string seed, select_seed(reports, has_all_reports));
+  if (seed != options_.address) {
+    return make_error(ErrorCode::kUnavailable, "{} has the freshest log and starts first", seed);
+  }
+  const uint64_t term = own_report.has_log() ? compute_seed_term(reports) : 0;
+  reports.erase(options_.address);
+  for (const auto& [address, report] : reports) {
+    pb::MembershipRequest request;
+    request.mutable_seed_proposal()->set_stop_nonce(report.stop_nonce());
+    request.mutable_seed_proposal()->set_term(term);
+    const auto reply = fetch_member_report(address, credentials_directory_, request);
+    if (!reply.ok() || !reply->is_proposal_accepted()) {
+      return make_error(ErrorCode::kUnavailable, "{} has not accepted this member as the seed",
+                        address);
+    }
+  }
+  return term;
+}
+
+Status MemberSupervisor::start_seed(const StoredLog& log, uint64_t seed_term) {
+  service_->publish_report(make_running_report());  // From here on, proposals are refused.
+  std::string directory = log.directory;
+  if (directory.empty()) {
+    spdlog::info("no coordinator has an etcd log: creating the cluster");
+    ASSIGN_OR_RETURN(directory, create_member_directory(options_.data_directory));
+    ASSIGN_OR_RETURN(process_, MemberProcess::start_new_cluster(options_, directory));
+    RETURN_IF_ERROR(trigger_first_election());
+  } else {
+    spdlog::info("restarting etcd from this coordinator's log, the freshest (term {}, index {})",
+                 log.position.term(), log.position.index());
+    RETURN_IF_ERROR(service_->raise_seed_term(seed_term));
+    RETURN_IF_ERROR(commit_raft_wal(directory, seed_term));
+    ASSIGN_OR_RETURN(process_, MemberProcess::start_as_only_member(options_, directory));
+  }
+  ASSIGN_OR_RETURN(EtcdClient client, wait_until_serving(/*is_seed=*/true));
+  RETURN_IF_ERROR(mark_as_voter(options_.data_directory, directory));
+  // The coordinators' addresses or TLS setting may have changed since the log was written.
+  client.set_timeout(kMembershipChangeTimeout);
+  ASSIGN_OR_RETURN(const auto list, client.list_members());
+  const std::string peer_url = make_peer_url(options_, options_.address);
+  for (const etcd::Member& member : list.members()) {
+    if (member.id() == list.header().member_id() && !has_peer_url(member, peer_url)) {
+      return client.update_member(member.id(), peer_url);
+    }
+  }
+  return {};
+}
+
+// Saves half an election timeout on average; see journal/main-job-start-and-exit.md.
+Status MemberSupervisor::trigger_first_election() const {
+  const TimePoint deadline = steady_clock::now() + 2 * options_.election_timeout;
+  Status status = request_first_election(options_);
+  while (status.code() == ErrorCode::kUnavailable && steady_clock::now() < deadline) {
+    RETURN_IF_ERROR(process_->check_running());
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
+    status = request_first_election(options_);
+  }
+  if (!status.ok()) spdlog::info("waiting for etcd's election timeout: {}", status.message());
+  return {};
+}
+
+// Returns whether this member is the only voter and a peer will never join it.
+bool MemberSupervisor::is_superseded_seed(EtcdClient& client) const {
+  const auto term = fetch_single_voter_term(client);
+  if (!term.ok() || !term->has_value()) return false;
+  return std::ranges::any_of(
+      peer_addresses_, [&, own_term = term->value_or(0)](const std::string& address) {
+        const auto report = fetch_member_report(address, credentials_directory_);
+        return report.ok() && report->seed_term() > own_term;
+      });
+}
+
+// Returns whether stopping this member helps: every peer can take part in selecting a seed, and
+// one is waiting to.
+bool MemberSupervisor::is_restart_pending() const {
+  const Result<MemberReports> reports = collect_peer_reports();
+  return reports.ok() && (reports->size() < peer_addresses_.size() ||
+                          std::ranges::any_of(*reports, [](const auto& entry) {
+                            return entry.second.is_stopped();
+                          }));
+}
+
+// Fails unless every peer answers or has been declared lost.
+Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
+  MemberReports reports;
+  for (const std::string& address : peer_addresses_) {
+    Result<pb::MemberReport> report = fetch_member_report(address, credentials_directory_);
+    if (!report.ok()) {
+      if (service_->get_lost_addresses().contains(address)) continue;
+      return make_error(ErrorCode::kUnavailable,
+                        "etcd has no quorum, so all coordinators are required, and {0} does not "
+                        "answer ({1}). If it is gone for good, run `spotps recover --lost {0}`",
+                        address, report.status().message());
+    }
+    if (!std::ranges::equal(report->coordinator_addresses(), options_.coordinator_addresses)) {
+      return make_error(ErrorCode::kUnavailable, "{} has --coordinators {}; expected {}", address,
+                        fmt::join(report->coordinator_addresses(), ","),
+                        fmt::join(options_.coordinator_addresses, ","));
+    }
+    reports[address] = *std::move(report);
+  }
+  return reports;
+}
+
+// A joining member gives up if the cluster loses its quorum, because the others then wait for it.
+Result<EtcdClient> MemberSupervisor::wait_until_serving(bool is_seed) {
+  const TimePoint start_time = steady_clock::now();
+  while (true) {
+    RETURN_IF_ERROR(process_->check_running());
+    Result<EtcdClient> client = connect_to_member(options_.address);
+    const Status status = client.ok() ? client->get_status().status() : client.status();
+    if (status.ok()) return client;
+    const Duration waited_time = steady_clock::now() - start_time;
+    if (waited_time > kStartTimeout) return status;
+    if (!is_seed && waited_time > kProbeTimeout && is_restart_pending()) {
+      RETURN_IF_ERROR(connect_to_quorum(service_->get_seed_term()).status());
+    }
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
+  }
+}
+
+Result<EtcdClient> MemberSupervisor::connect_to_member(
+    const std::string& coordinator_address) const {
+  return EtcdClient::connect(derive_address(coordinator_address, MemberPort::kEtcdClient),
+                             options_.security, kProbeTimeout);
+}
+
+pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
+  pb::MemberReport report;
+  report.mutable_coordinator_addresses()->Assign(options_.coordinator_addresses.begin(),
+                                                 options_.coordinator_addresses.end());
+  report.set_has_leader(has_leader);
+  return report;
+}
+
+Status MemberSupervisor::sleep_for(Duration duration) const {
+  if (sleep_unless_stopped(duration, stop_token_)) return {};
+  return {ErrorCode::kAborted, "the coordinator is stopping"};
+}
+
+}  // namespace spotps

@@ -1,0 +1,129 @@
+#include "etcd/membership_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/member_addresses.h"
+#include "etcd/member_directories.h"
+
+namespace spotps {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRequestTimeout = 2s;
+// A declaration applies to one outage, and must not authorize the recovery of a later one.
+constexpr Duration kLostAddressesLifetime = 60s;
+
+struct ReplyHandler final : TransportHandler {
+  explicit ReplyHandler(EventLoop& loop, Status timeout_error)
+      : loop(loop), result(std::move(timeout_error)) {}
+
+  void handle_frame(ConnectionId, PeerRole, Frame frame) override {
+    pb::MemberReport report;
+    if (report.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
+      result = std::move(report);
+    }
+    loop.stop();
+  }
+
+  void handle_close(ConnectionId, const Status& reason) override {
+    if (!result.ok()) result = reason;
+    loop.stop();
+  }
+
+  EventLoop& loop;
+  Result<pb::MemberReport> result;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MembershipService>> MembershipService::start(
+    EventLoop& loop, const std::string& credentials_directory, const MemberOptions& options,
+    pb::MemberReport initial_report) {
+  std::unique_ptr<MembershipService> service(new MembershipService());
+  service->report_ = std::move(initial_report);
+  service->data_directory_ = options.data_directory;
+  ASSIGN_OR_RETURN(service->seed_term_, read_seed_term(options.data_directory));
+  ASSIGN_OR_RETURN(service->transport_, TcpTransport::create(loop, credentials_directory));
+  service->transport_->set_handler(service.get());
+  const std::string address = derive_address(options.listen_address, MemberPort::kMembership);
+  RETURN_IF_ERROR(service->transport_->listen(address).status());
+  return service;
+}
+
+void MembershipService::publish_report(pb::MemberReport report) {
+  const std::lock_guard lock(mutex_);
+  report_ = std::move(report);
+  if (report_.has_leader()) lost_addresses_.clear();
+}
+
+std::set<std::string> MembershipService::get_lost_addresses() const {
+  const std::lock_guard lock(mutex_);
+  if (std::chrono::steady_clock::now() > lost_addresses_expiry_) return {};
+  return lost_addresses_;
+}
+
+uint64_t MembershipService::get_seed_term() const {
+  const std::lock_guard lock(mutex_);
+  return seed_term_;
+}
+
+Status MembershipService::raise_seed_term(uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  return store_seed_term(term);
+}
+
+Status MembershipService::store_seed_term(uint64_t term) {
+  if (term <= seed_term_) {
+    return make_error(ErrorCode::kUnavailable, "the seed term {} is superseded by {}", term,
+                      seed_term_);
+  }
+  RETURN_IF_ERROR(write_seed_term(data_directory_, term));
+  seed_term_ = term;
+  return {};
+}
+
+bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
+  if (!report_.is_stopped() || report_.stop_nonce() != proposal.stop_nonce()) return false;
+  if (proposal.term() == 0) return true;
+  const Status status = store_seed_term(proposal.term());
+  if (!status.ok()) spdlog::warn("refusing an etcd seed: {}", status.message());
+  return status.ok();
+}
+
+void MembershipService::handle_frame(ConnectionId connection, PeerRole role, Frame frame) {
+  pb::MembershipRequest request;
+  if (role != PeerRole::kWorker && role != PeerRole::kServer &&
+      request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
+    const std::lock_guard lock(mutex_);
+    if (!request.lost_addresses().empty()) {
+      lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
+      lost_addresses_expiry_ = std::chrono::steady_clock::now() + kLostAddressesLifetime;
+    }
+    pb::MemberReport reply = report_;
+    reply.set_is_proposal_accepted(request.has_seed_proposal() &&
+                                   accept_proposal(request.seed_proposal()));
+    reply.set_seed_term(seed_term_);
+    transport_->send(connection, reply.SerializeAsString(), {});
+  }
+  transport_->close(connection);
+}
+
+Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_address,
+                                             const std::string& credentials_directory,
+                                             const pb::MembershipRequest& request) {
+  const std::string address = derive_address(coordinator_address, MemberPort::kMembership);
+  EventLoop loop;
+  ReplyHandler handler(loop, make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {} s",
+                                        address, to_seconds(kRequestTimeout)));
+  ASSIGN_OR_RETURN(const auto transport, TcpTransport::create(loop, credentials_directory));
+  transport->set_handler(&handler);
+  transport->send(transport->connect(address, PeerRole::kCoordinator), request.SerializeAsString(),
+                  {});
+  loop.post_after(kRequestTimeout, [&loop] { loop.stop(); });
+  loop.run();
+  loop.shut_down();
+  return handler.result;
+}
+
+}  // namespace spotps

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "etcd/member_options.h"
+#include "etcd/membership.pb.h"
+#include "net/tcp_transport.h"
+
+namespace spotps {
+
+// Answers each MembershipRequest with the last published report, and keeps the seed term.
+class MembershipService final : private TransportHandler {
+ public:
+  static Result<std::unique_ptr<MembershipService>> start(EventLoop& loop,
+                                                          const std::string& credentials_directory,
+                                                          const MemberOptions& options,
+                                                          pb::MemberReport initial_report);
+
+  // Thread-safe. A report with a leader clears the lost addresses.
+  void publish_report(pb::MemberReport report);
+
+  // Thread-safe. Returns the coordinators that `spotps recover` has declared lost.
+  std::set<std::string> get_lost_addresses() const;
+
+  // Thread-safe. raise_seed_term is durable, and returns kUnavailable unless term is higher.
+  uint64_t get_seed_term() const;
+  Status raise_seed_term(uint64_t term);
+
+ private:
+  MembershipService() = default;
+
+  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override;
+  void handle_close(ConnectionId, const Status&) override {}
+
+  // These require mutex_.
+  bool accept_proposal(const pb::SeedProposal& proposal);
+  Status store_seed_term(uint64_t term);
+
+  std::string data_directory_;
+  std::unique_ptr<TcpTransport> transport_;
+  mutable std::mutex mutex_;
+  pb::MemberReport report_;
+  uint64_t seed_term_ = 0;
+  std::set<std::string> lost_addresses_;
+  TimePoint lost_addresses_expiry_;
+};
+
+// Sends request to the MembershipService of a coordinator, and blocks for the reply.
+Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_address,
+                                             const std::string& credentials_directory,
+                                             const pb::MembershipRequest& request = {});
+
+}  // namespace spotps

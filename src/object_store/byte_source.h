@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "object_store/file_info.h"
+
+namespace spotps {
+
+// Random access to one version of a local or remote file. Not thread-safe.
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+
+  // Fills bytes from offset; the range must lie within the file. Returns kFailedPrecondition if
+  // the file's size or version differs from the one that it was opened with.
+  virtual Status read_at(uint64_t offset, std::span<char> bytes) = 0;
+
+  // The byte count at which the fixed cost of a read is amortized.
+  virtual size_t get_preferred_read_size() const = 0;
+};
+
+bool is_url(std::string_view location);
+
+// Returns location for messages: without the query of an HTTP URL, which may be a signature.
+std::string redact_location(const std::string& location);
+
+// Returns the files that location names, sorted.
+// Directories are searched recursively, without the entries whose names start with '.' or '_'.
+Result<std::vector<FileInfo>> list_files(const std::string& location);
+
+Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file);
+
+}  // namespace spotps

@@ -1,0 +1,36 @@
+#include "submit/commit_history.h"
+
+#include <iterator>
+
+#include "base/file_system.h"
+
+namespace spotps {
+
+Status write_commit_history(OperatorClient& client, uint64_t job_id, uint64_t expected_unit_count,
+                            Duration timeout, const std::string& path) {
+  std::string text;
+  uint64_t unit_count = 0;
+  pb::Message request;
+  request.set_job_id(job_id);
+  pb::HistoryRequest& position = *request.mutable_history_request();
+  do {
+    ASSIGN_OR_RETURN(const pb::Message reply,
+                     client.call_coordinator(request, pb::Message::kHistoryReply, timeout));
+    const pb::HistoryReply& page = reply.history_reply();
+    const int size =
+        std::min({page.partitions_size(), page.clocks_size(), page.attempt_ids_size()});
+    for (int index = 0; index < size; ++index) {
+      fmt::format_to(std::back_inserter(text), "{}\t{}\t{}\n", page.partitions(index),
+                     page.clocks(index), page.attempt_ids(index));
+    }
+    unit_count += size;
+    position.set_page_token(page.next_page_token());
+  } while (position.page_token() != 0 && unit_count <= expected_unit_count);
+  if (unit_count != expected_unit_count) {
+    return make_error(ErrorCode::kDataLoss, "the commit history has {} units; expected {}",
+                      unit_count, expected_unit_count);
+  }
+  return get_posix_file_system().write_file_atomically(path, text);
+}
+
+}  // namespace spotps

@@ -1,0 +1,133 @@
+#include "submit/planning/job_settings.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/hash.h"
+#include "models/workload.h"
+#include "protocol/identifiers.h"
+#include "protocol/table_spec.h"
+
+namespace spotps {
+namespace {
+
+// The jobs that an option applies to.
+struct Scope {
+  bool is_active;
+  std::string_view requirement;
+};
+
+// Calls visit(name, optional value, scope, min_value, max_value) for each numeric job setting.
+template <typename Visitor>
+void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visitor visit) {
+  const bool has_input = !options.input.locations.empty();
+  const Scope any = {true, ""};
+  const Scope with_input = {has_input, "--data"};
+  const Scope without_input = {!has_input, "a job without --data"};
+  const Scope predictive = {is_predictive(kind), "--model lr, fm or mf"};
+  const Scope factorized = {kind == pb::MODEL_FM || kind == pb::MODEL_MF, "--model fm or mf"};
+  const Scope ftrl = {options.optimizer == "ftrl", "--optimizer ftrl"};
+  const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
+  visit("seed", std::optional(options.seed), any, 0, UINT64_MAX);
+  visit("staleness", std::optional(options.staleness_bound), any, 0, 1'000'000);
+  visit("compute-time-ms", std::optional(options.compute_time_ms), any, 0, 86'400'000);
+  visit("max-bad-rows", std::optional(options.input.max_bad_row_count), any, 0, UINT64_MAX);
+  visit("partitions", options.partition_count, any, 1, 100'000);
+  visit("shards", options.shard_count, any, 1, kMaxShardCount);
+  visit("clocks", options.clock_count, without_input, 1, 1'000'000'000);
+  visit("unit-size", options.unit_size, with_input, 1, UINT32_MAX);
+  visit("epochs", options.epoch_count, with_input, 1, 10'000);
+  visit("learning-rate", options.learning_rate, predictive, 1e-12, 1e6);
+  visit("damping", options.damping, predictive, 0, 1e6);
+  visit("l1", options.l1, ftrl, 0, 1e12);
+  visit("l2", options.l2, ftrl, 0, 1e12);
+  visit("admission-count", options.admission_count, predictive, 1, kMaxAdmissionCount);
+  visit("expiry-runs", options.expiry_run_count, predictive, 1, kMaxExpiryRunCount);
+  visit("factors", options.factor_count, factorized, 1, 256);
+  visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
+  visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
+  visit("keys", options.key_count, formula, 1, UINT64_MAX);
+  visit("keys-per-unit", options.keys_per_unit, formula, 1, 4'000'000);
+}
+
+template <typename Value, typename Minimum, typename Maximum>
+Status check_range(std::string_view name, Value value, Minimum min_value, Maximum max_value) {
+  if (value >= static_cast<Value>(min_value) && value <= static_cast<Value>(max_value)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--{} is {}; expected {} to {}", name, value,
+                    min_value, max_value);
+}
+
+Status require(bool condition, std::string_view message) {
+  return condition ? Status() : Status(ErrorCode::kInvalidArgument, std::string(message));
+}
+
+Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
+  const bool has_input = !options.input.locations.empty();
+  const bool is_custom = kind == pb::MODEL_CUSTOM;
+  RETURN_IF_ERROR(require(has_input || !is_predictive(kind),
+                          fmt::format("--model {} requires --data", options.model)));
+  RETURN_IF_ERROR(require(!has_input || !is_custom,
+                          "--data does not apply to --model custom, whose workers read their own "
+                          "input; use --partitions and --clocks"));
+  RETURN_IF_ERROR(require(is_custom || options.tables.empty(), "--table requires --model custom"));
+  RETURN_IF_ERROR(
+      require(!is_custom || !options.tables.empty(), "--model custom requires --table"));
+  RETURN_IF_ERROR(require(is_predictive(kind) || !options.optimizer,
+                          "--optimizer requires --model lr, fm or mf"));
+  return options.optimizer ? parse_optimizer_name(*options.optimizer).status() : Status();
+}
+
+// Identifies the input by its contents' metadata, so that a changed file is a changed setting.
+std::string describe_input(const pb::Manifest& manifest) {
+  uint64_t hash = hash_bytes(manifest.synthetic().SerializeAsString());
+  uint64_t byte_count = 0;
+  for (const pb::InputFile& file : manifest.files()) {
+    hash = hash_bytes(fmt::format("{} {} {}", file.location(), file.byte_count(), file.version()),
+                      hash);
+    byte_count += file.byte_count();
+  }
+  return fmt::format("{} files, {} bytes, fingerprint {:016x}", manifest.files_size(), byte_count,
+                     hash);
+}
+
+}  // namespace
+
+Result<pb::ModelKind> validate_job_options(const JobOptions& options) {
+  pb::ModelKind kind = pb::MODEL_CUSTOM;
+  if (options.model != absl::AsciiStrToLower(options.model) ||
+      !pb::ModelKind_Parse("MODEL_" + absl::AsciiStrToUpper(options.model), &kind)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--model is \"{}\"; expected lr, fm, mf, integer or custom", options.model);
+  }
+  RETURN_IF_ERROR(check_model_inputs(options, kind));
+  RETURN_IF_ERROR(check_range("workers", options.worker_count, 0, 50'000));
+  RETURN_IF_ERROR(check_range("servers", options.server_count, kReplicaCount, kMaxServerCount));
+  Status status;
+  visit_numeric_settings(
+      options, kind,
+      [&](std::string_view name, auto value, Scope scope, auto min_value, auto max_value) {
+        if (!status.ok() || !value) return;
+        status = require(scope.is_active, fmt::format("--{} requires {}", name, scope.requirement));
+        if (status.ok()) status = check_range(name, *value, min_value, max_value);
+      });
+  RETURN_IF_ERROR(status);
+  return kind;
+}
+
+std::map<std::string, std::string> describe_job_settings(const JobOptions& options,
+                                                         const pb::Workload& workload) {
+  std::map<std::string, std::string> settings = {
+      {"model", options.model}, {"policy", pb::SchedulingPolicy_Name(options.policy)}};
+  visit_numeric_settings(options, workload.model().kind(),
+                         [&](const char* name, auto value, auto&&... /*limits*/) {
+                           if (value) settings[name] = fmt::to_string(*value);
+                         });
+  if (options.optimizer) settings["optimizer"] = *options.optimizer;
+  if (!options.tables.empty()) settings["table"] = fmt::to_string(fmt::join(options.tables, " "));
+  if (workload.has_manifest()) {
+    settings["data"] = describe_input(workload.manifest());
+    settings["format"] = workload.manifest().schema().ShortDebugString();
+  }
+  return settings;
+}
+
+}  // namespace spotps

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "models/workload.pb.h"
+#include "submit/planning/plan_job.h"
+
+namespace spotps {
+
+// Checks that each option that is set applies to the model and is in range, and returns the model.
+Result<pb::ModelKind> validate_job_options(const JobOptions& options);
+
+// Returns the settings that a resumed job must match, by option name without the dashes.
+std::map<std::string, std::string> describe_job_settings(const JobOptions& options,
+                                                         const pb::Workload& workload);
+
+}  // namespace spotps

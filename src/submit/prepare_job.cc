@@ -1,0 +1,88 @@
+#include "submit/prepare_job.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "data/parallel_scan.h"
+#include "models/store/model_input.h"
+#include "models/workload.h"
+#include "submit/warm_start.h"
+
+namespace spotps {
+namespace {
+
+// Reads every row, because a bad one would otherwise be found only after the training.
+Status check_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options, spec));
+  return scan_rows<bool>(
+             manifest, [](const ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
+      .status();
+}
+
+Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const StoredModel model, StoredModel::open(model_directory));
+  RETURN_IF_ERROR(plan_warm_start(model, spec));
+  ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
+  return check_same_keys(model.get_metadata().input_schema(), get_model_schema(workload));
+}
+
+std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
+  const auto entry = spec.settings().find(name);
+  return entry == spec.settings().end() ? "unset" : fmt::format("\"{}\"", entry->second);
+}
+
+}  // namespace
+
+std::string get_validation_scratch_directory(const RunOptions& options) {
+  return options.output_directory + "/converted-validation";
+}
+
+Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
+  if (!is_predictive(workload.model().kind())) {
+    return make_error(ErrorCode::kInvalidArgument, "--model is {}; expected lr, fm or mf",
+                      spec.model());
+  }
+  return make_model_manifest(get_model_schema(workload),
+                             {.locations = options.validation_paths,
+                              .label_type = get_label_type(workload.model().kind()),
+                              .max_bad_row_count = spec.max_bad_row_count()},
+                             get_validation_scratch_directory(options));
+}
+
+Status name_option(std::string_view option, const Status& status) {
+  return status.ok() ? status : make_error(status.code(), "{}: {}", option, status.message());
+}
+
+Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
+  if (!options.validation_paths.empty()) {
+    RETURN_IF_ERROR(name_option("--validation", check_validation_input(options, spec)));
+  }
+  if (!options.init_model_directory.empty()) {
+    RETURN_IF_ERROR(name_option("--init-model " + options.init_model_directory,
+                                add_warm_start(options.init_model_directory, spec)));
+  }
+  *spec.mutable_prices() = options.prices;
+  return spec;
+}
+
+Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec) {
+  std::set<std::string> names;
+  for (const pb::JobSpec* spec : {&running_spec, &requested_spec}) {
+    for (const auto& [name, value] : spec->settings()) names.insert(name);
+  }
+  std::vector<std::string> differences;
+  for (const std::string& name : names) {
+    const std::string running_value = describe_setting(running_spec, name);
+    const std::string requested_value = describe_setting(requested_spec, name);
+    if (running_value == requested_value) continue;
+    differences.push_back(
+        fmt::format("{} was {} and is now {}", name, running_value, requested_value));
+  }
+  if (differences.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "an unfinished job has different settings: {}",
+                    fmt::join(differences, "; "));
+}
+
+}  // namespace spotps

@@ -1,0 +1,93 @@
+#include "submit/report.h"
+
+#include <fmt/format.h>
+
+#include "base/text_format.h"
+#include "client/job_status.h"
+
+namespace spotps {
+namespace {
+
+double get_number(const Json& report, const char* name) { return report.at(name).get<double>(); }
+
+std::string format_validation(const Json& report) {
+  if (report.contains("validation_rmse")) {
+    return fmt::format("Validation RMSE {:.5f} (best constant: {:.5f})\n",
+                       get_number(report, "validation_rmse"),
+                       get_number(report, "validation_base_rmse"));
+  }
+  if (report.at("validation_log_loss").is_null()) return "";
+  std::string text = fmt::format("Validation log-loss {:.5f} (base rate: {:.5f})",
+                                 get_number(report, "validation_log_loss"),
+                                 get_number(report, "validation_base_log_loss"));
+  if (!report.at("validation_auc").is_null()) {
+    text += fmt::format(", AUC {:.4f}, predicted/actual clicks {:.3f}",
+                        get_number(report, "validation_auc"),
+                        get_number(report, "validation_calibration"));
+  }
+  return text + '\n';
+}
+
+}  // namespace
+
+Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
+                 const RunMeasurements& measurements, const Json& validation) {
+  uint64_t row_count = 0;
+  uint64_t parameter_count = 0;
+  for (const pb::ModelTable& table : metadata.tables()) {
+    row_count += table.row_count();
+    parameter_count += table.row_count() * table.spec().dimension();
+  }
+  const pb::UnitMetrics& totals = status.totals();
+  const uint64_t new_example_count = totals.example_count() - measurements.resumed_example_count;
+  Json report = {
+      {"format_version", 1},
+      {"job_id", std::to_string(status.job_id())},
+      {"model", status.model()},
+      {"example_count", totals.example_count()},
+      {"resumed_example_count", measurements.resumed_example_count},
+      {"bad_row_count", totals.bad_row_count()},
+      {"unit_count", status.committed_unit_count()},
+      {"partition_count", status.partition_count()},
+      {"clock_count", status.clock_count()},
+      {"row_count", row_count},
+      {"parameter_count", parameter_count},
+      {"wall_seconds", measurements.wall_seconds},
+      {"examples_per_second", new_example_count / measurements.wall_seconds},
+      {"warm_start_seconds", measurements.warm_start_seconds},
+      {"export_seconds", measurements.export_seconds},
+      {"evaluation_seconds", measurements.evaluation_seconds},
+      {"training_loss",
+       totals.example_count() > 0 ? Json(totals.loss_sum() / totals.example_count()) : Json()},
+      {"cost", convert_cost_to_json(status)}};
+  report.update(convert_to_json(status.counters()));
+  report["validation_log_loss"] = nullptr;
+  report.update(validation);
+  return report;
+}
+
+std::string format_report_summary(const Json& report) {
+  const std::string wall_time = format_seconds(get_number(report, "wall_seconds"));
+  std::string text =
+      report.at("example_count") == 0
+          ? fmt::format("Committed {} units in {}", report.at("unit_count").dump(), wall_time)
+          : fmt::format("Trained on {} examples in {} ({} examples/s)",
+                        report.at("example_count").dump(), wall_time,
+                        format_count(get_number(report, "examples_per_second")));
+  text += fmt::format("; {} parameters\n", report.at("parameter_count").dump());
+  if (report.at("bad_row_count") != 0) {
+    text += fmt::format("Skipped {} malformed rows\n", report.at("bad_row_count").dump());
+  }
+  text += format_validation(report);
+  text += fmt::format("Revocations {}, reassignments {} (slowest {:.2f}s), rejected pushes {}\n",
+                      report.at("revocation_count").dump(), report.at("reassignment_count").dump(),
+                      get_number(report, "max_reassignment_seconds"),
+                      report.at("rejected_push_count").dump());
+  if (const Json& cost = report.at("cost"); !cost.is_null()) {
+    text += fmt::format("Workers cost {:.2f}, against {:.2f} on demand\n", get_number(cost, "spot"),
+                        get_number(cost, "on_demand"));
+  }
+  return text;
+}
+
+}  // namespace spotps

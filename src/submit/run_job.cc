@@ -1,0 +1,159 @@
+#include "submit/run_job.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+#include <future>
+
+#include "base/file_system.h"
+#include "client/job_status.h"
+#include "submit/job_results.h"
+#include "submit/progress_display.h"
+#include "submit/warm_start.h"
+
+namespace spotps {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 20ms;
+// How long a request waits before the display reports that no coordinator answers.
+constexpr Duration kVisibleTimeout = 5s;
+
+class JobRunner {
+ public:
+  JobRunner(const RunOptions& options, OperatorClient& client)
+      : options_(options), client_(client) {}
+
+  Status run_new_or_unfinished_job(const pb::JobSpec& requested_spec) {
+    RETURN_IF_ERROR(get_posix_file_system().create_directories(options_.output_directory));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
+    RETURN_IF_ERROR(wait_until_sealed(spec));
+    ASSIGN_OR_RETURN(const pb::JobReply job,
+                     client_.fetch_job(spec.job_id(), options_.outage_timeout));
+    spdlog::info("training is complete; exporting the model");
+    RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
+    // The model is complete, whether or not the coordinator learns of it.
+    if (const Status status = finish_job(client_, spec.job_id(), ""); !status.ok()) {
+      spdlog::warn(
+          "the end of the job may not be logged; repeat the command if the cluster keeps "
+          "the job: {}",
+          status.message());
+    }
+    return {};
+  }
+
+  // Completes a run that crashed between the model's rename and the log record.
+  Status finish_exported_job() {
+    const std::string model_directory = get_model_directory(options_.output_directory);
+    const auto metadata = read_model_metadata(model_directory);
+    if (metadata.ok()) {
+      const auto job = client_.fetch_job(0, kVisibleTimeout);
+      if (job.ok() && job->phase() == pb::PHASE_SEALED &&
+          job->spec().job_id() == metadata->job_id()) {
+        RETURN_IF_ERROR(get_posix_file_system().sync_directory(options_.output_directory));
+        return finish_job(client_, metadata->job_id(), "");
+      }
+    }
+    return make_error(ErrorCode::kFailedPrecondition, "{} already exists; choose another --output",
+                      model_directory);
+  }
+
+ private:
+  // Returns the spec of the job in force.
+  Result<pb::JobSpec> submit_job(const pb::JobSpec& requested_spec) {
+    pb::Message request;
+    *request.mutable_submit_request()->mutable_spec() = requested_spec;
+    ASSIGN_OR_RETURN(const pb::Message reply, call_through_outage(request, pb::Message::kJobReply));
+    const pb::JobSpec& spec = reply.job_reply().spec();
+    if (spec.job_id() == requested_spec.job_id()) {
+      spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", spec.job_id(),
+                   spec.partition_count(), spec.clock_count(), spec.staleness_bound());
+      return spec;
+    }
+    RETURN_IF_ERROR(check_same_settings(spec, requested_spec));
+    ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
+    measurements_.resumed_example_count = status.totals().example_count();
+    spdlog::info("resuming job {} with {} of {} units committed", spec.job_id(),
+                 status.committed_unit_count(), get_total_unit_count(status));
+    return spec;
+  }
+
+  Status wait_until_sealed(const pb::JobSpec& spec) {
+    ProgressDisplay display;
+    std::stop_source loader_stop_source;
+    std::future<Status> loader;
+    const absl::Cleanup stop_loader = [&] { loader_stop_source.request_stop(); };
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    bool is_loader_started = false;
+    while (true) {
+      ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
+      if (status.phase() == pb::PHASE_SEALED) return {};
+      if (status.min_clock() < 0) {
+        measurements_.warm_start_seconds = get_seconds_since(start_time);
+        if (!std::exchange(is_loader_started, true)) {
+          loader = std::async(std::launch::async, load_warm_start, std::cref(options_),
+                              std::cref(spec), loader_stop_source.get_token());
+        }
+        if (loader.valid() && loader.wait_for(0s) == std::future_status::ready) {
+          RETURN_IF_ERROR(loader.get());
+        }
+      }
+      display.show_status(status);
+      RETURN_IF_ERROR(client_.sleep_for(kPollInterval));
+    }
+  }
+
+  // Fails unless the job is running or sealed.
+  Result<pb::JobStatus> fetch_status(uint64_t job_id) {
+    pb::Message request;
+    request.mutable_status_request();
+    ASSIGN_OR_RETURN(const pb::Message reply,
+                     call_through_outage(request, pb::Message::kStatusReply));
+    const pb::JobStatus& status = reply.status_reply();
+    if (status.job_id() != job_id || status.phase() == pb::PHASE_EXPORTED) {
+      return make_error(ErrorCode::kAborted, "another command has ended job {}", job_id);
+    }
+    options_.on_status(status);
+    if (status.phase() == pb::PHASE_FAILED) {
+      return make_error(ErrorCode::kFailedPrecondition, "the job failed: {}",
+                        status.failure_reason());
+    }
+    return status;
+  }
+
+  // Repeats request for up to outage_timeout, and logs the reason for the wait.
+  Result<pb::Message> call_through_outage(const pb::Message& request,
+                                          pb::Message::BodyCase reply_type) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    for (Duration timeout = kVisibleTimeout;; timeout *= 2) {
+      const Duration remaining_time =
+          start_time + options_.outage_timeout - std::chrono::steady_clock::now();
+      auto reply = client_.call_coordinator(request, reply_type, std::min(timeout, remaining_time));
+      if (reply.status().code() != ErrorCode::kUnavailable || remaining_time <= timeout)
+        return reply;
+      spdlog::warn("waiting: {}", reply.status().message());
+    }
+  }
+
+  const RunOptions& options_;
+  OperatorClient& client_;
+  RunMeasurements measurements_;
+};
+
+}  // namespace
+
+bool has_exported_model(const std::string& output_directory) {
+  std::error_code ignored_error;
+  return std::filesystem::exists(get_model_directory(output_directory), ignored_error);
+}
+
+Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const auto client, OperatorClient::create(options.cluster, options.stop_token));
+  JobRunner runner(options, *client);
+  return has_exported_model(options.output_directory) ? runner.finish_exported_job()
+                                                      : runner.run_new_or_unfinished_job(spec);
+}
+
+}  // namespace spotps

@@ -1,0 +1,65 @@
+#include "table/memory_pool.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace spotps {
+namespace {
+
+constexpr size_t kSlabBytes = size_t{8} << 20;
+constexpr size_t kMaxReserveBytes = size_t{128} << 20;
+// Below this size the pool uses small pages and keeps no reserve, so that a tiny job stays tiny.
+constexpr size_t kSmallPoolBytes = size_t{8} << 20;
+
+}  // namespace
+
+void MemoryPool::Releaser::operator()(std::byte* extent) const {
+  const std::scoped_lock lock(pool->mutex_);
+  pool->free_extents_.push_back(extent);
+  pool->used_bytes_ -= pool->extent_bytes_;
+}
+
+MemoryPool::MemoryPool(size_t extent_bytes) : extent_bytes_(extent_bytes) {
+  SPOTPS_CHECK(std::has_single_bit(extent_bytes) && extent_bytes >= 1024 &&
+               extent_bytes <= kHugePageBytes);
+}
+
+MemoryPool::Extent MemoryPool::allocate_extent() {
+  std::unique_lock lock(mutex_);
+  if (free_extents_.empty()) {
+    register_slab(AlignedBuffer(used_bytes_ < kSmallPoolBytes ? extent_bytes_ : kSlabBytes));
+  }
+  Extent extent(free_extents_.back(), {this});
+  free_extents_.pop_back();
+  used_bytes_ += extent_bytes_;
+  lock.unlock();
+  std::memset(extent.get(), 0, extent_bytes_);
+  return extent;
+}
+
+size_t MemoryPool::count_missing_slabs() const {
+  const std::scoped_lock lock(mutex_);
+  if (used_bytes_ < kSmallPoolBytes) return 0;
+  const size_t reserve_bytes = std::clamp(used_bytes_ / 4, kSlabBytes, kMaxReserveBytes);
+  const size_t free_bytes = std::min(free_extents_.size() * extent_bytes_, reserve_bytes);
+  return (reserve_bytes - free_bytes + kSlabBytes - 1) / kSlabBytes;
+}
+
+void MemoryPool::add_slab() {
+  AlignedBuffer slab(kSlabBytes);
+  for (size_t offset = 0; offset < kSlabBytes; offset += kPageBytes) slab.data()[offset] = {};
+  const std::scoped_lock lock(mutex_);
+  register_slab(std::move(slab));
+}
+
+void MemoryPool::register_slab(AlignedBuffer slab) {
+  for (size_t end = slab.size(); end >= extent_bytes_; end -= extent_bytes_) {
+    free_extents_.push_back(slab.data() + end - extent_bytes_);
+  }
+  slabs_.push_back(std::move(slab));
+}
+
+}  // namespace spotps

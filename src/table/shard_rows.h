@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "table/row_table.h"
+#include "table/table_schema.h"
+#include "table/table_snapshot.h"
+
+namespace spotps {
+
+// One shard's rows in all tables of the job. Not thread-safe.
+class ShardRows {
+ public:
+  ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
+
+  // Writes the wire values of a validated pull. Calls can run concurrently with each other.
+  void read_slice(const Slice& slice, std::byte* output) const;
+
+  // Applies a validated update.
+  void apply_slice(const Slice& slice, float staleness_fraction);
+
+  // Inserts packed (key, row) pairs. Returns kDataLoss if table or the size is invalid.
+  Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
+
+  std::vector<uint64_t> get_row_counts() const;
+  uint64_t count_rows() const;
+  uint64_t get_packed_bytes() const;
+  uint64_t get_memory_bytes() const;
+
+ private:
+  friend class ShardSnapshot;
+
+  std::shared_ptr<MemoryPool> pool_;
+  std::deque<RowTable> tables_;
+};
+
+// The rows of a shard as they were at construction. It stays valid while they change.
+class ShardSnapshot {
+ public:
+  struct Chunk {
+    uint32_t table = 0;
+    Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
+    bool is_last = false;
+    size_t packed_row_bytes = 0;
+  };
+
+  ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes);
+
+  const std::vector<uint64_t>& get_row_counts() const { return row_counts_; }
+
+  // Tables come in order. Requires that no earlier chunk was the last.
+  Chunk read_chunk();
+
+  // Returns the sum of the hashes of a chunk's rows, which does not depend on their order.
+  uint64_t compute_digest(const Chunk& chunk) const;
+
+ private:
+  void drop_finished_tables();
+
+  std::shared_ptr<ShardRows> rows_;
+  std::vector<uint64_t> row_counts_;
+  std::deque<TableSnapshot> unfinished_tables_;
+};
+
+}  // namespace spotps

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <vector>
+
+#include "models/store/shard_writer.h"
+#include "models/store/stored_model.h"
+#include "protocol/table_spec.h"
+#include "table/part_format.h"
+#include "unit/server/test_helpers.h"
+
+namespace spotps {
+
+// Returns a record whose row is zero except for its leading values.
+template <typename Value>
+std::vector<std::byte> make_record(const pb::TableSpec& spec, uint64_t key,
+                                   const std::vector<Value>& values) {
+  std::vector<std::byte> record(get_record_bytes(make_row_layout(spec)));
+  std::memcpy(record.data(), &key, kKeyBytes);
+  std::memcpy(record.data() + kKeyBytes, values.data(), values.size() * sizeof(Value));
+  return record;
+}
+
+class ModelTest : public DirectoryTest {
+ protected:
+  // Writes a model of one table in directory_.
+  template <typename Value>
+  void write_model(const std::string& table_text, uint32_t shard_count,
+                   const std::map<uint64_t, std::vector<Value>>& rows) {
+    ShardWriter::TableSpecs specs;
+    *specs.Add() = *parse_table_spec(table_text);
+    std::vector<std::vector<std::byte>> shard_records(shard_count);
+    for (const auto& [key, values] : rows) {
+      std::ranges::copy(make_record(specs[0], key, values),
+                        std::back_inserter(shard_records[get_shard(key, shard_count)]));
+    }
+    pb::ModelMetadata metadata;
+    metadata.set_shard_count(shard_count);
+    pb::ModelTable& table = *metadata.add_tables();
+    *table.mutable_spec() = specs[0];
+    table.set_row_count(rows.size());
+    for (ShardId shard = 0; shard < shard_count; ++shard) {
+      ShardWriter writer(directory_, specs, shard);
+      ASSERT_TRUE(writer.append_records(0, shard_records[shard]).ok());
+      const pb::ModelPart part = writer.finish()->front();
+      if (part.row_count() > 0) *table.add_parts() = part;
+    }
+    ASSERT_TRUE(write_model_metadata(directory_, metadata).ok());
+  }
+};
+
+}  // namespace spotps

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <random>
+
+#include "coordinator/scheduler/scheduler.h"
+
+namespace spotps {
+
+struct FleetOptions {
+  uint32_t worker_count = 32;
+  uint32_t partition_count = 64;
+  Clock clock_count = 1'000'000;
+  uint32_t staleness_bound = 3;
+  pb::SchedulingSpec scheduling;
+  SchedulerOptions scheduler;
+  // A unit's compute time at speed 1, the same on every worker. Unset means 250 ms.
+  std::function<Duration(UnitId)> get_unit_time;
+  // Otherwise units sleep, or wait for another process.
+  bool uses_cpu = true;
+  // The mean of an exponential delay that each pull and each stage takes in addition.
+  Duration server_delay{0};
+  // Of grants and reports.
+  double loss_probability = 0;
+  uint64_t seed = 1;
+};
+
+// An event simulation of the production Scheduler and JobState, with modelled workers, servers and
+// log. Aborts if a grant breaks the staleness bound, a unit commits twice or an attempt is decided
+// twice.
+class FleetSimulation {
+ public:
+  // A worker process. Tests inject faults by setting the first four fields.
+  struct Worker {
+    double speed = 1;  // 0 hangs the compute thread.
+    bool is_silent = false;
+    bool reaches_servers = true;
+    std::function<bool(UnitId)> fails_unit;
+
+    bool is_alive = true;
+    bool is_draining = false;
+    std::optional<TimePoint> blocked_at;
+    uint64_t committed_unit_count = 0;
+
+    struct Attempt {
+      AttemptId id = 0;
+      UnitId unit;
+      pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
+      TimePoint phase_started_at;
+      Duration compute_time{0};
+      bool is_revoked = false;
+    };
+    WorkerId id = kNoWorker;
+    std::vector<Attempt> attempts;
+    pb::WorkerReport next_report;
+  };
+
+  struct Measurements {
+    // Acknowledged compute time over the capacity of the live workers.
+    double efficiency = 0;
+    // Compute time of live workers in attempts that did not commit, over that in attempts that did.
+    double repeated_fraction = 0;
+    size_t max_leased_count = 0;
+    pb::JobCounters counters;
+  };
+
+  explicit FleetSimulation(FleetOptions options);
+
+  Worker& add_worker();
+  Worker& get_worker(size_t index) { return workers_[index]; }
+  Worker& choose_live_worker();
+  void kill_worker(Worker& worker);
+  // Hangs the compute thread without using CPU time.
+  void block_worker(Worker& worker) const;
+  void warn_worker(Worker& worker);
+  void pause_servers(Duration duration) { servers_resume_at_ = now_ + duration; }
+  void pause_coordinator(Duration duration) { coordinator_resumes_at_ = now_ + duration; }
+
+  void schedule(Duration delay, std::function<void()> action);
+  // Stops early when the job is complete or has failed.
+  void run_for(Duration duration);
+  // Returns the measurements since the last call.
+  Measurements take_measurements();
+
+  bool is_complete() const { return state_.get_min_clock() == options_.clock_count; }
+  const std::optional<std::string>& get_failure_reason() const { return failure_reason_; }
+  size_t count_undecided_attempts() const { return undecided_attempts_.size(); }
+  pb::JobStatus get_status() const;
+  std::mt19937_64& get_generator() { return generator_; }
+
+ private:
+  // The coordinator.
+  void send_to_coordinator(std::function<void()> handler);
+  void run_on_coordinator(const std::function<void()>& handler);
+  void tick();
+  void apply_effects();
+  void handle_commit(Worker& worker, AttemptId attempt_id, Duration compute_time);
+
+  // The workers.
+  void send_heartbeat(Worker& worker);
+  void send_report(Worker& worker);
+  void receive_update(Worker& worker, const pb::WorkerUpdate& update);
+  void start_next_attempt(Worker& worker);
+  void advance_attempt(Worker& worker, AttemptId attempt_id);
+  void enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
+                   Duration duration);
+  void drop_attempt(Worker& worker, AttemptId attempt_id);
+
+  Duration get_unit_time(UnitId unit) const;
+  Duration draw_server_delay();
+  bool is_message_lost();
+
+  FleetOptions options_;
+  std::mt19937_64 generator_;
+  TimePoint now_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  TimePoint servers_resume_at_;
+  TimePoint coordinator_resumes_at_;
+
+  JobState state_;
+  Scheduler scheduler_;
+  std::deque<Worker> workers_;  // Worker ID i is at index i - 1.
+  std::set<AttemptId> undecided_attempts_;
+  std::optional<std::string> failure_reason_;
+
+  Measurements measurements_;
+  double capacity_seconds_ = 0;
+  double acknowledged_seconds_ = 0;
+  double useful_seconds_ = 0;
+  double repeated_seconds_ = 0;
+};
+
+// Returns the state of a job that has just been created in term 1.
+JobState make_running_job(const pb::JobSpec& spec);
+
+// Returns a get_unit_time with a log-normal distribution whose mean is 250 ms.
+std::function<Duration(UnitId)> make_log_normal_times(double sigma);
+
+}  // namespace spotps

@@ -1,0 +1,165 @@
+// A server dies or lags during the export.
+
+#include "submit/shard_export.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <list>
+
+#include "base/file_system.h"
+#include "protocol/table_spec.h"
+#include "unit/models/model_fixture.h"
+#include "unit/submit/mock_node.h"
+
+namespace spotps {
+namespace {
+
+using namespace std::chrono_literals;
+using Action = MockNode::Action;
+
+constexpr uint32_t kChunkCount = 3;
+constexpr LogIndex kSealedIndex = 10;
+
+// Changes a correct reply to a request for chunk_index.
+using Fault = std::function<Action(uint32_t chunk_index, ServerReply& reply)>;
+
+Action cause_no_fault(uint32_t /*chunk_index*/, ServerReply& /*reply*/) { return Action::kReply; }
+
+Action report_unavailable(uint32_t /*chunk_index*/, ServerReply& reply) {
+  reply.message.mutable_snapshot_reply()->set_available(false);
+  return Action::kReply;
+}
+
+class ShardExportTest : public DirectoryTest {
+ protected:
+  ShardExportTest() {
+    job_.set_phase(pb::PHASE_SEALED);
+    job_.set_sealed_index(kSealedIndex);
+    *job_.mutable_spec()->add_tables() = table_;
+    job_.mutable_shard_map()->add_shards();
+  }
+
+  // Starts a holder of the only shard. Its chunk i has one row, with key i and the given value.
+  void add_holder(float value, const Fault& fault, pb::ShardMap& map) {
+    const auto& server =
+        servers_.emplace_back([=, this](const pb::Message& request, ServerReply& reply) {
+          const uint32_t chunk_index = request.snapshot_request().chunk_index();
+          reply.payload = Buffer::copy_from(make_record<float>(table_, chunk_index, {value}));
+          pb::SnapshotReply& chunk = *reply.message.mutable_snapshot_reply();
+          chunk.set_available(true);
+          chunk.set_applied_index(kSealedIndex);
+          chunk.set_is_last_chunk(chunk_index + 1 == kChunkCount);
+          chunk.set_payload_checksum(hash_bytes(reply.payload.span()));
+          chunk.add_row_counts(kChunkCount);
+          return fault(chunk_index, reply);
+        });
+    map.mutable_shards(0)->add_replicas()->set_server_id(map.servers_size());
+    map.add_servers()->set_address(server.get_address());
+  }
+
+  void add_holder(float value, const Fault& fault) {
+    add_holder(value, fault, *job_.mutable_shard_map());
+  }
+
+  // The coordinator answers with current_job.
+  Status run_export(const pb::JobReply& current_job, Duration outage_timeout = 60s) {
+    const MockNode coordinator([&](const pb::Message&, ServerReply& reply) {
+      *reply.message.mutable_job_reply() = current_job;
+      return Action::kReply;
+    });
+    return export_shards(
+               {.cluster = {{coordinator.get_address()}}, .outage_timeout = outage_timeout}, job_,
+               directory_, [](const pb::ModelPart&) { return Status(); })
+        .status();
+  }
+
+  void expect_exported_value(float value) {
+    std::string expected_bytes = make_part_header(table_, kChunkCount);
+    for (uint32_t key = 0; key < kChunkCount; ++key) {
+      expected_bytes += Buffer::copy_from(make_record<float>(table_, key, {value})).view();
+    }
+    EXPECT_EQ(*get_posix_file_system().read_file(directory_ + "/table0-shard0000.npy"),
+              expected_bytes);
+  }
+
+  const pb::TableSpec table_ = *parse_table_spec("w:float32:1:add");
+  pb::JobReply job_;
+  std::list<MockNode> servers_;
+};
+
+TEST_F(ShardExportTest, ReadsTheWholeShardAgainFromTheOtherReplica) {
+  const struct {
+    const char* name;
+    Fault fault;
+  } test_cases[] = {
+      {"not ready", report_unavailable},
+      {"dies after two chunks",
+       [](uint32_t index, ServerReply&) { return index == 2 ? Action::kClose : Action::kReply; }},
+      {"hangs after one chunk",
+       [](uint32_t index, ServerReply&) {
+         return index == 1 ? Action::kStaySilent : Action::kReply;
+       }},
+      {"lags",
+       [](uint32_t, ServerReply& reply) {
+         reply.message.mutable_snapshot_reply()->set_applied_index(kSealedIndex - 1);
+         return Action::kReply;
+       }},
+      {"has rows of another log",
+       [](uint32_t, ServerReply& reply) {
+         reply.message.mutable_snapshot_reply()->set_sealed_hash(1);
+         return Action::kReply;
+       }},
+      {"corrupts a chunk",
+       [](uint32_t index, ServerReply& reply) {
+         if (index == 1) reply.payload.data()[0] ^= std::byte{1};
+         return Action::kReply;
+       }},
+      {"sends a malformed compressed chunk",
+       [](uint32_t index, ServerReply& reply) {
+         reply.message.mutable_snapshot_reply()->set_is_compressed(index == 1);
+         return Action::kReply;
+       }},
+      {"ends early",
+       [](uint32_t, ServerReply& reply) {
+         reply.message.mutable_snapshot_reply()->set_is_last_chunk(true);
+         return Action::kReply;
+       }},
+      {"changes its snapshot",
+       [](uint32_t index, ServerReply& reply) {
+         reply.message.mutable_snapshot_reply()->set_snapshot_id(index);
+         return Action::kReply;
+       }},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    job_.mutable_shard_map()->mutable_shards(0)->clear_replicas();
+    add_holder(1, test_case.fault);
+    add_holder(2, cause_no_fault);
+    ASSERT_TRUE(run_export(job_).ok());
+    expect_exported_value(2);
+  }
+}
+
+TEST_F(ShardExportTest, FindsAShardThatHasMoved) {
+  add_holder(1, report_unavailable);
+  pb::JobReply current_job = job_;
+  add_holder(2, cause_no_fault, *current_job.mutable_shard_map());
+  ASSERT_TRUE(run_export(current_job).ok());
+  expect_exported_value(2);
+}
+
+TEST_F(ShardExportTest, GivesUpAfterTheOutageTimeout) {
+  add_holder(1, report_unavailable);
+  const Status status = run_export(job_, 200ms);
+  EXPECT_EQ(status.code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
+TEST_F(ShardExportTest, RefusesARowThatIsNotFinite) {
+  add_holder(NAN, cause_no_fault);
+  EXPECT_EQ(run_export(job_).code(), ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace spotps

@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "protocol/table_spec.h"
+#include "table/shard_rows.h"
+#include "unit/server/test_helpers.h"
+
+namespace spotps {
+namespace {
+
+using Model = std::map<uint64_t, int64_t>;
+
+// Every column of a row holds the same sum.
+class RowsWithModel {
+ public:
+  RowsWithModel(uint32_t dimension, size_t segment_bytes)
+      : dimension_(dimension),
+        schema_(make_integer_spec(dimension)),
+        rows_(
+            std::make_shared<ShardRows>(schema_, std::make_shared<MemoryPool>(segment_bytes), 7)) {}
+
+  const Model& get_model() const { return model_; }
+  const std::shared_ptr<ShardRows>& get_rows() const { return rows_; }
+
+  void add_to_keys(const std::vector<uint64_t>& keys, int64_t value) {
+    const std::vector<int64_t> values(keys.size() * dimension_, value);
+    const Buffer payload =
+        encode_slice(0, 0, Operation::kUpdate, keys, std::as_bytes(std::span(values)));
+    rows_->apply_slice(decode_slices(payload)->front(), 0);
+    for (const uint64_t key : keys) model_[key] += value;
+  }
+
+  void verify_keys(const std::vector<uint64_t>& keys) const {
+    std::vector<int64_t> values(keys.size() * dimension_, -1);
+    rows_->read_slice(decode_slices(encode_slice(0, 0, Operation::kRead, keys))->front(),
+                      reinterpret_cast<std::byte*>(values.data()));
+    for (size_t index = 0; index < values.size(); ++index) {
+      const uint64_t key = keys[index / dimension_];
+      ASSERT_EQ(values[index], model_.contains(key) ? model_.at(key) : 0) << "key " << key;
+    }
+  }
+
+  void add_chunk_to_model(const Buffer& chunk, Model& model) const {
+    const auto* words = reinterpret_cast<const uint64_t*>(chunk.data());
+    for (size_t index = 0; index < chunk.size() / 8; index += 1 + dimension_) {
+      EXPECT_TRUE(model.emplace(words[index], words[index + dimension_]).second)
+          << "key " << words[index] << " occurs twice";
+    }
+  }
+
+ private:
+  uint32_t dimension_;
+  TableSchema schema_;
+  std::shared_ptr<ShardRows> rows_;
+  Model model_;
+};
+
+// Skewed toward small keys, with duplicates and the extreme values.
+std::vector<uint64_t> generate_keys(std::mt19937_64& random, size_t key_count) {
+  std::vector<uint64_t> keys(key_count);
+  for (uint64_t& key : keys) key = random() >> (random() % 64);
+  keys.insert(keys.end(), {0, 1, uint64_t{1} << 63, ~uint64_t{0}});
+  return keys;
+}
+
+// The dimensions give inline rows, pooled wide rows and rows wider than a segment.
+class RowTableTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Dimensions, RowTableTest, testing::Values(1, 3, 200));
+
+TEST_P(RowTableTest, MatchesOrderedMapThroughGrowth) {
+  std::mt19937_64 random(1);
+  RowsWithModel table(GetParam(), 1024);
+  for (int step = 1; step <= 100; ++step) {
+    table.verify_keys(generate_keys(random, 100));
+    const std::vector<uint64_t> keys = generate_keys(random, 200);
+    table.add_to_keys(keys, step);
+    table.verify_keys(keys);
+    ASSERT_THAT(table.get_rows()->get_row_counts(), testing::ElementsAre(table.get_model().size()));
+  }
+}
+
+TEST_P(RowTableTest, OverlappingSnapshotsIgnoreLaterUpdatesAndGrowth) {
+  struct Reader {
+    std::unique_ptr<ShardSnapshot> snapshot;
+    Model expected;
+    Model actual;
+  };
+  std::mt19937_64 random(2);
+  RowsWithModel table(GetParam(), 2048);
+  std::vector<Reader> readers;
+  for (int step = 0; step < 60 || !readers.empty(); ++step) {
+    if (step < 60 && step % 7 == 0) {
+      const size_t chunk_bytes = 100 * 8 * (1 + GetParam());
+      readers.push_back(
+          {std::make_unique<ShardSnapshot>(table.get_rows(), chunk_bytes), table.get_model()});
+    }
+    table.add_to_keys(generate_keys(random, 150), step + 1);
+    std::erase_if(readers, [&](Reader& reader) {
+      const ShardSnapshot::Chunk chunk = reader.snapshot->read_chunk();
+      table.add_chunk_to_model(chunk.packed_rows, reader.actual);
+      EXPECT_TRUE(!chunk.is_last || reader.actual == reader.expected);
+      return chunk.is_last;
+    });
+  }
+}
+
+TEST(RowTableMemoryTest, TakesUnder31BytesPerKeyAtEverySizeAndStride) {
+  const TableSchema schema(make_integer_spec(1));
+  for (const uint64_t stride : {uint64_t{1}, uint64_t{1} << 20, uint64_t{1} << 42}) {
+    MemoryPool pool(size_t{64} << 10);
+    RowTable table(schema.get_kernel(0), pool, stride);
+    std::vector<uint64_t> keys(table.get_batch_size());
+    std::vector<std::byte*> rows(keys.size());
+    for (uint64_t key_count = 0; key_count < 1'000'000;) {
+      for (uint64_t& key : keys) key = stride * key_count++;
+      table.find_or_insert_rows(keys, rows.data());
+      if (key_count < 200'000) continue;
+      ASSERT_LT(table.get_memory_bytes(), 31 * key_count) << "stride " << stride;
+    }
+  }
+}
+
+TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
+  constexpr uint64_t kKeysPerShard = 4000;
+  for (const uint32_t shard_count : {2, 3, 7, 24, 192}) {
+    for (const int stride_bits : {0, 8, 32, 44}) {
+      std::vector<uint64_t> key_counts(shard_count);
+      for (uint64_t index = 0; index < kKeysPerShard * shard_count; ++index) {
+        ++key_counts[get_shard(index << stride_bits, shard_count)];
+      }
+      EXPECT_THAT(key_counts, testing::Each(testing::AllOf(testing::Gt(3700), testing::Lt(4300))))
+          << shard_count << " shards, stride 2^" << stride_bits;
+    }
+  }
+}
+
+TEST(TableSchemaTest, RefusesInvalidUpdates) {
+  pb::JobSpec spec;
+  spec.set_shard_count(2);
+  *spec.add_tables() = *parse_table_spec("weights:float32:1:add");
+  const TableSchema schema(spec);
+  const std::vector<uint64_t> keys = {5};
+  const ShardId shard = get_shard(5, 2);
+  const auto encode = [&](ShardId slice_shard, uint32_t table, Operation operation,
+                          std::vector<float> values) {
+    return encode_slice(slice_shard, table, operation, keys, std::as_bytes(std::span(values)));
+  };
+  const Buffer damaged = encode(shard, 0, Operation::kUpdate, {1});
+  damaged.span().back() ^= std::byte{1};
+  const struct {
+    Buffer payload;
+    const char* expected_error;
+  } test_cases[] = {
+      {encode(shard, 1, Operation::kUpdate, {1}), "table index is 1"},
+      {encode(1 - shard, 0, Operation::kUpdate, {1}), "key 5 belongs to shard"},
+      {encode(shard, 0, Operation::kUpdate, {1, 2}), "is 8; expected 4"},
+      {encode(shard, 0, Operation::kUpdate, {NAN}), "NaN"},
+      {encode(shard, 0, Operation::kAssign, {INFINITY}), "infinity"},
+      {encode(shard, 0, Operation::kRead, {}), "read block"},
+      {damaged, "checksum"},
+  };
+  for (const auto& [payload, expected_error] : test_cases) {
+    EXPECT_THAT(schema.validate_update(decode_slices(payload)->front()).message(),
+                testing::HasSubstr(expected_error));
+  }
+  EXPECT_TRUE(
+      schema.validate_update(decode_slices(encode(shard, 0, Operation::kUpdate, {1}))->front())
+          .ok());
+}
+
+}  // namespace
+}  // namespace spotps
