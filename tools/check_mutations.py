@@ -28,8 +28,8 @@ MUTATIONS = [
     Mutation(
         "lease check: a revoked attempt is acknowledged",
         "src/coordinator/job/commit_service.cc",
-        "if (outcome == AttemptOutcome::kCommitted) {",
-        "if (outcome != AttemptOutcome::kUndecided) {",
+        "if (outcome == protocol::AttemptOutcome::kCommitted) {",
+        "if (outcome != protocol::AttemptOutcome::kUndecided) {",
     ),
     Mutation(
         "lease check: a second attempt keeps its lease",
@@ -41,7 +41,7 @@ MUTATIONS = [
         "read wait",
         "src/server/services/pull_service.cc",
         ".min_clock >= pull.required_min_clock",
-        ".min_clock >= kLoadClock",
+        ".min_clock >= protocol::kLoadClock",
     ),
     Mutation(
         "read wait for the reader's own commit",

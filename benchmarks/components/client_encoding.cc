@@ -25,7 +25,7 @@ double measure_microseconds(Function function) {
     const auto start_time = std::chrono::steady_clock::now();
     for (size_t set = 0; set < kKeySetCount; ++set) function(set);
     best_seconds =
-        std::min(best_seconds, to_seconds(std::chrono::steady_clock::now() - start_time));
+        std::min(best_seconds, base::to_seconds(std::chrono::steady_clock::now() - start_time));
   }
   return best_seconds / kKeySetCount * 1e6;
 }
@@ -33,33 +33,33 @@ double measure_microseconds(Function function) {
 void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
   pb::JobSpec spec;
   spec.set_shard_count(shard_count);
-  *spec.add_tables() = *parse_table_spec(fmt::format("t:float32:{}:add", dimension));
-  const JobLayout layout(spec);
+  *spec.add_tables() = *protocol::parse_table_spec(fmt::format("t:float32:{}:add", dimension));
+  const client::JobLayout layout(spec);
   std::mt19937_64 generator(1);
   std::vector<std::vector<uint64_t>> keys(kKeySetCount, std::vector<uint64_t>(key_count));
-  std::vector<PullPlan> plans;
-  std::vector<PulledValues> replies(kKeySetCount);
+  std::vector<client::PullPlan> plans;
+  std::vector<client::PulledValues> replies(kKeySetCount);
   for (size_t set = 0; set < kKeySetCount; ++set) {
     std::ranges::generate(keys[set], std::ref(generator));
-    for (const ShardRead& read :
-         plans.emplace_back(*PullPlan::create(layout, 0, keys[set])).encode_reads()) {
-      replies[set].values.push_back(Buffer::copy_from(std::string(read.value_bytes, 0)));
+    for (const client::ShardRead& read :
+         plans.emplace_back(*client::PullPlan::create(layout, 0, keys[set])).encode_reads()) {
+      replies[set].values.push_back(base::Buffer::copy_from(std::string(read.value_bytes, 0)));
     }
   }
   std::vector<float> values(key_count * dimension);
   const auto encode_pull = [&](size_t set) {
-    SPOTPS_CHECK(!PullPlan::create(layout, 0, keys[set])->encode_reads().empty());
+    SPOTPS_CHECK(!client::PullPlan::create(layout, 0, keys[set])->encode_reads().empty());
   };
   const auto decode_pull = [&](size_t set) {
     SPOTPS_CHECK(plans[set].decode_values(replies[set], std::span(values)).ok());
   };
   const auto encode_pulled_update = [&](size_t set) {
-    UpdateBatch batch(layout);
+    client::UpdateBatch batch(layout);
     SPOTPS_CHECK(batch.add_pulled_updates<float>(plans[set], values).ok());
     SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
   const auto encode_update = [&](size_t set) {
-    UpdateBatch batch(layout);
+    client::UpdateBatch batch(layout);
     SPOTPS_CHECK(batch.add_updates<float>(0, keys[set], values).ok());
     SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
@@ -72,7 +72,7 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
 }  // namespace spotps
 
 int main() {
-  spotps::raise_heap_thresholds();  // As Worker::connect does.
+  spotps::client::raise_heap_thresholds();  // As Worker::connect does.
   fmt::print(
       "  keys dimension shards encode_pull decode_pull update_pulled  update (us per unit)\n");
   spotps::measure_unit(1000, 4, 288);

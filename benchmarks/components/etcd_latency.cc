@@ -13,18 +13,18 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: {} HOST:PORT VALUE_BYTES\n", argv[0]);
     return 2;
   }
-  EventLoop loop;
-  const auto store = make_etcd_store({.endpoints = {argv[1]}}, loop);
+  net::EventLoop loop;
+  const auto store = etcd::make_etcd_store({.endpoints = {argv[1]}}, loop);
   const std::string prefix = fmt::format("latency/{}/", loop.generate_random());
   const std::string value(std::stoul(argv[2]), 'x');
   std::vector<double> latencies_ms;
   for (std::string tail; latencies_ms.size() < kAppendCount;) {
     const std::string next_tail = std::to_string(latencies_ms.size());
-    const TimePoint start_time = loop.now();
+    const base::TimePoint start_time = loop.now();
     Status status;
     store->execute_transaction(
         {{prefix + "tail", tail}, {{prefix + "tail", next_tail}, {prefix + next_tail, value}}},
-        [&](const Result<TransactionResult>& result) {
+        [&](const Result<etcd::TransactionResult>& result) {
           SPOTPS_CHECK(!result.ok() || result->applied);
           status = result.status();
           loop.stop();
@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
       loop.shut_down();
       return 1;
     }
-    latencies_ms.push_back(to_seconds(loop.now() - start_time) * 1e3);
+    latencies_ms.push_back(base::to_seconds(loop.now() - start_time) * 1e3);
     tail = next_tail;
   }
   loop.shut_down();

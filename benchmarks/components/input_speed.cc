@@ -22,15 +22,16 @@ Result<PassResult> run_pass(const pb::Manifest& manifest, uint64_t rows_per_rang
   const uint64_t range_size =
       std::max<uint64_t>(manifest.position_count() / manifest.estimated_row_count(), 1) *
       rows_per_range;
-  const auto reader = make_example_reader(manifest);
+  const auto reader = data::make_example_reader(manifest);
   PassResult result;
   const auto start_time = std::chrono::steady_clock::now();
   for (uint64_t begin = 0; begin < manifest.position_count(); begin += range_size) {
-    RETURN_IF_ERROR(reader->read_range(begin, begin + range_size, [&](const ExampleBatch& batch) {
-      result.row_count += batch.get_row_count();
-      result.key_sum += std::reduce(batch.keys.begin(), batch.keys.end());
-      return Status();
-    }));
+    RETURN_IF_ERROR(
+        reader->read_range(begin, begin + range_size, [&](const data::ExampleBatch& batch) {
+          result.row_count += batch.get_row_count();
+          result.key_sum += std::reduce(batch.keys.begin(), batch.keys.end());
+          return Status();
+        }));
   }
   const std::chrono::duration<double, std::nano> elapsed =
       std::chrono::steady_clock::now() - start_time;
@@ -38,8 +39,8 @@ Result<PassResult> run_pass(const pb::Manifest& manifest, uint64_t rows_per_rang
   return result;
 }
 
-Status run_benchmark(const InputOptions& options, uint64_t rows_per_range) {
-  ASSIGN_OR_RETURN(const pb::Manifest manifest, make_manifest(options, {}));
+Status run_benchmark(const data::InputOptions& options, uint64_t rows_per_range) {
+  ASSIGN_OR_RETURN(const pb::Manifest manifest, data::make_manifest(options, {}));
   std::vector<double> times;
   PassResult result;
   for (int pass = 0; pass < kPassCount; ++pass) {
@@ -57,10 +58,10 @@ Status run_benchmark(const InputOptions& options, uint64_t rows_per_range) {
 
 int main(int argc, char** argv) {
   CLI::App app("Measures single-threaded input speed.");
-  spotps::InputOptions options;
+  spotps::data::InputOptions options;
   options.label_type = spotps::pb::LABEL_REAL;
   uint64_t rows_per_range = 4096;
-  spotps::add_input_options(app, options)->required();
+  spotps::cli::add_input_options(app, options)->required();
   app.add_option("--rows-per-range", rows_per_range)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   const spotps::Status status = spotps::run_benchmark(options, rows_per_range);

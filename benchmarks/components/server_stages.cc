@@ -60,7 +60,7 @@ class RowBenchmark {
     StageTimer touch_timer;
     uint64_t next_key = 0;
     while (next_key < arguments_.key_count) {
-      const Slice slice = make_slice([&] { return next_key++; });
+      const protocol::Slice slice = make_slice([&] { return next_key++; });
       timer.time_call([&] { rows_->apply_slice(slice, 0); });
       if (pool_->count_missing_slabs() > 0) touch_timer.time_call([&] { pool_->add_slab(); });
     }
@@ -77,10 +77,10 @@ class RowBenchmark {
     StageTimer read_timer;
     size_t key_count = 0;
     for (; key_count < kMeasuredKeyCount; key_count += arguments_.slice_key_count) {
-      const Slice update = make_slice(generate_key);
+      const protocol::Slice update = make_slice(generate_key);
       validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
       update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
-      const Slice pull = make_slice(generate_key);
+      const protocol::Slice pull = make_slice(generate_key);
       read_timer.time_call([&] { rows_->read_slice(pull, output.data()); });
     }
     validate_timer.print_rate(fmt::format("validate, {}", distribution), key_count);
@@ -90,7 +90,7 @@ class RowBenchmark {
 
   void measure_snapshot() {
     StageTimer timer;
-    ShardSnapshot snapshot(rows_, size_t{1} << 20);
+    table::ShardSnapshot snapshot(rows_, size_t{1} << 20);
     for (bool is_last = false; !is_last;) {
       timer.time_call([&] { is_last = snapshot.read_chunk().is_last; });
     }
@@ -99,28 +99,33 @@ class RowBenchmark {
 
  private:
   template <typename GenerateKey>
-  Slice make_slice(GenerateKey generate_key) const {
+  protocol::Slice make_slice(GenerateKey generate_key) const {
     std::vector<uint64_t> keys(arguments_.slice_key_count);
     std::ranges::generate(keys, generate_key);
-    return decode_slices(encode_slice(0, 0, Operation::kUpdate, keys, values_))->front();
+    return protocol::decode_slices(
+               protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys, values_))
+        ->front();
   }
 
   const Arguments& arguments_;
-  const TableSchema schema_;
-  const RowLayout layout_;
+  const table::TableSchema schema_;
+  const protocol::RowLayout layout_;
   const std::vector<std::byte> values_;
-  const std::shared_ptr<MemoryPool> pool_ = std::make_shared<MemoryPool>(size_t{256} << 10);
-  const std::shared_ptr<ShardRows> rows_ = std::make_shared<ShardRows>(schema_, pool_, 1);
+  const std::shared_ptr<table::MemoryPool> pool_ =
+      std::make_shared<table::MemoryPool>(size_t{256} << 10);
+  const std::shared_ptr<table::ShardRows> rows_ =
+      std::make_shared<table::ShardRows>(schema_, pool_, 1);
 };
 
 Status measure_wal(const std::string& path) {
   constexpr size_t kSegmentBytes = size_t{64} << 20;
-  WalDirectory wal(get_posix_file_system(), path, 1);
+  server::WalDirectory wal(base::get_posix_file_system(), path, 1);
   RETURN_IF_ERROR(wal.open_directory().status());
-  WalStream stream;
+  server::WalStream stream;
   // The first size writes a new file, and the others overwrite it.
   for (const size_t group_kibibytes : {1024, 64, 256, 1024, 4096}) {
-    const WalEntry entry{1, Buffer::copy_from(std::string((group_kibibytes << 10) - 64, 'x'))};
+    const server::WalEntry entry{
+        1, base::Buffer::copy_from(std::string((group_kibibytes << 10) - 64, 'x'))};
     const size_t group_count = (kSegmentBytes >> 10) / group_kibibytes;
     StageTimer timer;
     for (size_t index = 0; index < group_count; ++index) {
@@ -133,13 +138,13 @@ Status measure_wal(const std::string& path) {
     RETURN_IF_ERROR(wal.close_segment(stream));
     RETURN_IF_ERROR(wal.recycle_segment(stream.segment));
   }
-  return get_posix_file_system().remove_path(path);
+  return base::get_posix_file_system().remove_path(path);
 }
 
 Status run_benchmarks(const Arguments& arguments) {
   pb::JobSpec spec;
   spec.set_shard_count(1);
-  ASSIGN_OR_RETURN(*spec.add_tables(), parse_table_spec(arguments.table));
+  ASSIGN_OR_RETURN(*spec.add_tables(), protocol::parse_table_spec(arguments.table));
   RowBenchmark benchmark(arguments, spec);
   std::mt19937_64 random(1);
   std::uniform_real_distribution<double> exponent(0, std::log(arguments.key_count));

@@ -39,15 +39,15 @@ class StageTimer {
 };
 
 Status measure_stages(const std::string& input, const std::string& model, uint32_t unit_size) {
-  const JobOptions options = {.model = model, .input = {{input}}};
-  ASSIGN_OR_RETURN(const pb::JobSpec spec, plan_job(options, ""));
-  ASSIGN_OR_RETURN(pb::Workload workload, parse_workload(spec.workload()));
+  const submit::JobOptions options = {.model = model, .input = {{input}}};
+  ASSIGN_OR_RETURN(const pb::JobSpec spec, submit::plan_job(options, ""));
+  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   workload.mutable_layout()->clear_ramp_end_offsets();
-  UnitReader reader(workload, 1, workload.manifest().estimated_row_count() / unit_size);
-  GradientComputer gradient(spec, workload);
-  KeyIndexer indexer;
+  models::UnitReader reader(workload, 1, workload.manifest().estimated_row_count() / unit_size);
+  models::GradientComputer gradient(spec, workload);
+  models::KeyIndexer indexer;
   absl::flat_hash_map<uint64_t, uint32_t> baseline_indexes;
-  UnitExamples examples;
+  models::UnitExamples examples;
   std::vector<float> updates;
   StageTimer read_timer;
   StageTimer baseline_timer;

@@ -22,7 +22,7 @@ namespace spotps {
 namespace {
 
 struct Options {
-  JobOptions job;
+  submit::JobOptions job;
   std::string initial_data;
   std::string validation;
   double units_per_worker = 3;
@@ -32,7 +32,7 @@ class Table {
  public:
   // Keeps the rows.
   void configure(const pb::JobSpec& spec) {
-    kernel_ = make_row_kernel(spec.tables(0), spec.seed(), 0);
+    kernel_ = table::make_row_kernel(spec.tables(0), spec.seed(), 0);
   }
 
   std::vector<std::byte*> find_or_create_rows(std::span<const uint64_t> keys) {
@@ -49,14 +49,14 @@ class Table {
 
   void pull(std::span<const uint64_t> keys, std::span<std::byte* const> rows,
             std::vector<float>& values) const {
-    const RowLayout& layout = kernel_->get_layout();
+    const protocol::RowLayout& layout = kernel_->get_layout();
     values.resize(rows.size() * layout.dimension);
     if (layout.wire_value_bytes == sizeof(float)) {
       return kernel_->read_rows(keys, rows, reinterpret_cast<std::byte*>(values.data()));
     }
     std::vector<uint16_t> wire_values(values.size());
     kernel_->read_rows(keys, rows, reinterpret_cast<std::byte*>(wire_values.data()));
-    std::ranges::transform(wire_values, values.begin(), decode_bfloat16);
+    std::ranges::transform(wire_values, values.begin(), base::decode_bfloat16);
   }
 
   std::string encode_updates(std::span<const float> updates) const {
@@ -64,7 +64,8 @@ class Table {
     if (kernel_->get_layout().wire_value_bytes == sizeof(float)) {
       std::ranges::copy(updates, reinterpret_cast<float*>(bytes.data()));
     } else {
-      std::ranges::transform(updates, reinterpret_cast<uint16_t*>(bytes.data()), encode_bfloat16);
+      std::ranges::transform(updates, reinterpret_cast<uint16_t*>(bytes.data()),
+                             base::encode_bfloat16);
     }
     return bytes;
   }
@@ -79,7 +80,7 @@ class Table {
     }
   }
 
-  const RowKernel& get_kernel() const { return *kernel_; }
+  const table::RowKernel& get_kernel() const { return *kernel_; }
 
  private:
   std::byte* create_row(uint64_t key) {
@@ -92,7 +93,7 @@ class Table {
     return row;
   }
 
-  std::unique_ptr<RowKernel> kernel_;
+  std::unique_ptr<table::RowKernel> kernel_;
   absl::flat_hash_map<uint64_t, std::byte*> rows_;
   std::vector<std::vector<std::byte>> blocks_;
 };
@@ -119,23 +120,23 @@ class Simulation {
   };
 
   Status train(const std::vector<std::string>& locations) {
-    JobOptions job = options_.job;
+    submit::JobOptions job = options_.job;
     job.input.locations = locations;
     if (locations[0] == options_.initial_data) job.worker_count = 1;  // Large units are faster.
-    ASSIGN_OR_RETURN(spec_, plan_job(job, "simulate-delay-input"));
-    ASSIGN_OR_RETURN(workload_, parse_workload(spec_.workload()));
-    if (!is_predictive(workload_.model().kind())) {
+    ASSIGN_OR_RETURN(spec_, submit::plan_job(job, "simulate-delay-input"));
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(spec_.workload()));
+    if (!models::is_predictive(workload_.model().kind())) {
       return make_error(ErrorCode::kInvalidArgument, "--model must be lr, fm or mf");
     }
-    adapt_to_warm_start(progress_, spec_);
+    submit::adapt_to_warm_start(progress_, spec_);
     table_.configure(spec_);
     committed_unit_count_ = 0;
-    UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
-    GradientComputer gradient(spec_, workload_);
+    models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
+    models::GradientComputer gradient(spec_, workload_);
     for (int64_t clock = 0; clock < spec_.clock_count(); ++clock) {
       for (uint32_t partition = 0; partition < spec_.partition_count(); ++partition) {
         while (pending_updates_.size() >= get_in_flight_limit()) commit_next_unit();
-        const TimePoint start_time = std::chrono::steady_clock::now();
+        const base::TimePoint start_time = std::chrono::steady_clock::now();
         RETURN_IF_ERROR(reader.read_unit(partition, clock, examples_));
         read_duration_ += std::chrono::steady_clock::now() - start_time;
         if (examples_.get_row_count() > 0) RETURN_IF_ERROR(start_unit(gradient));
@@ -159,10 +160,10 @@ class Simulation {
                      (spec_.staleness_bound() + 1.0) * spec_.partition_count()});
   }
 
-  Status start_unit(GradientComputer& gradient) {
+  Status start_unit(models::GradientComputer& gradient) {
     std::vector<std::byte*> rows = table_.find_or_create_rows(examples_.keys);
     table_.pull(examples_.keys, rows, values_);
-    const TimePoint start_time = std::chrono::steady_clock::now();
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
     RETURN_IF_ERROR(gradient.compute_updates(examples_, values_, updates_).status());
     gradient_duration_ += std::chrono::steady_clock::now() - start_time;
     key_count_ += rows.size();
@@ -189,16 +190,17 @@ class Simulation {
     const pb::ModelKind kind = workload_.model().kind();
     ASSIGN_OR_RETURN(
         const pb::Manifest manifest,
-        make_manifest({{options_.validation}, workload_.manifest().schema(), get_label_type(kind)},
-                      "simulate-delay-input"));
-    const auto score_batch = [&](const ExampleBatch& batch, double& loss_sum) {
+        data::make_manifest(
+            {{options_.validation}, workload_.manifest().schema(), models::get_label_type(kind)},
+            "simulate-delay-input"));
+    const auto score_batch = [&](const data::ExampleBatch& batch, double& loss_sum) {
       std::vector<float> predictions;
-      Predictor(workload_.model())
+      models::Predictor(workload_.model())
           .predict(
               batch, [&](auto keys, auto values) { table_.look_up_rows(keys, values); },
               predictions);
       for (size_t row = 0; row < predictions.size(); ++row) {
-        loss_sum += compute_loss(kind, predictions[row], batch.labels[row]);
+        loss_sum += models::compute_loss(kind, predictions[row], batch.labels[row]);
       }
     };
     double total_loss = 0;
@@ -206,7 +208,8 @@ class Simulation {
       total_loss += loss_sum;
       return Status();
     };
-    ASSIGN_OR_RETURN(const RowCounts counts, scan_rows<double>(manifest, score_batch, add_loss, 1));
+    ASSIGN_OR_RETURN(const data::RowCounts counts,
+                     data::scan_rows<double>(manifest, score_batch, add_loss, 1));
     const double mean_loss = total_loss / counts.row_count;
     return kind == pb::MODEL_MF ? std::sqrt(mean_loss) : mean_loss;
   }
@@ -215,7 +218,7 @@ class Simulation {
   pb::JobSpec spec_;
   pb::Workload workload_;
   Table table_;
-  UnitExamples examples_;
+  models::UnitExamples examples_;
   std::vector<float> values_;
   std::vector<float> updates_;
   std::mt19937_64 random_;
@@ -224,8 +227,8 @@ class Simulation {
   uint64_t committed_unit_count_ = 0;
   uint64_t progress_ = 0;
   uint64_t key_count_ = 0;
-  Duration read_duration_{};
-  Duration gradient_duration_{};
+  base::Duration read_duration_{};
+  base::Duration gradient_duration_{};
   nlohmann::json result_;
 };
 
@@ -235,11 +238,11 @@ class Simulation {
 int main(int argc, char** argv) {
   spotps::Options options;
   CLI::App app("Trains in one process with simulated delays.", "simulate_delay");
-  spotps::add_job_options(app, options.job);
+  spotps::cli::add_job_options(app, options.job);
   app.add_option("--initial-data", options.initial_data, "Input of an earlier run, by one worker");
   app.add_option("--validation", options.validation, "Held-out input")->required();
   app.add_option("--units-per-worker", options.units_per_worker, "Between pull and commit [3]");
-  spotps::set_command_action(app, [&] { return spotps::Simulation(options).run(); });
+  spotps::cli::set_command_action(app, [&] { return spotps::Simulation(options).run(); });
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

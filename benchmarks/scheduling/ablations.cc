@@ -15,27 +15,27 @@ constexpr uint32_t kWorkerCount = 800;
 
 struct Scenario {
   const char* name;
-  Duration duration;
-  std::function<void(FleetSimulation&)> inject_faults;
+  base::Duration duration;
+  std::function<void(coordinator::FleetSimulation&)> inject_faults;
   double unit_time_sigma = 0;
 };
 
 struct Variant {
   const char* name;
-  std::function<void(FleetOptions&)> configure;
+  std::function<void(coordinator::FleetOptions&)> configure;
 };
 
 std::vector<Scenario> list_scenarios() {
-  const auto inject_night = [](FleetSimulation& fleet) {
+  const auto inject_night = [](coordinator::FleetSimulation& fleet) {
     for (size_t index = 0; index < 20; ++index) fleet.get_worker(index).speed = 0.3;
-    schedule_revocations(fleet, 75s, 0.2, 180s);
+    coordinator::schedule_revocations(fleet, 75s, 0.2, 180s);
   };
-  const auto inject_hangs = [](FleetSimulation& fleet) {
+  const auto inject_hangs = [](coordinator::FleetSimulation& fleet) {
     for (int index = 0; index < 10; ++index) {
       fleet.schedule(index * 5s, [&fleet] { fleet.choose_live_worker().speed = 0; });
     }
   };
-  const auto silence_half = [](FleetSimulation& fleet) {
+  const auto silence_half = [](coordinator::FleetSimulation& fleet) {
     fleet.schedule(5s, [&fleet] {
       for (size_t index = 0; index < kWorkerCount / 2; ++index) {
         fleet.choose_live_worker().is_silent = true;
@@ -45,11 +45,12 @@ std::vector<Scenario> list_scenarios() {
   return {
       {"no faults", 30s, [](auto&) {}},
       {"night", 600s, inject_night},
-      {"60x silent", 120s, [](auto& fleet) { schedule_revocations(fleet, 1250ms, 1, 180s); }},
+      {"60x silent", 120s,
+       [](auto& fleet) { coordinator::schedule_revocations(fleet, 1250ms, 1, 180s); }},
       {"40% at 55%", 60s,
-       [](auto& fleet) { schedule_slow_sets(fleet, kWorkerCount, 0.4, 0.55, 10s); }},
+       [](auto& fleet) { coordinator::schedule_slow_sets(fleet, kWorkerCount, 0.4, 0.55, 10s); }},
       {"2% at 5%", 60s,
-       [](auto& fleet) { schedule_slow_sets(fleet, kWorkerCount, 0.02, 0.05, 20s); }},
+       [](auto& fleet) { coordinator::schedule_slow_sets(fleet, kWorkerCount, 0.02, 0.05, 20s); }},
       {"half silent", 30s, silence_half},
       {"hangs", 60s, inject_hangs},
       {"log-normal 0.5", 60s, [](auto&) {}, 0.5},
@@ -78,17 +79,18 @@ std::vector<Variant> list_variants() {
 }
 
 std::string run_cell(const Variant& variant, const Scenario& scenario) {
-  FleetOptions options{.worker_count = kWorkerCount, .partition_count = 2 * kWorkerCount};
+  coordinator::FleetOptions options{.worker_count = kWorkerCount,
+                                    .partition_count = 2 * kWorkerCount};
   if (scenario.unit_time_sigma > 0) {
-    options.get_unit_time = make_log_normal_times(scenario.unit_time_sigma);
+    options.get_unit_time = coordinator::make_log_normal_times(scenario.unit_time_sigma);
   }
   variant.configure(options);
-  FleetSimulation fleet(options);
+  coordinator::FleetSimulation fleet(options);
   fleet.run_for(5s);
   fleet.take_measurements();
   scenario.inject_faults(fleet);
   fleet.run_for(scenario.duration);
-  const FleetSimulation::Measurements result = fleet.take_measurements();
+  const coordinator::FleetSimulation::Measurements result = fleet.take_measurements();
   return fmt::format("{:.3f} / {:.2f}% / {:.1f} s", result.efficiency,
                      100 * result.repeated_fraction, result.counters.max_clock_stall_seconds());
 }

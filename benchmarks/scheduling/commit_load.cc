@@ -21,18 +21,19 @@ constexpr uint32_t kWorkerCount = 1000;
 constexpr uint32_t kServerCount = 24;
 constexpr uint32_t kThreadCount = 8;
 constexpr uint32_t kPartitionCount = 2 * kWorkerCount;
-constexpr Clock kClockCount = 400;
+constexpr protocol::Clock kClockCount = 400;
 constexpr uint64_t kJobId = 1;
-constexpr Duration kTimeout = 120s;
+constexpr base::Duration kTimeout = 120s;
 
 // One thread's share of the stub workers and servers.
-class StubGroup final : private TransportHandler {
+class StubGroup final : private net::TransportHandler {
  public:
   StubGroup(const std::string& coordinator, uint32_t group_index)
-      : transport_(*TcpTransport::create(loop_, "")) {
+      : transport_(*net::TcpTransport::create(loop_, "")) {
     transport_->set_handler(this);
     for (uint32_t index = group_index; index < kServerCount + kWorkerCount; index += kThreadCount) {
-      const ConnectionId connection = transport_->connect(coordinator, PeerRole::kCoordinator);
+      const net::ConnectionId connection =
+          transport_->connect(coordinator, net::PeerRole::kCoordinator);
       pb::Message message;
       if (index < kServerCount) {
         pb::ServerHello& hello = *message.mutable_server_hello();
@@ -62,15 +63,15 @@ class StubGroup final : private TransportHandler {
  private:
   struct Server {
     std::string name;
-    JobState state;
+    protocol::JobState state;
   };
   struct Worker {
     uint64_t map_version = 0;
     pb::WorkerReport report;
   };
 
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override {
-    const pb::Message message = *decode_message(frame, role);
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override {
+    const pb::Message message = *protocol::decode_message(frame, role);
     if (message.has_log_update()) return follow_log(servers_.at(connection), message.log_update());
     Worker& worker = workers_.at(connection);
     if (message.has_worker_welcome()) {
@@ -88,18 +89,18 @@ class StubGroup final : private TransportHandler {
     }
   }
 
-  void handle_close(ConnectionId /*connection*/, const Status& reason) override {
+  void handle_close(net::ConnectionId /*connection*/, const Status& reason) override {
     fmt::print(stderr, "the coordinator closed a connection: {}\n", reason.message());
   }
 
   static void follow_log(Server& server, const pb::LogUpdate& update) {
-    if (update.has_snapshot()) server.state = *JobState::restore(update.snapshot());
+    if (update.has_snapshot()) server.state = *protocol::JobState::restore(update.snapshot());
     for (const std::string& batch : update.batches()) {
       SPOTPS_CHECK(server.state.apply_batch(batch).ok());
     }
   }
 
-  void run_attempt(ConnectionId connection, Worker& worker, AttemptId attempt_id) {
+  void run_attempt(net::ConnectionId connection, Worker& worker, protocol::AttemptId attempt_id) {
     pb::WorkerReport::Attempt& attempt = *worker.report.add_attempts();
     attempt.set_attempt_id(attempt_id);
     for (const pb::AttemptPhase phase : {pb::ATTEMPT_COMPUTING, pb::ATTEMPT_PUSHING}) {
@@ -113,7 +114,7 @@ class StubGroup final : private TransportHandler {
     send(connection, message);
   }
 
-  void send_worker_report(ConnectionId connection, Worker& worker) {
+  void send_worker_report(net::ConnectionId connection, Worker& worker) {
     worker.report.set_sequence(worker.report.sequence() + 1);
     worker.report.set_map_version(worker.map_version);
     pb::Message message;
@@ -121,7 +122,7 @@ class StubGroup final : private TransportHandler {
     send(connection, message);
   }
 
-  void send_server_report(ConnectionId connection, const Server& server) {
+  void send_server_report(net::ConnectionId connection, const Server& server) {
     pb::Message message;
     pb::ServerReport& report = *message.mutable_server_report();
     for (const auto& entry : server.state.get_shard_map().servers()) {
@@ -140,15 +141,15 @@ class StubGroup final : private TransportHandler {
     for (auto& [connection, worker] : workers_) send_worker_report(connection, worker);
   }
 
-  void send(ConnectionId connection, pb::Message& message) {
+  void send(net::ConnectionId connection, pb::Message& message) {
     message.set_job_id(kJobId);
-    send_message(*transport_, connection, message);
+    protocol::send_message(*transport_, connection, message);
   }
 
-  EventLoop loop_;
-  std::unique_ptr<TcpTransport> transport_;
-  std::map<ConnectionId, Server> servers_;
-  std::map<ConnectionId, Worker> workers_;
+  net::EventLoop loop_;
+  std::unique_ptr<net::TcpTransport> transport_;
+  std::map<net::ConnectionId, Server> servers_;
+  std::map<net::ConnectionId, Worker> workers_;
   uint64_t heartbeat_count_ = 0;
   std::atomic<uint64_t> acknowledged_count_ = 0;
   std::thread thread_;
@@ -170,7 +171,7 @@ pb::Message make_submit_request() {
 }
 
 Status measure_commit_rate(std::vector<std::string> coordinators) {
-  ASSIGN_OR_RETURN(const auto client, OperatorClient::create({std::move(coordinators)}));
+  ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create({std::move(coordinators)}));
   RETURN_IF_ERROR(
       client->call_coordinator(make_submit_request(), pb::Message::kJobReply, kTimeout).status());
   ASSIGN_OR_RETURN(pb::JobStatus status, client->fetch_status(false, kTimeout));
@@ -187,7 +188,7 @@ Status measure_commit_rate(std::vector<std::string> coordinators) {
     acknowledged_count = 0;
     for (const StubGroup& group : groups) acknowledged_count += group.get_acknowledged_count();
   }
-  const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
+  const double seconds = base::to_seconds(std::chrono::steady_clock::now() - start_time);
   ASSIGN_OR_RETURN(status, client->fetch_status(false, kTimeout));
   if (acknowledged_count != kUnitCount || status.committed_unit_count() != kUnitCount) {
     return make_error(ErrorCode::kDataLoss, "{} units acknowledged and {} logged; expected {}",

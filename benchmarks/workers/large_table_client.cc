@@ -25,8 +25,8 @@ constexpr uint64_t kKeyMultiplier = 0x9e3779b97f4a7c15;
 // draw them uniformly. A unit takes one rank from each of its strata, so its keys are distinct.
 class KeyGenerator {
  public:
-  KeyGenerator(uint64_t key_count, size_t keys_per_unit, Clock fill_clock_count,
-               Clock zipf_clock_count)
+  KeyGenerator(uint64_t key_count, size_t keys_per_unit, protocol::Clock fill_clock_count,
+               protocol::Clock zipf_clock_count)
       : key_count_(key_count),
         first_zipf_clock_(fill_clock_count),
         first_uniform_clock_(fill_clock_count + zipf_clock_count) {
@@ -38,36 +38,36 @@ class KeyGenerator {
     }
   }
 
-  void generate_keys(Clock clock, uint64_t unit_index, std::span<uint64_t> keys) const {
+  void generate_keys(protocol::Clock clock, uint64_t unit_index, std::span<uint64_t> keys) const {
     const auto& bounds = clock < first_uniform_clock_ ? zipf_bounds_ : uniform_bounds_;
     for (size_t index = 0; index < keys.size(); ++index) {
       const uint64_t sequence = unit_index * keys.size() + index;
       const uint64_t width = bounds[index + 1] - bounds[index];
       const uint64_t rank = clock < first_zipf_clock_
                                 ? sequence % key_count_
-                                : bounds[index] + ((mix64(sequence) >> 32) * width >> 32);
+                                : bounds[index] + ((base::mix64(sequence) >> 32) * width >> 32);
       keys[index] = rank * kKeyMultiplier;
     }
   }
 
  private:
   uint64_t key_count_;
-  Clock first_zipf_clock_;
-  Clock first_uniform_clock_;
+  protocol::Clock first_zipf_clock_;
+  protocol::Clock first_uniform_clock_;
   std::vector<uint64_t> zipf_bounds_ = {0};
   std::vector<uint64_t> uniform_bounds_ = {0};
 };
 
 // Times an empty pull every millisecond. It needs no clock, so only a busy server can hold it.
-std::vector<Duration> probe_server(const ClusterAccess& access, const std::string& address,
-                                   uint64_t job_id) {
-  const auto client = *OperatorClient::create(access);
+std::vector<base::Duration> probe_server(const client::ClusterAccess& access,
+                                         const std::string& address, uint64_t job_id) {
+  const auto client = *client::OperatorClient::create(access);
   pb::Message request;
   request.set_job_id(job_id);
-  request.mutable_pull_request()->set_clock(kLoadClock);
-  std::vector<Duration> latencies;
+  request.mutable_pull_request()->set_clock(protocol::kLoadClock);
+  std::vector<base::Duration> latencies;
   for (uint64_t count = 1;; ++count) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
     if (!client->call_server(address, request, pb::Message::kPullReply, 60s).ok()) break;
     latencies.push_back(std::chrono::steady_clock::now() - start_time);
     if (count % 50 == 0) {
@@ -80,25 +80,26 @@ std::vector<Duration> probe_server(const ClusterAccess& access, const std::strin
 }
 
 Status run_probe(const std::string& coordinators) {
-  ClusterAccess access;
-  ASSIGN_OR_RETURN(access.coordinators, parse_address_list(coordinators));
-  ASSIGN_OR_RETURN(const auto client, OperatorClient::create(access));
+  client::ClusterAccess access;
+  ASSIGN_OR_RETURN(access.coordinators, net::parse_address_list(coordinators));
+  ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(access));
   pb::JobReply job;
   while (job.shard_map().shards().empty()) {
     RETURN_IF_ERROR(client->sleep_for(20ms));
     ASSIGN_OR_RETURN(job, client->fetch_job(0, 30s));
   }
-  std::vector<std::future<std::vector<Duration>>> probes;
+  std::vector<std::future<std::vector<base::Duration>>> probes;
   for (const auto& server : job.shard_map().servers()) {
     probes.push_back(std::async(std::launch::async, probe_server, access, server.address(),
                                 job.spec().job_id()));
   }
-  std::vector<Duration> latencies;
+  std::vector<base::Duration> latencies;
   for (auto& probe : probes) std::ranges::copy(probe.get(), std::back_inserter(latencies));
   SPOTPS_CHECK(!latencies.empty());
   std::ranges::sort(latencies);
   const auto get_percentile_ms = [&](double fraction) {
-    return 1e3 * to_seconds(latencies[static_cast<size_t>(fraction * (latencies.size() - 1))]);
+    return 1e3 *
+           base::to_seconds(latencies[static_cast<size_t>(fraction * (latencies.size() - 1))]);
   };
   fmt::print("{} probe pulls: p50 {:.2f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, max {:.1f} ms\n",
              latencies.size(), get_percentile_ms(0.5), get_percentile_ms(0.99),
@@ -112,11 +113,11 @@ Status run_client(const std::vector<std::string>& arguments) {
   const size_t keys_per_unit = std::stoul(arguments[2]);
   const KeyGenerator generator(std::stoul(arguments[1]), keys_per_unit, std::stol(arguments[3]),
                                std::stol(arguments[4]));
-  return run_pull_push_worker(keys_per_unit,
-                              [&](Clock clock, uint64_t unit_index, std::span<uint64_t> keys) {
-                                generator.generate_keys(clock, unit_index, keys);
-                                return Status();
-                              });
+  return run_pull_push_worker(
+      keys_per_unit, [&](protocol::Clock clock, uint64_t unit_index, std::span<uint64_t> keys) {
+        generator.generate_keys(clock, unit_index, keys);
+        return Status();
+      });
 }
 
 }  // namespace

@@ -9,7 +9,8 @@ namespace spotps {
 namespace {
 
 Status run_worker(const std::string& key_path, size_t key_count, uint32_t pipeline_depth) {
-  ASSIGN_OR_RETURN(const auto file, get_posix_file_system().open_file(key_path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const auto file,
+                   base::get_posix_file_system().open_file(key_path, base::OpenMode::kRead));
   ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
   const auto read_keys = [&](int64_t /*clock*/, uint64_t unit_index, std::span<uint64_t> keys) {
     return file->read_at(unit_index * keys.size_bytes() % file_bytes, std::as_writable_bytes(keys));

@@ -12,11 +12,11 @@
 
 namespace spotps {
 
-namespace internal {
+namespace client {
 struct PullState;
 struct PushState;
 struct UnitState;
-}  // namespace internal
+}  // namespace client
 
 // The limit on the keys and values of one pull, and of all updates of one unit.
 constexpr size_t kMaxRequestBytes = size_t{240} << 20;
@@ -47,9 +47,9 @@ class PendingPull {
 
  private:
   friend class Unit;
-  explicit PendingPull(std::shared_ptr<internal::PullState> state) : state_(std::move(state)) {}
+  explicit PendingPull(std::shared_ptr<client::PullState> state) : state_(std::move(state)) {}
 
-  std::shared_ptr<internal::PullState> state_;
+  std::shared_ptr<client::PullState> state_;
 };
 
 // A push in progress. The push continues if this handle is destroyed. Thread-safe.
@@ -63,9 +63,9 @@ class PendingPush {
 
  private:
   friend class Unit;
-  explicit PendingPush(std::shared_ptr<internal::PushState> state) : state_(std::move(state)) {}
+  explicit PendingPush(std::shared_ptr<client::PushState> state) : state_(std::move(state)) {}
 
-  std::shared_ptr<internal::PushState> state_;
+  std::shared_ptr<client::PushState> state_;
 };
 
 // One attempt at the work of (partition, clock). Not thread-safe, but different units may be used
@@ -141,9 +141,9 @@ class Unit {
 
  private:
   friend class Worker;
-  explicit Unit(std::unique_ptr<internal::UnitState> state);
+  explicit Unit(std::unique_ptr<client::UnitState> state);
 
-  std::unique_ptr<internal::UnitState> state_;
+  std::unique_ptr<client::UnitState> state_;
 };
 
 }  // namespace spotps

@@ -14,7 +14,7 @@
 
 namespace spotps {
 
-namespace internal {
+namespace client {
 class WorkerRuntime;
 }
 
@@ -93,11 +93,11 @@ class Worker {
   Status finish();
 
  private:
-  explicit Worker(std::shared_ptr<internal::WorkerRuntime> runtime);
+  explicit Worker(std::shared_ptr<client::WorkerRuntime> runtime);
 
   std::optional<Unit> take_unit(bool is_blocking);
 
-  std::shared_ptr<internal::WorkerRuntime> runtime_;
+  std::shared_ptr<client::WorkerRuntime> runtime_;
 };
 
 }  // namespace spotps

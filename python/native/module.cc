@@ -184,7 +184,7 @@ void bind_worker(py::module_& module) {
 }
 
 void verify_model(const std::string& directory) {
-  raise_if_error(call_without_gil([&] { return StoredModel::open(directory).status(); }));
+  raise_if_error(call_without_gil([&] { return models::StoredModel::open(directory).status(); }));
 }
 
 }  // namespace

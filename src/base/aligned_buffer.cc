@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 AlignedBuffer::AlignedBuffer(size_t size) : size_(size) {
   const size_t alignment = size >= kHugePageBytes ? kHugePageBytes : kPageBytes;
@@ -16,4 +16,4 @@ AlignedBuffer::AlignedBuffer(size_t size) : size_(size) {
   if (alignment == kHugePageBytes) ::madvise(data(), capacity, MADV_HUGEPAGE);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

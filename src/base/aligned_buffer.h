@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-namespace spotps {
+namespace spotps::base {
 
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
@@ -39,4 +39,4 @@ inline AlignedBuffer allocate_for_random_access(size_t size) {
   return AlignedBuffer(size >= kMaxSmallPageBytes ? round_up(size, kHugePageBytes) : size);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

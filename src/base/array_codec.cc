@@ -7,7 +7,7 @@
 #include "base/scalar_bytes.h"
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 constexpr int kCompressionLevel = 1;
@@ -82,4 +82,4 @@ template bool ArrayDecoder::take_array(std::string_view&, size_t, std::vector<ui
 template bool ArrayDecoder::take_array(std::string_view&, size_t, std::vector<uint64_t>&);
 template bool ArrayDecoder::take_array(std::string_view&, size_t, std::vector<float>&);
 
-}  // namespace spotps
+}  // namespace spotps::base

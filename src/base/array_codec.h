@@ -13,7 +13,7 @@
 // element. Planes have very different entropies, so each is a zstd frame of its own.
 //
 // array = u8 plane count, (u32 frame size, frame)...; the omitted high planes are zero.
-namespace spotps {
+namespace spotps::base {
 
 // T is uint32_t, uint64_t or float.
 class ArrayEncoder {
@@ -39,4 +39,4 @@ class ArrayDecoder {
   std::vector<uint8_t> planes_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

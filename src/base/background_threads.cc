@@ -6,7 +6,7 @@
 #include <atomic>
 #include <memory>
 
-namespace spotps {
+namespace spotps::base {
 
 int get_cpu_count() {
   cpu_set_t cpus;
@@ -74,4 +74,4 @@ void BackgroundThreads::run_tasks() {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

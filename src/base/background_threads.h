@@ -8,7 +8,7 @@
 
 #include "base/executor.h"
 
-namespace spotps {
+namespace spotps::base {
 
 // Returns the number of CPUs that this process may run on.
 int get_cpu_count();
@@ -43,4 +43,4 @@ class BackgroundThreads {
   bool is_shut_down_ = false;
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -3,7 +3,7 @@
 #include <bit>
 #include <cstdint>
 
-namespace spotps {
+namespace spotps::base {
 
 // Rounds to nearest, ties to even. Requires a finite value.
 constexpr uint16_t encode_bfloat16(float value) {
@@ -15,4 +15,4 @@ constexpr float decode_bfloat16(uint16_t bits) {
   return std::bit_cast<float>(static_cast<uint32_t>(bits) << 16);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <cstring>
 
-namespace spotps {
+namespace spotps::base {
 
 // For each mask of 8 bits, the positions of its set bits in ascending order, one per byte.
 inline constexpr auto kBitPositions = [] {
@@ -24,4 +24,4 @@ inline constexpr auto kBitPositions = [] {
   return word * 0x0102040810204080 >> 56;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

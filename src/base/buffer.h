@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-namespace spotps {
+namespace spotps::base {
 
 // A reference-counted byte range. Copies and slices share the storage, so a buffer must not be
 // modified once it is shared.
@@ -45,4 +45,4 @@ class Buffer {
   size_t size_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -19,7 +19,7 @@
 #include "base/environment.h"
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 constexpr int kExecFailureStatus = 127;
@@ -135,4 +135,4 @@ std::string read_log_tail(const std::string& log_path) {
   return fmt::format("{} ends with:\n{}", log_path, fmt::join(lines, "\n"));
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

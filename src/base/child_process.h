@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 using Environment = std::map<std::string, std::string>;
 
@@ -35,4 +35,4 @@ bool is_killed_externally(int wait_status);
 // Returns the last lines of a log, indented, for an error message.
 std::string read_log_tail(const std::string& log_path);
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -2,7 +2,7 @@
 
 #include <dlfcn.h>
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 constexpr const char* kLibraryName = "libcurl.so.4";
@@ -55,4 +55,4 @@ CurlHeaderList make_curl_header_list(std::span<const std::string> headers) {
   return list;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

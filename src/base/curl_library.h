@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 #define SPOTPS_FOR_EACH_CURL_FUNCTION(APPLY) \
   APPLY(easy_cleanup)                        \
@@ -55,4 +55,4 @@ using CurlHeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all
 CurlHandle make_curl_handle();
 CurlHeaderList make_curl_header_list(std::span<const std::string> headers);
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -6,7 +6,7 @@
 
 #include <thread>
 
-namespace spotps {
+namespace spotps::base {
 
 Result<DirectoryLock> DirectoryLock::acquire(const std::string& directory, Duration timeout) {
   DirectoryLock lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -27,4 +27,4 @@ DirectoryLock::~DirectoryLock() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "base/executor.h"
 
-namespace spotps {
+namespace spotps::base {
 
 // An exclusive flock on a directory, which creates no file. After a fork it is held until both
 // processes have destroyed their copies or ended.
@@ -25,4 +25,4 @@ class DirectoryLock {
   int descriptor_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

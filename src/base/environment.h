@@ -4,7 +4,7 @@
 #include <initializer_list>
 #include <string>
 
-namespace spotps {
+namespace spotps::base {
 
 // Returns the value of the first variable in names that is set and not empty, or default_value.
 inline std::string get_environment_value(std::initializer_list<const char*> names,
@@ -16,4 +16,4 @@ inline std::string get_environment_value(std::initializer_list<const char*> name
   return default_value;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

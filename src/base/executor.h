@@ -6,7 +6,7 @@
 #include <chrono>
 #include <cstdint>
 
-namespace spotps {
+namespace spotps::base {
 
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
@@ -54,4 +54,4 @@ class Executor {
   }
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-namespace spotps {
+namespace spotps::base {
 
 Result<std::string> FileSystem::read_file(const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, open_file(path, OpenMode::kRead));
@@ -22,4 +22,4 @@ Status FileSystem::write_file_atomically(const std::string& path, std::string_vi
   return sync_directory(parent.empty() ? "." : parent);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -10,7 +10,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 // An open file. Calls block. Error messages name the path.
 class File {
@@ -77,4 +77,4 @@ class FileSystem {
 
 FileSystem& get_posix_file_system();
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 uint64_t hash_bytes(std::span<const std::byte> bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -25,4 +25,4 @@ void IncrementalHash::add_bytes(std::span<const std::byte> bytes) {
 
 uint64_t IncrementalHash::get_value() const { return XXH3_64bits_digest(state_.get()); }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -8,7 +8,7 @@
 
 struct XXH3_state_s;
 
-namespace spotps {
+namespace spotps::base {
 
 // One SplitMix64 step. A bijection on 64-bit integers.
 constexpr uint64_t mix64(uint64_t value) {
@@ -37,4 +37,4 @@ class IncrementalHash {
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <stop_token>
 
-namespace spotps {
+namespace spotps::base {
 
 // Blocks for duration and returns true, or returns false as soon as a stop is requested.
 inline bool sleep_unless_stopped(std::chrono::nanoseconds duration,
@@ -16,4 +16,4 @@ inline bool sleep_unless_stopped(std::chrono::nanoseconds duration,
                                                  [&] { return stop_token.stop_requested(); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 constexpr int kOutstandingTasksPerThread = 3;
@@ -90,4 +90,4 @@ Status run_parallel_tasks(uint64_t task_count, int thread_count,
                            });
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

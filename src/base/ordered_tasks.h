@@ -8,7 +8,7 @@
 #include "base/background_threads.h"
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::base {
 
 using Completion = absl::AnyInvocable<Status()>;
 
@@ -25,4 +25,4 @@ Status run_ordered_tasks(uint64_t task_count, int thread_count,
 Status run_parallel_tasks(uint64_t task_count, int thread_count,
                           absl::FunctionRef<Status(uint64_t)> run_task);
 
-}  // namespace spotps
+}  // namespace spotps::base

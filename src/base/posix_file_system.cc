@@ -9,7 +9,7 @@
 #include "base/background_threads.h"
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 Status convert_error(std::error_code error, std::string_view action, const std::string& path) {
@@ -173,4 +173,4 @@ FileSystem& get_posix_file_system() {
   return file_system;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

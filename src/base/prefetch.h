@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <span>
 
-namespace spotps {
+namespace spotps::base {
 
 constexpr size_t kCacheLineBytes = 64;
 
@@ -21,4 +21,4 @@ inline void prefetch_bytes(std::span<const std::byte> bytes, size_t max_bytes) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

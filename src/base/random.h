@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <random>
 
-namespace spotps {
+namespace spotps::base {
 
 // Returns 64 bits from the operating system. Code that runs in the simulation must use
 // Executor::generate_random instead.
@@ -12,4 +12,4 @@ inline uint64_t generate_system_random() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

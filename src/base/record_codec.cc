@@ -5,7 +5,7 @@
 #include "base/array_codec.h"
 #include "base/scalar_bytes.h"
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 size_t get_words_per_record(size_t record_bytes) {
@@ -61,4 +61,4 @@ std::optional<Buffer> decompress_records(std::string_view input, size_t record_b
   return records;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-namespace spotps {
+namespace spotps::base {
 
 template <typename T>
 void append_scalar(std::string& bytes, T value) {
@@ -20,4 +20,4 @@ bool take_scalar(std::string_view& bytes, T& value) {
   return true;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -9,7 +9,7 @@
 
 #include "base/prefetch.h"
 
-namespace spotps {
+namespace spotps::base {
 
 void copy_bypassing_cache(std::span<const std::byte> source, std::byte* target) {
   size_t offset = 0;
@@ -28,4 +28,4 @@ void copy_bypassing_cache(std::span<const std::byte> source, std::byte* target) 
   std::ranges::copy(source.subspan(offset), target + offset);
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace spotps {
+namespace spotps::base {
 
 std::string format_count(double count) {
   if (count < 999.5) return fmt::format("{:.0f}", count);
@@ -28,4 +28,4 @@ std::string escape_for_terminal(std::string text) {
   return text;
 }
 
-}  // namespace spotps
+}  // namespace spotps::base

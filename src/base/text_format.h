@@ -2,7 +2,7 @@
 
 #include <string>
 
-namespace spotps {
+namespace spotps::base {
 
 // Three significant digits: "950", "12.3k", "4.10M", "3.00G".
 std::string format_count(double count);
@@ -13,4 +13,4 @@ std::string format_seconds(double seconds);
 // Replaces control characters, so that a peer's text cannot drive the terminal.
 std::string escape_for_terminal(std::string text);
 
-}  // namespace spotps
+}  // namespace spotps::base

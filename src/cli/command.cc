@@ -1,6 +1,6 @@
 #include "cli/command.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([&command, action = std::move(action)] {
@@ -11,4 +11,4 @@ void set_command_action(CLI::App& command, std::function<Status()> action) {
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

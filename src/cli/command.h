@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Runs action when command is selected. An error is printed and makes the exit status 1.
 void set_command_action(CLI::App& command, std::function<Status()> action);
@@ -25,4 +25,4 @@ void add_export_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -7,7 +7,7 @@
 #include "base/environment.h"
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 constexpr const char* kConfigOption = "--config";
@@ -30,7 +30,7 @@ std::string parse_value(const std::string& text) {
 }
 
 Result<std::vector<Entry>> parse_file(const std::string& path) {
-  ASSIGN_OR_RETURN(std::string text, get_posix_file_system().read_file(path));
+  ASSIGN_OR_RETURN(std::string text, base::get_posix_file_system().read_file(path));
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   std::istringstream lines(text);
   std::vector<Entry> entries;
@@ -86,7 +86,7 @@ auto find_argument(const std::vector<std::string>& arguments, const std::string&
 // Returns the empty string if there is none.
 std::string find_configuration_path(const std::vector<std::string>& arguments) {
   const auto argument = find_argument(arguments, kConfigOption);
-  if (argument == arguments.end()) return get_environment_value({kConfigVariable});
+  if (argument == arguments.end()) return base::get_environment_value({kConfigVariable});
   if (*argument != kConfigOption) return argument->substr(argument->find('=') + 1);
   return argument + 1 == arguments.end() ? "" : argument[1];
 }
@@ -104,7 +104,8 @@ Result<std::vector<Entry>> select_entries(const CLI::App& app,
   for (const Entry& entry : entries) {
     RETURN_IF_ERROR(validate_entry(app, entry));
     const CLI::Option* option = commands.front()->get_option_no_throw(entry.option);
-    if (option == nullptr || !get_environment_value({option->get_envname().c_str()}).empty() ||
+    if (option == nullptr ||
+        !base::get_environment_value({option->get_envname().c_str()}).empty() ||
         find_argument(arguments, entry.option) != arguments.end()) {
       continue;
     }
@@ -144,4 +145,4 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -2,10 +2,10 @@
 
 #include <CLI/CLI.hpp>
 
-namespace spotps {
+namespace spotps::cli {
 
 // Adds --config (default: $SPOTPS_CONFIG) to every command of app, parses the command line with
 // that file's entries as defaults, runs the command, and returns the exit status.
 int run_command_line(CLI::App& app, int argc, char** argv);
 
-}  // namespace spotps
+}  // namespace spotps::cli

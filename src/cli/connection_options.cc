@@ -2,14 +2,14 @@
 
 #include "net/address.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   command
       .add_option_function<std::string>(
           "--coordinators",
           [&options](const std::string& text) {
-            auto addresses = parse_address_list(text);
+            auto addresses = net::parse_address_list(text);
             if (!addresses.ok()) {
               throw CLI::ValidationError("--coordinators", addresses.status().message());
             }
@@ -26,4 +26,4 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->envname("SPOTPS_CREDENTIALS");
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

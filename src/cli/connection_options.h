@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace spotps {
+namespace spotps::cli {
 
 // How a command reaches the cluster.
 struct ConnectionOptions {
@@ -16,4 +16,4 @@ struct ConnectionOptions {
 // (default: $SPOTPS_CREDENTIALS). options must outlive command.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 
-}  // namespace spotps
+}  // namespace spotps::cli

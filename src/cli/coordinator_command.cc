@@ -16,15 +16,15 @@
 #include "net/address.h"
 #include "net/certificates.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 using namespace std::chrono_literals;
 
 // The previous process may still be exiting.
-constexpr Duration kLockTimeout = 3s;
+constexpr base::Duration kLockTimeout = 3s;
 // Other users of an existing etcd may watch or read recent revisions.
-constexpr Duration kSharedHistoryRetention = 5min;
+constexpr base::Duration kSharedHistoryRetention = 5min;
 
 struct CoordinatorArguments {
   ConnectionOptions connection;
@@ -37,10 +37,10 @@ struct CoordinatorArguments {
   int etcd_restart_delay_ms = 0;
   std::string etcd_endpoints;
   std::string etcd_credentials_directory;
-  std::string etcd_key_prefix = CoordinatorOptions().key_prefix;
+  std::string etcd_key_prefix = coordinator::CoordinatorOptions().key_prefix;
 };
 
-Result<CoordinatorOptions> make_node_options(const CoordinatorArguments& arguments) {
+Result<coordinator::CoordinatorOptions> make_node_options(const CoordinatorArguments& arguments) {
   const std::vector<std::string>& addresses = arguments.connection.coordinator_addresses;
   const std::string& address = arguments.advertised_address.empty() ? arguments.listen_address
                                                                     : arguments.advertised_address;
@@ -50,39 +50,39 @@ Result<CoordinatorOptions> make_node_options(const CoordinatorArguments& argumen
                       "(--advertise, or else --listen) once",
                       fmt::join(addresses, ","), address);
   }
-  return CoordinatorOptions{.address = address,
-                            .coordinator_addresses = addresses,
-                            .key_prefix = arguments.etcd_key_prefix};
+  return coordinator::CoordinatorOptions{.address = address,
+                                         .coordinator_addresses = addresses,
+                                         .key_prefix = arguments.etcd_key_prefix};
 }
 
 Status check_loopback(const std::vector<std::string>& addresses, std::string_view missing_option) {
   for (const std::string& address : addresses) {
-    if (is_loopback_host(parse_address(address)->host)) continue;
+    if (net::is_loopback_host(net::parse_address(address)->host)) continue;
     return make_error(ErrorCode::kPermissionDenied,
                       "{} is not a loopback address, so it requires {}", address, missing_option);
   }
   return {};
 }
 
-Result<EtcdStoreOptions> make_existing_store_options(const CoordinatorArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto endpoints, parse_address_list(arguments.etcd_endpoints));
+Result<etcd::EtcdStoreOptions> make_existing_store_options(const CoordinatorArguments& arguments) {
+  ASSIGN_OR_RETURN(const auto endpoints, net::parse_address_list(arguments.etcd_endpoints));
   if (arguments.etcd_credentials_directory.empty()) {
     RETURN_IF_ERROR(check_loopback(endpoints, "--etcd-credentials"));
   }
-  return EtcdStoreOptions{
+  return etcd::EtcdStoreOptions{
       .endpoints = endpoints,
       .security = {arguments.etcd_credentials_directory, /*verifies_host_name=*/true},
       .history_retention = kSharedHistoryRetention};
 }
 
-EtcdStoreOptions make_own_store_options(const MemberOptions& member) {
+etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member) {
   std::vector<std::string> addresses = member.coordinator_addresses;
   std::rotate(addresses.begin(), std::ranges::find(addresses, member.address), addresses.end());
-  EtcdStoreOptions options{.security = member.security,
-                           .min_voter_count = std::min<int>(2, std::ssize(addresses)),
-                           .initial_voter_count = static_cast<int>(addresses.size())};
+  etcd::EtcdStoreOptions options{.security = member.security,
+                                 .min_voter_count = std::min<int>(2, std::ssize(addresses)),
+                                 .initial_voter_count = static_cast<int>(addresses.size())};
   for (const std::string& address : addresses) {
-    options.endpoints.push_back(derive_address(address, MemberPort::kEtcdClient));
+    options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));
   }
   return options;
 }
@@ -100,15 +100,15 @@ Status validate_member_arguments(const CoordinatorArguments& arguments) {
   if (arguments.connection.credentials_directory.empty()) {
     RETURN_IF_ERROR(check_loopback(addresses, "--credentials"));
   }
-  RETURN_IF_ERROR(validate_member_addresses({arguments.listen_address}));
-  return validate_member_addresses(addresses);
+  RETURN_IF_ERROR(etcd::validate_member_addresses({arguments.listen_address}));
+  return etcd::validate_member_addresses(addresses);
 }
 
 // Also issues the member's certificate.
-Result<MemberOptions> prepare_member(const CoordinatorArguments& arguments,
-                                     const CoordinatorOptions& node_options) {
-  ASSIGN_OR_RETURN(const std::string executable, find_etcd_executable());
-  MemberOptions options{
+Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments,
+                                           const coordinator::CoordinatorOptions& node_options) {
+  ASSIGN_OR_RETURN(const std::string executable, etcd::find_etcd_executable());
+  etcd::MemberOptions options{
       .executable = executable,
       .address = node_options.address,
       .listen_address = arguments.listen_address,
@@ -121,9 +121,9 @@ Result<MemberOptions> prepare_member(const CoordinatorArguments& arguments,
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
     options.security.credentials_directory = arguments.data_directory + "/etcd-credentials";
-    RETURN_IF_ERROR(issue_etcd_credentials(arguments.connection.credentials_directory,
-                                           {parse_address(options.address)->host},
-                                           options.security.credentials_directory));
+    RETURN_IF_ERROR(net::issue_etcd_credentials(arguments.connection.credentials_directory,
+                                                {net::parse_address(options.address)->host},
+                                                options.security.credentials_directory));
   }
   return options;
 }
@@ -135,20 +135,20 @@ class CoordinatorProcess {
   ~CoordinatorProcess() { loop_.shut_down(); }
 
   Status run() {
-    ASSIGN_OR_RETURN(const CoordinatorOptions options, make_node_options(arguments_));
+    ASSIGN_OR_RETURN(const coordinator::CoordinatorOptions options, make_node_options(arguments_));
     ASSIGN_OR_RETURN(transport_,
-                     TcpTransport::create(loop_, arguments_.connection.credentials_directory));
+                     net::TcpTransport::create(loop_, arguments_.connection.credentials_directory));
     RETURN_IF_ERROR(transport_->listen(arguments_.listen_address).status());
     ASSIGN_OR_RETURN(const auto dashboard,
                      start_optional_dashboard(arguments_.dashboard_address,
                                               {options.coordinator_addresses,
                                                arguments_.connection.credentials_directory}));
-    ASSIGN_OR_RETURN(EtcdStoreOptions store_options, arguments_.etcd_endpoints.empty()
-                                                         ? start_member(options)
-                                                         : make_existing_store_options(arguments_));
-    store_ = make_etcd_store(std::move(store_options), loop_);
-    node_ = std::make_unique<CoordinatorNode>(options, loop_, *transport_, *store_,
-                                              [this](Status status) { stop(std::move(status)); });
+    ASSIGN_OR_RETURN(etcd::EtcdStoreOptions store_options,
+                     arguments_.etcd_endpoints.empty() ? start_member(options)
+                                                       : make_existing_store_options(arguments_));
+    store_ = etcd::make_etcd_store(std::move(store_options), loop_);
+    node_ = std::make_unique<coordinator::CoordinatorNode>(
+        options, loop_, *transport_, *store_, [this](Status status) { stop(std::move(status)); });
     loop_.handle_signals({SIGINT, SIGTERM}, [this](int) { stop({}); });
     spdlog::info("coordinator {} listens on {}", options.address, arguments_.listen_address);
     node_->start();
@@ -157,17 +157,18 @@ class CoordinatorProcess {
   }
 
  private:
-  Result<EtcdStoreOptions> start_member(const CoordinatorOptions& node_options) {
+  Result<etcd::EtcdStoreOptions> start_member(const coordinator::CoordinatorOptions& node_options) {
     RETURN_IF_ERROR(validate_member_arguments(arguments_));
-    RETURN_IF_ERROR(get_posix_file_system().create_directories(arguments_.data_directory));
-    ASSIGN_OR_RETURN(auto lock, DirectoryLock::acquire(arguments_.data_directory, kLockTimeout));
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(arguments_.data_directory));
+    ASSIGN_OR_RETURN(auto lock,
+                     base::DirectoryLock::acquire(arguments_.data_directory, kLockTimeout));
     lock_.emplace(std::move(lock));
-    ASSIGN_OR_RETURN(const MemberOptions options, prepare_member(arguments_, node_options));
+    ASSIGN_OR_RETURN(const etcd::MemberOptions options, prepare_member(arguments_, node_options));
     const auto on_failure = [this](const Status& error) {
       loop_.post([this, error] { stop(error); });
     };
     ASSIGN_OR_RETURN(supervisor_,
-                     MemberSupervisor::start(
+                     etcd::MemberSupervisor::start(
                          options, loop_, arguments_.connection.credentials_directory, on_failure));
     return make_own_store_options(options);
   }
@@ -179,12 +180,12 @@ class CoordinatorProcess {
 
   const CoordinatorArguments& arguments_;
   Status exit_status_;
-  std::optional<DirectoryLock> lock_;
-  EventLoop loop_;
-  std::unique_ptr<TcpTransport> transport_;
-  std::unique_ptr<MemberSupervisor> supervisor_;
-  std::unique_ptr<KeyValueStore> store_;
-  std::unique_ptr<CoordinatorNode> node_;
+  std::optional<base::DirectoryLock> lock_;
+  net::EventLoop loop_;
+  std::unique_ptr<net::TcpTransport> transport_;
+  std::unique_ptr<etcd::MemberSupervisor> supervisor_;
+  std::unique_ptr<etcd::KeyValueStore> store_;
+  std::unique_ptr<coordinator::CoordinatorNode> node_;
 };
 
 void add_etcd_options(CLI::App& command, CoordinatorArguments& arguments) {
@@ -245,4 +246,4 @@ void add_coordinator_command(CLI::App& app) {
   set_command_action(command, [arguments] { return CoordinatorProcess(*arguments).run(); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -4,7 +4,7 @@
 
 #include "net/address.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 bool is_disabled(const std::string& listen_address) {
@@ -23,16 +23,16 @@ void add_dashboard_option(CLI::App& command, std::string& listen_address) {
 
 Status validate_dashboard_address(const std::string& listen_address) {
   if (is_disabled(listen_address)) return {};
-  const Status error = parse_address(listen_address).status();
+  const Status error = net::parse_address(listen_address).status();
   return error.ok() ? error : make_error(error.code(), "--dashboard: {}", error.message());
 }
 
-Result<std::unique_ptr<Dashboard>> start_optional_dashboard(const std::string& listen_address,
-                                                            const ClusterAccess& cluster) {
+Result<std::unique_ptr<dashboard::Dashboard>> start_optional_dashboard(
+    const std::string& listen_address, const client::ClusterAccess& cluster) {
   if (is_disabled(listen_address)) return nullptr;
-  ASSIGN_OR_RETURN(auto dashboard, Dashboard::start(listen_address, cluster));
+  ASSIGN_OR_RETURN(auto dashboard, dashboard::Dashboard::start(listen_address, cluster));
   spdlog::info("dashboard: {}", dashboard->get_url());
   return dashboard;
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -6,7 +6,7 @@
 
 #include "dashboard/dashboard.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Adds --dashboard. listen_address must outlive command.
 void add_dashboard_option(CLI::App& command, std::string& listen_address);
@@ -15,7 +15,7 @@ void add_dashboard_option(CLI::App& command, std::string& listen_address);
 Status validate_dashboard_address(const std::string& listen_address);
 
 // Starts the dashboard and logs its URL. Returns null if listen_address is empty or "off".
-Result<std::unique_ptr<Dashboard>> start_optional_dashboard(const std::string& listen_address,
-                                                            const ClusterAccess& cluster);
+Result<std::unique_ptr<dashboard::Dashboard>> start_optional_dashboard(
+    const std::string& listen_address, const client::ClusterAccess& cluster);
 
-}  // namespace spotps
+}  // namespace spotps::cli

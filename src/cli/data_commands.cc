@@ -13,7 +13,7 @@
 #include "data/synthetic/text_export.h"
 #include "object_store/local_files.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 struct GenerateOptions {
@@ -24,11 +24,11 @@ struct GenerateOptions {
 };
 
 struct ConvertOptions {
-  InputOptions input;
+  data::InputOptions input;
   std::string output_path;
 };
 
-void add_synthetic_option(CLI::App& command, const SyntheticParameter& parameter,
+void add_synthetic_option(CLI::App& command, const data::SyntheticParameter& parameter,
                           std::map<std::string, std::string>& values) {
   const std::string option_name = "--" + absl::StrReplaceAll(parameter.name, {{"_", "-"}});
   const auto store = [&values, &parameter](const std::string& text) {
@@ -47,18 +47,18 @@ void add_synthetic_option(CLI::App& command, const SyntheticParameter& parameter
 }
 
 Status run_generate(const GenerateOptions& options) {
-  ASSIGN_OR_RETURN(const pb::SyntheticSpec spec, make_synthetic_spec(options.parameters));
+  ASSIGN_OR_RETURN(const pb::SyntheticSpec spec, data::make_synthetic_spec(options.parameters));
   const pb::InputFormat format =
       options.format_name.empty() ? pb::FORMAT_DETECT : get_input_formats().at(options.format_name);
-  return export_synthetic_text(spec, format, options.output_path, options.file_count);
+  return data::export_synthetic_text(spec, format, options.output_path, options.file_count);
 }
 
 Status check_output_is_not_input(const ConvertOptions& options) {
   for (const std::string& location : options.input.locations) {
     // make_manifest reports the locations that cannot be listed.
-    const auto files = list_local_files(location);
+    const auto files = object_store::list_local_files(location);
     if (!files.ok()) continue;
-    for (const FileInfo& file : *files) {
+    for (const object_store::FileInfo& file : *files) {
       std::error_code error;
       if (!std::filesystem::equivalent(file.location, options.output_path, error)) continue;
       return make_error(ErrorCode::kInvalidArgument, "--output {} is one of the input files",
@@ -68,10 +68,11 @@ Status check_output_is_not_input(const ConvertOptions& options) {
   return {};
 }
 
-Result<RowCounts> convert_to_path(const ConvertOptions& options,
-                                  const std::string& scratch_directory) {
-  ASSIGN_OR_RETURN(const pb::Manifest manifest, make_manifest(options.input, scratch_directory));
-  return convert_input(manifest, options.output_path);
+Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
+                                        const std::string& scratch_directory) {
+  ASSIGN_OR_RETURN(const pb::Manifest manifest,
+                   data::make_manifest(options.input, scratch_directory));
+  return data::convert_input(manifest, options.output_path);
 }
 
 Status run_convert(const ConvertOptions& options) {
@@ -79,8 +80,8 @@ Status run_convert(const ConvertOptions& options) {
   const std::string scratch_directory =
       std::filesystem::path(options.output_path)
           .replace_filename(fmt::format(".convert.{}.tmp", ::getpid()));
-  const Result<RowCounts> counts = convert_to_path(options, scratch_directory);
-  Status removal_status = get_posix_file_system().remove_path(scratch_directory);
+  const Result<data::RowCounts> counts = convert_to_path(options, scratch_directory);
+  Status removal_status = base::get_posix_file_system().remove_path(scratch_directory);
   RETURN_IF_ERROR(counts.status());
   fmt::print(stderr, "wrote {} rows to {}; skipped {} malformed rows\n", counts->row_count,
              options.output_path, counts->bad_row_count);
@@ -102,7 +103,7 @@ void add_generate_command(CLI::App& app) {
       .add_option("--format", options->format_name,
                   "Text format (default: criteo if it can represent the rows, else libsvm)")
       ->check(CLI::IsMember({"criteo", "libsvm", "csv"}));
-  for (const SyntheticParameter& parameter : get_synthetic_parameters()) {
+  for (const data::SyntheticParameter& parameter : data::get_synthetic_parameters()) {
     add_synthetic_option(command, parameter, options->parameters);
   }
   set_command_action(command, [options] { return run_generate(*options); });
@@ -120,4 +121,4 @@ void add_convert_command(CLI::App& app) {
   set_command_action(command, [options] { return run_convert(*options); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -1,17 +1,17 @@
 #include "cli/command.h"
 #include "net/certificates.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 struct InitArguments {
   std::string output_directory;
-  int valid_day_count = kDefaultValidDayCount;
+  int valid_day_count = net::kDefaultValidDayCount;
 };
 
 Status run_init(const InitArguments& arguments) {
   RETURN_IF_ERROR(
-      create_cluster_credentials(arguments.output_directory, arguments.valid_day_count));
+      net::create_cluster_credentials(arguments.output_directory, arguments.valid_day_count));
   fmt::print(stderr,
              "Created {}/{{coordinator,server,worker,operator}}, valid for {} days.\n"
              "Copy to each machine only its roles' directories, and pass them as --credentials.\n",
@@ -33,4 +33,4 @@ void add_init_command(CLI::App& app) {
   set_command_action(command, [arguments] { return run_init(*arguments); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

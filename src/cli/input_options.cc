@@ -2,7 +2,7 @@
 
 #include <limits>
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 constexpr const char* kGroup = "Input";
@@ -58,7 +58,7 @@ const std::map<std::string, pb::InputFormat>& get_input_formats() {
   return kFormats;
 }
 
-CLI::Option* add_input_options(CLI::App& command, InputOptions& options) {
+CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
   CLI::Option* data_option =
       command
           .add_option("--data", options.locations,
@@ -84,4 +84,4 @@ CLI::Option* add_input_options(CLI::App& command, InputOptions& options) {
   return data_option;
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

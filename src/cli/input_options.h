@@ -6,13 +6,13 @@
 
 #include "data/manifest.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Returns the formats by their names on the command line.
 const std::map<std::string, pb::InputFormat>& get_input_formats();
 
 // Adds --data, --format, --max-bad-rows and the CSV options to command. options must outlive the
 // parsing. Returns the --data option, which is not required by default.
-CLI::Option* add_input_options(CLI::App& command, InputOptions& options);
+CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options);
 
-}  // namespace spotps
+}  // namespace spotps::cli

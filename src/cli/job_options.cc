@@ -4,7 +4,7 @@
 
 #include "cli/input_options.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 // Adds options to one group of the help text.
@@ -31,7 +31,7 @@ class OptionGroup {
   std::string name_;
 };
 
-void add_model_options(OptionGroup group, JobOptions& options) {
+void add_model_options(OptionGroup group, submit::JobOptions& options) {
   group.add("--model", options.model, "lr, fm, mf, integer or custom")->capture_default_str();
   group.add_count("--factors", options.factor_count, "fm, mf: factors per feature [16]");
   group.add_count("--epochs", options.epoch_count, "Passes over the input [1; mf: 20]");
@@ -56,7 +56,7 @@ void add_model_options(OptionGroup group, JobOptions& options) {
                   "integer without --data: updates per unit [1000]");
 }
 
-void add_schedule_options(OptionGroup group, JobOptions& options) {
+void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
   group.add_count("--workers", options.worker_count, "Workers in the fleet")->capture_default_str();
   group.add_count("--servers", options.server_count, "Servers at the start")->capture_default_str();
   group.add_count("--staleness", options.staleness_bound, "Staleness bound, in clocks")
@@ -79,10 +79,10 @@ void add_schedule_options(OptionGroup group, JobOptions& options) {
 
 }  // namespace
 
-void add_job_options(CLI::App& command, JobOptions& options) {
+void add_job_options(CLI::App& command, submit::JobOptions& options) {
   add_input_options(command, options.input);
   add_model_options({command, "Model"}, options);
   add_schedule_options({command, "Schedule"}, options);
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -4,10 +4,10 @@
 
 #include "submit/planning/plan_job.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Adds the input options, --model, --workers, --servers, --staleness, --policy, --compute-time-ms
 // and every other field of options. options must outlive command.
-void add_job_options(CLI::App& command, JobOptions& options);
+void add_job_options(CLI::App& command, submit::JobOptions& options);
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -28,19 +28,19 @@ int main(int argc, char** argv) {
   CLI::App app("A parameter server for training on spot machines.", "spotps");
   app.set_version_flag("--version", SPOTPS_VERSION);
   app.require_subcommand(1);
-  spotps::add_train_command(app);
-  spotps::add_worker_command(app);
-  spotps::add_coordinator_command(app);
-  spotps::add_init_command(app);
-  spotps::add_recover_command(app);
-  spotps::add_server_command(app);
-  spotps::add_submit_command(app);
-  spotps::add_status_command(app);
-  spotps::add_drain_server_command(app);
-  spotps::add_predict_command(app);
-  spotps::add_export_command(app);
-  spotps::add_generate_command(app);
-  spotps::add_convert_command(app);
+  spotps::cli::add_train_command(app);
+  spotps::cli::add_worker_command(app);
+  spotps::cli::add_coordinator_command(app);
+  spotps::cli::add_init_command(app);
+  spotps::cli::add_recover_command(app);
+  spotps::cli::add_server_command(app);
+  spotps::cli::add_submit_command(app);
+  spotps::cli::add_status_command(app);
+  spotps::cli::add_drain_server_command(app);
+  spotps::cli::add_predict_command(app);
+  spotps::cli::add_export_command(app);
+  spotps::cli::add_generate_command(app);
+  spotps::cli::add_convert_command(app);
 
-  return spotps::run_command_line(app, argc, argv);
+  return spotps::cli::run_command_line(app, argc, argv);
 }

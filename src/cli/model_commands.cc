@@ -9,12 +9,12 @@
 #include "models/store/model_input.h"
 #include "models/store/model_scorer.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 struct PredictOptions {
   std::string model_directory;
-  InputOptions input{.label_type = pb::LABEL_IGNORED};
+  data::InputOptions input{.label_type = pb::LABEL_IGNORED};
 };
 
 void add_model_option(CLI::App& command, std::string& model_directory) {
@@ -25,26 +25,27 @@ void add_model_option(CLI::App& command, std::string& model_directory) {
 
 // Returns an unpredictable path in $TMPDIR.
 std::string make_scratch_path() {
-  return fmt::format("{}/spotps-predict-{:016x}", get_environment_value({"TMPDIR"}, "/tmp"),
-                     generate_system_random());
+  return fmt::format("{}/spotps-predict-{:016x}", base::get_environment_value({"TMPDIR"}, "/tmp"),
+                     base::generate_system_random());
 }
 
 Status print_predictions(const PredictOptions& options) {
-  ASSIGN_OR_RETURN(const StoredModel model, StoredModel::open(options.model_directory));
-  RETURN_IF_ERROR(check_predictive(model.get_metadata()));
+  ASSIGN_OR_RETURN(const models::StoredModel model,
+                   models::StoredModel::open(options.model_directory));
+  RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
   const std::string scratch_directory = make_scratch_path();
   const absl::Cleanup remove_scratch_directory = [&] {
-    static_cast<void>(get_posix_file_system().remove_path(scratch_directory));
+    static_cast<void>(base::get_posix_file_system().remove_path(scratch_directory));
   };
-  ASSIGN_OR_RETURN(
-      const pb::Manifest manifest,
-      make_model_manifest(model.get_metadata().input_schema(), options.input, scratch_directory));
-  return ModelScorer(model).write_predictions(manifest, write_standard_output);
+  ASSIGN_OR_RETURN(const pb::Manifest manifest,
+                   models::make_model_manifest(model.get_metadata().input_schema(), options.input,
+                                               scratch_directory));
+  return models::ModelScorer(model).write_predictions(manifest, write_standard_output);
 }
 
 Status print_rows(const std::string& model_directory) {
-  ASSIGN_OR_RETURN(const StoredModel model, StoredModel::open(model_directory));
-  return export_tsv(model, write_standard_output);
+  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(model_directory));
+  return models::export_tsv(model, write_standard_output);
 }
 
 }  // namespace
@@ -71,4 +72,4 @@ void add_export_command(CLI::App& app) {
       command, [model_directory] { return exit_if_output_closed(print_rows(*model_directory)); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

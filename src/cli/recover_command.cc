@@ -6,13 +6,13 @@
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRecoveryTimeout = 60s;
-constexpr Duration kPollInterval = 200ms;
+constexpr base::Duration kRecoveryTimeout = 60s;
+constexpr base::Duration kPollInterval = 200ms;
 
 struct RecoverArguments {
   ConnectionOptions connection;
@@ -22,13 +22,13 @@ struct RecoverArguments {
 // Returns the coordinators that are not lost.
 Result<std::vector<std::string>> find_survivors(const RecoverArguments& arguments) {
   std::vector<std::string> survivors = arguments.connection.coordinator_addresses;
-  RETURN_IF_ERROR(validate_member_addresses(survivors));
+  RETURN_IF_ERROR(etcd::validate_member_addresses(survivors));
   for (const std::string& address : arguments.lost_addresses) {
     if (std::erase(survivors, address) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "--lost is {}; expected one of {}", address,
                         fmt::join(survivors, ", "));
     }
-    if (fetch_member_report(address, arguments.connection.credentials_directory).ok()) {
+    if (etcd::fetch_member_report(address, arguments.connection.credentials_directory).ok()) {
       return make_error(ErrorCode::kFailedPrecondition, "coordinator {} answers, so it is not lost",
                         address);
     }
@@ -46,7 +46,7 @@ Result<size_t> count_serving_members(const std::vector<std::string>& survivors,
   bool has_data = false;
   for (const std::string& address : survivors) {
     ASSIGN_OR_RETURN(const auto report,
-                     fetch_member_report(address, credentials_directory, request));
+                     etcd::fetch_member_report(address, credentials_directory, request));
     serving_count += report.has_leader();
     has_data |= report.has_log() || !report.is_stopped();
   }
@@ -66,12 +66,12 @@ Status run_recover(const RecoverArguments& arguments) {
   declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
                                                arguments.lost_addresses.end());
   RETURN_IF_ERROR(count_serving_members(survivors, credentials, declaration).status());
-  const TimePoint deadline = std::chrono::steady_clock::now() + kRecoveryTimeout;
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + kRecoveryTimeout;
   while (serving_count < survivors.size()) {
     if (std::chrono::steady_clock::now() > deadline) {
       return make_error(ErrorCode::kDeadlineExceeded,
                         "etcd has not recovered within {} s; the coordinators' logs say why",
-                        to_seconds(kRecoveryTimeout));
+                        base::to_seconds(kRecoveryTimeout));
     }
     std::this_thread::sleep_for(kPollInterval);
     ASSIGN_OR_RETURN(serving_count, count_serving_members(survivors, credentials, {}));
@@ -98,4 +98,4 @@ void add_recover_command(CLI::App& app) {
   set_command_action(command, [arguments] { return run_recover(*arguments); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

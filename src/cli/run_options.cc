@@ -1,6 +1,6 @@
 #include "cli/run_options.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 CLI::Validator make_number_validator(double min_value) {
   const auto describe_error = [min_value](const std::string& text) {
@@ -14,7 +14,7 @@ CLI::Validator make_number_validator(double min_value) {
   return {describe_error, ""};
 }
 
-void add_run_options(CLI::App& command, RunOptions& options) {
+void add_run_options(CLI::App& command, submit::RunOptions& options) {
   constexpr const char* kGroup = "Results";
   command
       .add_option("--output", options.output_directory,
@@ -50,4 +50,4 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   on_demand_price->needs(spot_price);
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

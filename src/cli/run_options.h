@@ -5,17 +5,17 @@
 #include "cli/connection_options.h"
 #include "submit/run_job.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Adds --output, --validation, --init-model, --spot-price and --on-demand-price. options must
 // outlive command. The caller sets options.cluster and options.stop_token.
-void add_run_options(CLI::App& command, RunOptions& options);
+void add_run_options(CLI::App& command, submit::RunOptions& options);
 
 // Accepts a number from min_value to 1e9. Unlike CLI::Range, it refuses NaN.
 CLI::Validator make_number_validator(double min_value);
 
-inline ClusterAccess get_cluster_access(const ConnectionOptions& connection) {
+inline client::ClusterAccess get_cluster_access(const ConnectionOptions& connection) {
   return {connection.coordinator_addresses, connection.credentials_directory};
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -12,53 +12,57 @@
 #include "net/threaded_transport.h"
 #include "server/server_node.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 // The previous process may still be exiting.
-constexpr Duration kLockTimeout = std::chrono::seconds(10);
+constexpr base::Duration kLockTimeout = std::chrono::seconds(10);
 
 struct ServerArguments {
   ConnectionOptions connection;
   std::string listen_address;
   int checkpoint_interval_ms = 0;
-  ServerOptions server;
+  server::ServerOptions server;
 };
 
 // Fills in the options that default to other values.
-Result<ServerOptions> complete_options(const ServerArguments& arguments, uint16_t bound_port) {
-  ServerOptions options = arguments.server;
+Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
+                                               uint16_t bound_port) {
+  server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
   options.coordinator_addresses = arguments.connection.coordinator_addresses;
-  ASSIGN_OR_RETURN(Address address, parse_address(options.address.empty() ? arguments.listen_address
-                                                                          : options.address));
+  ASSIGN_OR_RETURN(
+      net::Address address,
+      net::parse_address(options.address.empty() ? arguments.listen_address : options.address));
   if (address.host == "0.0.0.0" || address.host == "::") {
     return make_error(ErrorCode::kInvalidArgument,
                       "other machines cannot connect to {}; pass --advertise HOST:PORT",
-                      format_address(address));
+                      net::format_address(address));
   }
   if (address.port == 0) address.port = bound_port;
-  options.address = format_address(address);
+  options.address = net::format_address(address);
   if (options.name.empty()) options.name = options.address;
   if (options.machine.empty()) options.machine = asio::ip::host_name();
   return options;
 }
 
 Status run_server(const ServerArguments& arguments) {
-  FileSystem& file_system = get_posix_file_system();
+  base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& data_directory = arguments.server.data_directory;
   RETURN_IF_ERROR(file_system.create_directories(data_directory));
-  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(data_directory, kLockTimeout));
+  ASSIGN_OR_RETURN(const base::DirectoryLock lock,
+                   base::DirectoryLock::acquire(data_directory, kLockTimeout));
 
-  EventLoop loop;
+  net::EventLoop loop;
   ASSIGN_OR_RETURN(const auto transport,
-                   ThreadedTransport::create(loop, arguments.connection.credentials_directory,
-                                             arguments.listen_address));
-  ASSIGN_OR_RETURN(const ServerOptions options, complete_options(arguments, transport->get_port()));
+                   net::ThreadedTransport::create(loop, arguments.connection.credentials_directory,
+                                                  arguments.listen_address));
+  ASSIGN_OR_RETURN(const server::ServerOptions options,
+                   complete_options(arguments, transport->get_port()));
   spdlog::info("server {} listens on {}", options.name, options.address);
 
   Status exit_status;
-  ServerNode node(options, loop, *transport, file_system, [&](Status status) {
+  server::ServerNode node(options, loop, *transport, file_system, [&](Status status) {
     exit_status = std::move(status);
     loop.stop();
   });
@@ -98,7 +102,8 @@ void add_server_command(CLI::App& app) {
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
   add_checkpoint_interval_option(command, arguments->checkpoint_interval_ms);
-  arguments->server.thread_count = std::clamp(get_cpu_count() / 4, std::min(get_cpu_count(), 4), 8);
+  arguments->server.thread_count =
+      std::clamp(base::get_cpu_count() / 4, std::min(base::get_cpu_count(), 4), 8);
   command
       .add_option("--threads", arguments->server.thread_count,
                   "Threads that read and update rows (default: up to 4; up to 8 beyond 16 cores)")
@@ -106,4 +111,4 @@ void add_server_command(CLI::App& app) {
   set_command_action(command, [arguments] { return run_server(*arguments); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

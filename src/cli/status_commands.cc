@@ -10,16 +10,16 @@
 #include "client/job_status.h"
 #include "client/replica_check.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
-constexpr Duration kDrainPollInterval = std::chrono::milliseconds(200);
+constexpr base::Duration kDrainPollInterval = std::chrono::milliseconds(200);
 
 struct RequestOptions {
   ConnectionOptions connection;
   double timeout_seconds = 5;
 
-  Duration get_timeout() const { return from_seconds(timeout_seconds); }
+  base::Duration get_timeout() const { return base::from_seconds(timeout_seconds); }
 };
 
 struct StatusOptions : RequestOptions {
@@ -41,15 +41,15 @@ void add_request_options(CLI::App& command, RequestOptions& options) {
 }
 
 Status print_status(const StatusOptions& options) {
-  const ClusterAccess cluster = get_cluster_access(options.connection);
-  ASSIGN_OR_RETURN(const auto client, OperatorClient::create(cluster));
+  const client::ClusterAccess cluster = get_cluster_access(options.connection);
+  ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(cluster));
   ASSIGN_OR_RETURN(const pb::JobStatus status, client->fetch_status(true, options.get_timeout()));
-  Json json = convert_status_to_json(status);
+  protocol::Json json = client::convert_status_to_json(status);
   std::string text = format_status_text(status, options.lists_workers);
-  ReplicaComparison comparison;
+  client::ReplicaComparison comparison;
   if (options.compares_replicas) {
     ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, options.get_timeout()));
-    ASSIGN_OR_RETURN(comparison, compare_replicas(cluster, job, options.get_timeout()));
+    ASSIGN_OR_RETURN(comparison, client::compare_replicas(cluster, job, options.get_timeout()));
     json["replica_comparison"] = {{"matching_shard_count", comparison.matching_shard_count},
                                   {"differing_shards", comparison.differing_shards},
                                   {"uncompared_shards", comparison.uncompared_shards}};
@@ -57,14 +57,14 @@ Status print_status(const StatusOptions& options) {
                         comparison.matching_shard_count, comparison.differing_shards.size(),
                         comparison.uncompared_shards.size());
   }
-  RETURN_IF_ERROR(
-      exit_if_output_closed(write_standard_output(options.prints_json ? format_json(json) : text)));
+  RETURN_IF_ERROR(exit_if_output_closed(
+      write_standard_output(options.prints_json ? protocol::format_json(json) : text)));
   if (comparison.differing_shards.empty()) return {};
   return make_error(ErrorCode::kDataLoss, "the replicas of shards {} differ",
                     fmt::join(comparison.differing_shards, ", "));
 }
 
-Status wait_until_drained(OperatorClient& client, const DrainOptions& options) {
+Status wait_until_drained(client::OperatorClient& client, const DrainOptions& options) {
   for (int64_t logged_replica_count = -1;;) {
     ASSIGN_OR_RETURN(const pb::JobStatus status, client.fetch_status(false, options.get_timeout()));
     const auto server =
@@ -89,7 +89,7 @@ Status wait_until_drained(OperatorClient& client, const DrainOptions& options) {
 
 Status drain_server(const DrainOptions& options) {
   ASSIGN_OR_RETURN(const auto client,
-                   OperatorClient::create(get_cluster_access(options.connection)));
+                   client::OperatorClient::create(get_cluster_access(options.connection)));
   pb::Message request;
   request.mutable_drain_server_request()->set_name(options.server_name);
   RETURN_IF_ERROR(
@@ -122,4 +122,4 @@ void add_drain_server_command(CLI::App& app) {
   set_command_action(command, [options] { return drain_server(*options); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

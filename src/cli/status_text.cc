@@ -9,7 +9,7 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 constexpr size_t kMaxUnhealthyWorkerCount = 10;
@@ -29,21 +29,21 @@ std::string format_table(const Table& table) {
   std::string text;
   for (const auto& row : table) {
     for (size_t column = 0; column + 1 < row.size(); ++column) {
-      text += fmt::format("{:<{}}", escape_for_terminal(row[column]), widths[column] + 2);
+      text += fmt::format("{:<{}}", base::escape_for_terminal(row[column]), widths[column] + 2);
     }
-    text += escape_for_terminal(row.back()) + '\n';
+    text += base::escape_for_terminal(row.back()) + '\n';
   }
   return text;
 }
 
-std::string format_bytes(uint64_t byte_count) { return format_count(byte_count) + "B"; }
+std::string format_bytes(uint64_t byte_count) { return base::format_count(byte_count) + "B"; }
 
 void add_clock_rows(const pb::JobStatus& status, Table& table) {
   std::string progress =
       fmt::format("clock {} of {}, {} of {} units", status.min_clock(), status.clock_count(),
-                  status.committed_unit_count(), get_total_unit_count(status));
-  if (const auto seconds_left = estimate_seconds_left(status)) {
-    progress += fmt::format(", {} left", format_seconds(*seconds_left));
+                  status.committed_unit_count(), client::get_total_unit_count(status));
+  if (const auto seconds_left = client::estimate_seconds_left(status)) {
+    progress += fmt::format(", {} left", base::format_seconds(*seconds_left));
   }
   table.push_back({"Progress", progress});
   if (!status.wait_reason().empty()) table.push_back({"Waiting", status.wait_reason()});
@@ -59,7 +59,7 @@ void add_clock_rows(const pb::JobStatus& status, Table& table) {
     const std::string holder = unit.worker_name().empty()
                                    ? "not leased"
                                    : fmt::format("on {} for {}", unit.worker_name(),
-                                                 format_seconds(unit.leased_seconds()));
+                                                 base::format_seconds(unit.leased_seconds()));
     table.push_back(
         {index == 0 ? "Blocked by" : "",
          fmt::format("partition {}, clock {}: {}", unit.partition(), unit.clock(), holder)});
@@ -81,12 +81,12 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
   const pb::JobCounters& counters = status.counters();
   table.push_back(
       {"Job", fmt::format("{} ({}, staleness bound {}): {}", status.job_id(), status.model(),
-                          status.staleness_bound(), get_phase_name(status.phase()))});
+                          status.staleness_bound(), client::get_phase_name(status.phase()))});
   if (!status.failure_reason().empty()) table.push_back({"Failure", status.failure_reason()});
   add_clock_rows(status, table);
   table.push_back({"Throughput", fmt::format("{} examples/s, {} units/s; {} examples so far",
-                                             format_count(status.examples_per_second()),
-                                             format_count(status.units_per_second()),
+                                             base::format_count(status.examples_per_second()),
+                                             base::format_count(status.units_per_second()),
                                              status.totals().example_count())});
   if (status.recent_loss() != 0)
     table.push_back({"Loss", fmt::format("{:.5f}", status.recent_loss())});
@@ -100,7 +100,7 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
   table.push_back(
       {"Shards", fmt::format("{}, of which {} are under-replicated", status.shard_count(),
                              status.under_replicated_shard_count())});
-  if (const auto cost = compute_worker_cost(status)) {
+  if (const auto cost = client::compute_worker_cost(status)) {
     table.push_back(
         {"Cost", fmt::format("{:.2f} on spot, {:.2f} on demand, {:.2f} saved", cost->spot,
                              cost->on_demand, cost->on_demand - cost->spot)});
@@ -113,7 +113,7 @@ Table make_server_table(const pb::JobStatus& status) {
   for (const pb::ServerStatus& server : status.servers()) {
     table.push_back({server.name(), server.address(), server.machine(), server.state(),
                      fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
-                     std::to_string(server.applied_index()), format_count(server.row_count()),
+                     std::to_string(server.applied_index()), base::format_count(server.row_count()),
                      format_bytes(server.table_bytes()), format_bytes(server.staged_bytes())});
   }
   // Shorter names first, so that server-9 precedes server-10.
@@ -156,4 +156,4 @@ std::string format_status_text(const pb::JobStatus& status, bool lists_all_worke
   return text;
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -4,10 +4,10 @@
 
 #include "protocol/status.pb.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Formats a detailed status for a terminal. Unless lists_all_workers, it counts the workers by
 // state and lists only a few unhealthy ones.
 std::string format_status_text(const pb::JobStatus& status, bool lists_all_workers);
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -5,32 +5,32 @@
 #include "cli/job_options.h"
 #include "cli/run_options.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
-constexpr Duration kLockTimeout = std::chrono::milliseconds(500);
+constexpr base::Duration kLockTimeout = std::chrono::milliseconds(500);
 
 struct SubmitOptions {
   ConnectionOptions connection;
-  JobOptions job;
-  RunOptions run;
-  double outage_timeout_seconds = to_seconds(RunOptions().outage_timeout);
+  submit::JobOptions job;
+  submit::RunOptions run;
+  double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
 Status submit_job(const SubmitOptions& options) {
-  RunOptions run = options.run;
+  submit::RunOptions run = options.run;
   run.cluster = get_cluster_access(options.connection);
-  run.outage_timeout = from_seconds(options.outage_timeout_seconds);
-  RETURN_IF_ERROR(get_posix_file_system().create_directories(run.output_directory));
-  ASSIGN_OR_RETURN(const DirectoryLock lock,
-                   DirectoryLock::acquire(run.output_directory, kLockTimeout));
+  run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));
+  ASSIGN_OR_RETURN(const base::DirectoryLock lock,
+                   base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
   // A finished job needs no plan: run_job only completes or refuses it.
-  if (has_exported_model(run.output_directory)) return run_job(run, {});
+  if (submit::has_exported_model(run.output_directory)) return submit::run_job(run, {});
   const std::string scratch_directory = run.output_directory + "/converted-input";
-  ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(options.job, scratch_directory));
-  ASSIGN_OR_RETURN(spec, prepare_job(run, std::move(spec)));
-  RETURN_IF_ERROR(run_job(run, spec));
-  return get_posix_file_system().remove_path(scratch_directory);
+  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(options.job, scratch_directory));
+  ASSIGN_OR_RETURN(spec, submit::prepare_job(run, std::move(spec)));
+  RETURN_IF_ERROR(submit::run_job(run, spec));
+  return base::get_posix_file_system().remove_path(scratch_directory);
 }
 
 }  // namespace
@@ -50,4 +50,4 @@ void add_submit_command(CLI::App& app) {
   set_command_action(command, [options] { return submit_job(*options); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -5,7 +5,7 @@
 #include <cerrno>
 #include <csignal>
 
-namespace spotps {
+namespace spotps::cli {
 
 Status write_standard_output(std::string_view text) {
   while (!text.empty()) {
@@ -28,4 +28,4 @@ Status exit_if_output_closed(const Status& status) {
   return status;
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // Writes text to standard output, unbuffered. Returns kAborted if the reader has closed the pipe.
 Status write_standard_output(std::string_view text);
@@ -13,4 +13,4 @@ Status write_standard_output(std::string_view text);
 // returns status.
 Status exit_if_output_closed(const Status& status);
 
-}  // namespace spotps
+}  // namespace spotps::cli

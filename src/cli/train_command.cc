@@ -15,12 +15,12 @@
 #include "net/certificates.h"
 #include "submit/planning/job_settings.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 struct TrainArguments {
-  JobOptions job;
-  RunOptions run;
+  submit::JobOptions job;
+  submit::RunOptions run;
   LaunchOptions launch;
   std::string dashboard_address = "127.0.0.1:0";
 };
@@ -38,7 +38,7 @@ Status validate_arguments(const TrainArguments& arguments) {
   }
   if (arguments.run.output_directory.empty())
     return {ErrorCode::kInvalidArgument, "--output is empty"};
-  RETURN_IF_ERROR(validate_job_options(arguments.job).status());
+  RETURN_IF_ERROR(submit::validate_job_options(arguments.job).status());
   return validate_dashboard_address(arguments.dashboard_address);
 }
 
@@ -46,13 +46,13 @@ Status validate_arguments(const TrainArguments& arguments) {
 Status create_run_credentials(const LaunchOptions& launch) {
   if (!launch.uses_tls) return {};
   const std::string directory = get_credentials_directory(launch, "");
-  RETURN_IF_ERROR(get_posix_file_system().remove_path(directory));
-  return create_cluster_credentials(directory, kDefaultValidDayCount);
+  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
+  return net::create_cluster_credentials(directory, net::kDefaultValidDayCount);
 }
 
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const LaunchOptions& launch = arguments.launch;
-  RunOptions& run = arguments.run;
+  submit::RunOptions& run = arguments.run;
   RETURN_IF_ERROR(create_run_credentials(launch));
   ASSIGN_OR_RETURN(const auto cluster, LocalCluster::start(launch, state.output_lock));
   run.cluster = {get_coordinator_addresses(launch.layout),
@@ -70,7 +70,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
     progress.has_started = status.shard_count() > 0;
     progress.is_sealed = status.phase() == pb::PHASE_SEALED;
   };
-  const Status job_status = run_job(run, state.spec);
+  const Status job_status = submit::run_job(run, state.spec);
   progress.has_failed = !job_status.ok();
   if (job_status.ok()) state.is_resumable = false;
   // Deleting the files and ending the processes each take a while, so they overlap. The caller
@@ -85,10 +85,10 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
-  ASSIGN_OR_RETURN(const std::string etcd_path, find_etcd_executable());
-  arguments.launch.coordinator_environment = make_checked_etcd_environment(etcd_path);
+  ASSIGN_OR_RETURN(const std::string etcd_path, etcd::find_etcd_executable());
+  arguments.launch.coordinator_environment = etcd::make_checked_etcd_environment(etcd_path);
   std::error_code error;
-  RunOptions& run = arguments.run;
+  submit::RunOptions& run = arguments.run;
   run.output_directory = std::filesystem::weakly_canonical(
       std::filesystem::absolute(run.output_directory, error), error);
   if (error) return make_errno_error("resolve", "--output");
@@ -144,4 +144,4 @@ void add_train_command(CLI::App& app) {
   set_command_action(command, [arguments] { return run_train(*arguments); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -5,12 +5,12 @@
 #include "models/builtin_worker.h"
 #include "spotps/worker.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 struct WorkerArguments {
   ConnectionOptions connection;
-  WorkerOptions worker{.pipeline_depth = kBuiltinPipelineDepth};
+  WorkerOptions worker{.pipeline_depth = models::kBuiltinPipelineDepth};
   std::optional<uint32_t> compute_time_ms;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());
 };
@@ -24,7 +24,7 @@ Status run_worker(const WorkerArguments& arguments) {
     options.compute_time = std::chrono::milliseconds(*arguments.compute_time_ms);
   }
   Result<Worker> worker = Worker::connect(std::move(options));
-  if (worker.ok()) return run_builtin_worker(*worker);
+  if (worker.ok()) return models::run_builtin_worker(*worker);
   return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
 }
 
@@ -50,4 +50,4 @@ void add_worker_command(CLI::App& app) {
   set_command_action(command, [arguments] { return run_worker(*arguments); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

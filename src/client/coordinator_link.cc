@@ -7,10 +7,10 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::client {
 
-CoordinatorLink::CoordinatorLink(const WorkerSessionOptions& options, Executor& executor,
-                                 Transport& transport, Listener& listener)
+CoordinatorLink::CoordinatorLink(const WorkerSessionOptions& options, base::Executor& executor,
+                                 net::Transport& transport, Listener& listener)
     : options_(options), executor_(executor), transport_(transport), listener_(listener) {}
 
 void CoordinatorLink::start() {
@@ -31,21 +31,21 @@ void CoordinatorLink::stop() {
 void CoordinatorLink::send(pb::Message message) {
   if (session_.connection == 0) return;
   message.set_job_id(job_id_);
-  send_message(transport_, session_.connection, message);
+  protocol::send_message(transport_, session_.connection, message);
 }
 
 void CoordinatorLink::send_hello() { send(make_hello()); }
 
-bool CoordinatorLink::owns_connection(ConnectionId connection) const {
+bool CoordinatorLink::owns_connection(net::ConnectionId connection) const {
   return connection == session_.connection ||
          std::ranges::count(candidates_, connection, &Peer::connection) != 0;
 }
 
-void CoordinatorLink::handle_message(ConnectionId connection, const pb::Message& message) {
+void CoordinatorLink::handle_message(net::ConnectionId connection, const pb::Message& message) {
   denial_count_ = 0;
   if (message.has_not_leader()) return handle_not_leader(connection, message.not_leader());
   if (message.has_refusal()) {
-    return listener_.handle_link_failure(convert_refusal(message.refusal()));
+    return listener_.handle_link_failure(protocol::convert_refusal(message.refusal()));
   }
   if (job_id_ != 0 && message.job_id() != 0 && message.job_id() != job_id_) {
     return listener_.handle_link_failure(make_error(
@@ -71,7 +71,7 @@ void CoordinatorLink::handle_message(ConnectionId connection, const pb::Message&
   listener_.handle_coordinator_message(message);
 }
 
-void CoordinatorLink::handle_close(ConnectionId connection, const Status& reason) {
+void CoordinatorLink::handle_close(net::ConnectionId connection, const Status& reason) {
   const bool is_denial =
       reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kInvalidArgument;
   if (is_denial && ++denial_count_ >= options_.coordinators.size()) {
@@ -87,7 +87,7 @@ void CoordinatorLink::check_timeouts() {
   if (get_silence_duration() >= options_.coordinator_timeout) {
     return listener_.handle_link_failure(make_error(
         ErrorCode::kUnavailable, "no active coordinator at {} for {:.1f} s; last error: {}",
-        fmt::join(options_.coordinators, ","), to_seconds(get_silence_duration()),
+        fmt::join(options_.coordinators, ","), base::to_seconds(get_silence_duration()),
         last_failure_reason_));
   }
   expire_hellos();
@@ -95,14 +95,14 @@ void CoordinatorLink::check_timeouts() {
   schedule_hello();
 }
 
-void CoordinatorLink::skip_pause(Duration pause_duration) {
+void CoordinatorLink::skip_pause(base::Duration pause_duration) {
   last_contact_time_ = std::min(executor_.now(), last_contact_time_ + pause_duration);
   for (Peer& candidate : candidates_) {
     if (candidate.hello_time) candidate.hello_time = executor_.now();
   }
 }
 
-void CoordinatorLink::accept_candidate(ConnectionId connection) {
+void CoordinatorLink::accept_candidate(net::ConnectionId connection) {
   const Peer previous_session = std::exchange(session_, take_peer(connection));
   // Another unanswered hello could start a second session.
   std::erase_if(candidates_, [this](const Peer& candidate) {
@@ -128,9 +128,9 @@ void CoordinatorLink::expire_hellos() {
 void CoordinatorLink::connect_to_standbys() {
   if (!is_welcomed_) return;
   if (!standby_connect_time_) {
-    const Duration interval = options_.standby_connect_interval;
-    standby_connect_time_ =
-        executor_.now() + interval / 2 + Duration(executor_.generate_random() % interval.count());
+    const base::Duration interval = options_.standby_connect_interval;
+    standby_connect_time_ = executor_.now() + interval / 2 +
+                            base::Duration(executor_.generate_random() % interval.count());
   }
   if (executor_.now() < standby_connect_time_) return;
   standby_connect_time_.reset();
@@ -140,7 +140,7 @@ void CoordinatorLink::connect_to_standbys() {
   for (const std::string& address : options_.coordinators) {
     if (address != session_.address &&
         std::ranges::count(candidates_, address, &Peer::address) == 0) {
-      send_message(transport_, connect_candidate(address).connection, message);
+      protocol::send_message(transport_, connect_candidate(address).connection, message);
     }
   }
 }
@@ -156,7 +156,8 @@ bool CoordinatorLink::needs_hello() const {
 void CoordinatorLink::schedule_hello() {
   if (is_hello_scheduled_ || !needs_hello()) return;
   is_hello_scheduled_ = true;
-  const Duration outage_duration = hinted_address_.empty() ? get_silence_duration() : Duration(0);
+  const base::Duration outage_duration =
+      hinted_address_.empty() ? get_silence_duration() : base::Duration(0);
   executor_.post_after(compute_reconnect_delay(options_, outage_duration, executor_), [this] {
     is_hello_scheduled_ = false;
     if (needs_hello()) send_candidate_hello();
@@ -171,12 +172,12 @@ void CoordinatorLink::send_candidate_hello() {
   candidate.hello_time = executor_.now();
   pb::Message hello = make_hello();
   hello.mutable_worker_hello()->set_has_silent_session(address == session_.address);
-  send_message(transport_, candidate.connection, hello);
+  protocol::send_message(transport_, candidate.connection, hello);
 }
 
 CoordinatorLink::Peer& CoordinatorLink::connect_candidate(const std::string& address) {
   return candidates_.emplace_back(
-      Peer{transport_.connect(address, PeerRole::kCoordinator), address});
+      Peer{transport_.connect(address, net::PeerRole::kCoordinator), address});
 }
 
 bool CoordinatorLink::is_eligible(const std::string& address) const {
@@ -199,18 +200,18 @@ std::string CoordinatorLink::choose_address() {
 }
 
 // Requires owns_connection(connection).
-CoordinatorLink::Peer& CoordinatorLink::get_peer(ConnectionId connection) {
+CoordinatorLink::Peer& CoordinatorLink::get_peer(net::ConnectionId connection) {
   if (connection == session_.connection) return session_;
   return *std::ranges::find(candidates_, connection, &Peer::connection);
 }
 
-CoordinatorLink::Peer CoordinatorLink::take_peer(ConnectionId connection) {
+CoordinatorLink::Peer CoordinatorLink::take_peer(net::ConnectionId connection) {
   Peer peer = std::exchange(get_peer(connection), {});
   std::erase_if(candidates_, [](const Peer& candidate) { return candidate.connection == 0; });
   return peer;
 }
 
-void CoordinatorLink::drop_connection(ConnectionId connection, const std::string& reason) {
+void CoordinatorLink::drop_connection(net::ConnectionId connection, const std::string& reason) {
   const bool is_session = connection == session_.connection;
   last_failure_reason_ = take_peer(connection).address + ": " + reason;
   spdlog::debug("{} left coordinator {}", options_.name, last_failure_reason_);
@@ -221,7 +222,8 @@ void CoordinatorLink::drop_connection(ConnectionId connection, const std::string
   schedule_hello();
 }
 
-void CoordinatorLink::handle_not_leader(ConnectionId connection, const pb::NotLeader& not_leader) {
+void CoordinatorLink::handle_not_leader(net::ConnectionId connection,
+                                        const pb::NotLeader& not_leader) {
   constexpr const char* kReason = "not the active coordinator";
   // A standby's hint names the old coordinator until the takeover, and following it would waste a
   // hello_timeout. The rotation still reaches every configured address.
@@ -253,4 +255,4 @@ pb::Message CoordinatorLink::make_hello() const {
   return message;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -8,7 +8,7 @@
 #include "net/transport.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Keeps a worker connected to the active coordinator.
 //
@@ -29,8 +29,8 @@ class CoordinatorLink {
     virtual void handle_link_failure(Status error) = 0;
   };
 
-  CoordinatorLink(const WorkerSessionOptions& options, Executor& executor, Transport& transport,
-                  Listener& listener);
+  CoordinatorLink(const WorkerSessionOptions& options, base::Executor& executor,
+                  net::Transport& transport, Listener& listener);
 
   void start();
   void stop();
@@ -39,7 +39,7 @@ class CoordinatorLink {
   bool is_welcomed() const { return is_welcomed_; }
 
   // Returns the time since an active coordinator last sent a message.
-  Duration get_silence_duration() const { return executor_.now() - last_contact_time_; }
+  base::Duration get_silence_duration() const { return executor_.now() - last_contact_time_; }
 
   bool has_session_timed_out() const {
     return get_silence_duration() >= options_.connection_timeout;
@@ -49,22 +49,22 @@ class CoordinatorLink {
   void send(pb::Message message);
   void send_hello();
 
-  bool owns_connection(ConnectionId connection) const;
-  void handle_message(ConnectionId connection, const pb::Message& message);
-  void handle_close(ConnectionId connection, const Status& reason);
+  bool owns_connection(net::ConnectionId connection) const;
+  void handle_message(net::ConnectionId connection, const pb::Message& message);
+  void handle_close(net::ConnectionId connection, const Status& reason);
   void check_timeouts();
 
   // Excludes a pause of this process from every timeout.
-  void skip_pause(Duration pause_duration);
+  void skip_pause(base::Duration pause_duration);
 
  private:
   struct Peer {
-    ConnectionId connection = 0;
+    net::ConnectionId connection = 0;
     std::string address;
-    std::optional<TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
+    std::optional<base::TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
   };
 
-  void accept_candidate(ConnectionId connection);
+  void accept_candidate(net::ConnectionId connection);
   void expire_hellos();
   void connect_to_standbys();
   bool needs_hello() const;
@@ -73,15 +73,15 @@ class CoordinatorLink {
   Peer& connect_candidate(const std::string& address);
   bool is_eligible(const std::string& address) const;
   std::string choose_address();
-  Peer& get_peer(ConnectionId connection);
-  Peer take_peer(ConnectionId connection);
-  void drop_connection(ConnectionId connection, const std::string& reason);
-  void handle_not_leader(ConnectionId connection, const pb::NotLeader& not_leader);
+  Peer& get_peer(net::ConnectionId connection);
+  Peer take_peer(net::ConnectionId connection);
+  void drop_connection(net::ConnectionId connection, const std::string& reason);
+  void handle_not_leader(net::ConnectionId connection, const pb::NotLeader& not_leader);
   pb::Message make_hello() const;
 
   const WorkerSessionOptions& options_;
-  Executor& executor_;
-  Transport& transport_;
+  base::Executor& executor_;
+  net::Transport& transport_;
   Listener& listener_;
 
   Peer session_;
@@ -89,8 +89,8 @@ class CoordinatorLink {
   bool is_welcomed_ = false;
   bool is_hello_scheduled_ = false;
   bool is_stopped_ = false;
-  TimePoint last_contact_time_;
-  std::optional<TimePoint> standby_connect_time_;
+  base::TimePoint last_contact_time_;
+  std::optional<base::TimePoint> standby_connect_time_;
   size_t next_address_index_ = 0;
   std::string hinted_address_;
   std::string last_failed_address_;
@@ -103,4 +103,4 @@ class CoordinatorLink {
   uint64_t log_index_ = 0;  // The highest that a coordinator has named as durable.
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -6,7 +6,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 float add_values(float left, float right) { return left + right; }
@@ -28,7 +28,7 @@ void sum_duplicate_keys(std::vector<uint64_t>& keys, std::vector<Value>& values,
   uint32_t kept_count = 0;
   for (size_t index = 0; index < keys.size(); ++index) {
     const uint64_t key = keys[index];
-    size_t slot = mix64(key) & slot_mask;
+    size_t slot = base::mix64(key) & slot_mask;
     while (slots[slot] != 0 && keys[slots[slot] - 1] != key) slot = (slot + 1) & slot_mask;
     const Value* row = values.data() + index * dimension;
     if (slots[slot] != 0) {
@@ -51,4 +51,4 @@ void sum_duplicate_keys(std::vector<uint64_t>& keys, std::vector<Value>& values,
 template void sum_duplicate_keys(std::vector<uint64_t>&, std::vector<float>&, size_t);
 template void sum_duplicate_keys(std::vector<uint64_t>&, std::vector<int64_t>&, size_t);
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace spotps {
+namespace spotps::client {
 
 // Keeps the first occurrence of each key, in order, and adds the rows of later occurrences to its
 // row. values has a row of `dimension` for each key. Value is float, or int64_t, whose sums wrap.
@@ -12,4 +12,4 @@ namespace spotps {
 template <typename Value>
 void sum_duplicate_keys(std::vector<uint64_t>& keys, std::vector<Value>& values, size_t dimension);
 
-}  // namespace spotps
+}  // namespace spotps::client

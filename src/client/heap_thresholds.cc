@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-namespace spotps {
+namespace spotps::client {
 
 void raise_heap_thresholds() {
   // When glibc frees a mapped block of up to 32 MiB, it raises M_MMAP_THRESHOLD to that size and
@@ -11,4 +11,4 @@ void raise_heap_thresholds() {
   std::free(block);
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -2,11 +2,11 @@
 
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 std::string_view get_type_name(ValueType value_type) {
-  return get_value_type_name(value_type == ValueType::kInt64 ? pb::INT64 : pb::FLOAT32);
+  return protocol::get_value_type_name(value_type == ValueType::kInt64 ? pb::INT64 : pb::FLOAT32);
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
            .serialized_spec = spec.SerializeAsString()},
       shard_count(spec.shard_count()) {
   for (const pb::TableSpec& table : spec.tables()) {
-    const RowLayout& row = rows.emplace_back(make_row_layout(table));
+    const protocol::RowLayout& row = rows.emplace_back(protocol::make_row_layout(table));
     info.tables.push_back(
         {.name = table.name(),
          .value_type = table.value_type() == pb::INT64 ? ValueType::kInt64 : ValueType::kFloat32,
@@ -56,4 +56,4 @@ Status JobLayout::check_values(TableId table, ValueType value_type, size_t key_c
   return {};
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,7 +7,7 @@
 #include "spotps/job.h"
 #include "spotps/unit.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // What encoding needs to know about a job.
 struct JobLayout {
@@ -23,11 +23,11 @@ struct JobLayout {
 
   JobInfo info;
   uint32_t shard_count = 0;
-  std::vector<RowLayout> rows;  // For each table.
+  std::vector<protocol::RowLayout> rows;  // For each table.
 };
 
 template <typename Value>
 constexpr ValueType kValueTypeOf =
     std::is_same_v<Value, float> ? ValueType::kFloat32 : ValueType::kInt64;
 
-}  // namespace spotps
+}  // namespace spotps::client

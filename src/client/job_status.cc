@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::client {
 
 std::string get_phase_name(pb::JobPhase phase) {
   return absl::AsciiStrToLower(absl::StripPrefix(pb::JobPhase_Name(phase), "PHASE_"));
@@ -44,7 +44,7 @@ std::optional<WorkerCost> compute_worker_cost(const pb::JobStatus& status) {
                     .on_demand = worker_hours * status.prices().on_demand()};
 }
 
-Json convert_cost_to_json(const pb::JobStatus& status) {
+protocol::Json convert_cost_to_json(const pb::JobStatus& status) {
   const std::optional<WorkerCost> cost = compute_worker_cost(status);
   if (!cost) return nullptr;
   return {{"spot", cost->spot},
@@ -52,18 +52,18 @@ Json convert_cost_to_json(const pb::JobStatus& status) {
           {"saved", cost->on_demand - cost->spot}};
 }
 
-Json convert_status_to_json(const pb::JobStatus& status) {
-  Json json = convert_to_json(status);
+protocol::Json convert_status_to_json(const pb::JobStatus& status) {
+  protocol::Json json = protocol::convert_to_json(status);
   json["phase"] = get_phase_name(status.phase());
   // Scripts can rely on these objects before the first commit too.
-  json["totals"] = convert_to_json(status.totals());
-  json["counters"] = convert_to_json(status.counters());
+  json["totals"] = protocol::convert_to_json(status.totals());
+  json["counters"] = protocol::convert_to_json(status.counters());
   json["total_unit_count"] = get_total_unit_count(status);
   json["progress_fraction"] = estimate_progress_fraction(status);
   const std::optional<double> seconds_left = estimate_seconds_left(status);
-  json["seconds_left"] = seconds_left ? Json(*seconds_left) : Json();
+  json["seconds_left"] = seconds_left ? protocol::Json(*seconds_left) : protocol::Json();
   json["cost"] = convert_cost_to_json(status);
   return json;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

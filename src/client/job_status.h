@@ -6,7 +6,7 @@
 #include "protocol/message_json.h"
 #include "protocol/status.pb.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Figures derived from a JobStatus, for the progress display, status, the report and the dashboard.
 
@@ -32,9 +32,9 @@ struct WorkerCost {
 std::optional<WorkerCost> compute_worker_cost(const pb::JobStatus& status);
 
 // Returns {"spot", "on_demand", "saved"}, or null if the job has no prices.
-Json convert_cost_to_json(const pb::JobStatus& status);
+protocol::Json convert_cost_to_json(const pb::JobStatus& status);
 
 // The object that `status --json` prints.
-Json convert_status_to_json(const pb::JobStatus& status);
+protocol::Json convert_status_to_json(const pb::JobStatus& status);
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -5,7 +5,7 @@
 #include "base/prefetch.h"
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // AVX-512 has the 64-bit multiplication that vectorizes the hash.
@@ -13,7 +13,7 @@ SPOTPS_VECTORIZED
 void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count,
                     uint16_t* shards) {
   for (size_t index = 0; index < key_count; ++index) {
-    shards[index] = static_cast<uint16_t>(get_shard(keys[index], shard_count));
+    shards[index] = static_cast<uint16_t>(protocol::get_shard(keys[index], shard_count));
   }
 }
 
@@ -21,7 +21,7 @@ void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count
 
 KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count)
     : table_(table),
-      key_width_(compute_key_width(keys)),
+      key_width_(protocol::compute_key_width(keys)),
       offsets_(shard_count + 1),
       indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())) {
   const auto shards = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
@@ -29,50 +29,56 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
   for (size_t index = 0; index < keys.size(); ++index) {
     ++offsets_[shards[index] + 1];
     // The scatter below has more streams than the hardware prefetcher follows.
-    prefetch_line(&indexes_[index]);
+    base::prefetch_line(&indexes_[index]);
   }
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   std::vector<uint32_t> positions = offsets_;
   for (size_t index = 0; index < keys.size(); ++index) {
     indexes_[positions[shards[index]]++] = static_cast<uint32_t>(index);
   }
-  read_slices_ = encode_slices(Operation::kRead, 0, [&](ShardId shard, SliceWriter& writer) {
-    writer.gather_keys(0, keys, get_indexes(shard));
-  });
+  read_slices_ = encode_slices(protocol::Operation::kRead, 0,
+                               [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
+                                 writer.gather_keys(0, keys, get_indexes(shard));
+                               });
 }
 
-std::vector<Buffer> KeyPartition::encode_write_slices(Operation operation, uint32_t row_bytes,
-                                                      RowWriter write_rows) const {
-  return encode_slices(operation, row_bytes, [&](ShardId shard, SliceWriter& writer) {
-    writer.copy_keys(0, read_slices_[shard]);
-    write_rows(get_indexes(shard), writer.get_values(0));
-  });
+std::vector<base::Buffer> KeyPartition::encode_write_slices(protocol::Operation operation,
+                                                            uint32_t row_bytes,
+                                                            RowWriter write_rows) const {
+  return encode_slices(operation, row_bytes,
+                       [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
+                         writer.copy_keys(0, read_slices_[shard]);
+                         write_rows(get_indexes(shard), writer.get_values(0));
+                       });
 }
 
-std::vector<Buffer> KeyPartition::encode_slices(
-    Operation operation, uint32_t row_bytes,
-    absl::FunctionRef<void(ShardId, SliceWriter&)> write_block) const {
+std::vector<base::Buffer> KeyPartition::encode_slices(
+    protocol::Operation operation, uint32_t row_bytes,
+    absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const {
   const size_t shard_count = offsets_.size() - 1;
-  BlockHeader header{table_, 0, row_bytes, operation, key_width_};
-  const auto list_headers = [&](ShardId shard) {
+  protocol::BlockHeader header{table_, 0, row_bytes, operation, key_width_};
+  const auto list_headers = [&](protocol::ShardId shard) {
     header.key_count = static_cast<uint32_t>(get_indexes(shard).size());
-    return std::span<const BlockHeader>(&header, header.key_count == 0 ? 0 : 1);
+    return std::span<const protocol::BlockHeader>(&header, header.key_count == 0 ? 0 : 1);
   };
   std::vector<size_t> byte_offsets(shard_count + 1);
-  for (ShardId shard = 0; shard < shard_count; ++shard) {
-    byte_offsets[shard + 1] = byte_offsets[shard] + compute_slice_size(list_headers(shard));
+  for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
+    byte_offsets[shard + 1] =
+        byte_offsets[shard] + protocol::compute_slice_size(list_headers(shard));
   }
-  const Buffer storage(byte_offsets.back());
-  std::vector<Buffer> slices;
+  const base::Buffer storage(byte_offsets.back());
+  std::vector<base::Buffer> slices;
   slices.reserve(shard_count);
-  for (ShardId shard = 0; shard < shard_count; ++shard) {
+  for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
     const size_t size = byte_offsets[shard + 1] - byte_offsets[shard];
-    SliceWriter writer(shard, list_headers(shard), storage.slice(byte_offsets[shard], size));
+    protocol::SliceWriter writer(shard, list_headers(shard),
+                                 storage.slice(byte_offsets[shard], size));
     if (header.key_count != 0) write_block(shard, writer);
-    slices.push_back(operation == Operation::kRead ? std::move(writer).finish_without_checksum()
-                                                   : std::move(writer).finish_with_checksum());
+    slices.push_back(operation == protocol::Operation::kRead
+                         ? std::move(writer).finish_without_checksum()
+                         : std::move(writer).finish_with_checksum());
   }
   return slices;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

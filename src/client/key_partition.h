@@ -9,7 +9,7 @@
 
 #include "protocol/slice.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Keys of one table, grouped by shard and in their original order within each shard. They are
 // packed once, for both a pull and an update. The slice of a shard without keys has no block.
@@ -25,27 +25,27 @@ class KeyPartition {
   size_t get_key_count() const { return offsets_.back(); }
 
   // Returns the original index of each key of shard.
-  std::span<const uint32_t> get_indexes(ShardId shard) const {
+  std::span<const uint32_t> get_indexes(protocol::ShardId shard) const {
     return {indexes_.get() + offsets_[shard], indexes_.get() + offsets_[shard + 1]};
   }
 
-  const Buffer& get_read_slice(ShardId shard) const { return read_slices_[shard]; }
+  const base::Buffer& get_read_slice(protocol::ShardId shard) const { return read_slices_[shard]; }
 
   // Returns a checksummed slice for each shard, with a row of row_bytes for each key.
-  std::vector<Buffer> encode_write_slices(Operation operation, uint32_t row_bytes,
-                                          RowWriter write_rows) const;
+  std::vector<base::Buffer> encode_write_slices(protocol::Operation operation, uint32_t row_bytes,
+                                                RowWriter write_rows) const;
 
  private:
   // The slices share one allocation.
-  std::vector<Buffer> encode_slices(
-      Operation operation, uint32_t row_bytes,
-      absl::FunctionRef<void(ShardId, SliceWriter&)> write_block) const;
+  std::vector<base::Buffer> encode_slices(
+      protocol::Operation operation, uint32_t row_bytes,
+      absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const;
 
   uint32_t table_;
   uint16_t key_width_;
   std::vector<uint32_t> offsets_;
   std::shared_ptr<uint32_t[]> indexes_;
-  std::vector<Buffer> read_slices_;
+  std::vector<base::Buffer> read_slices_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,21 +7,21 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kStopPollInterval = 50ms;
+constexpr base::Duration kStopPollInterval = 50ms;
 // A paused coordinator accepts connections and never answers. The timeout of one try doubles
 // after each expiry, so that a slow coordinator is still heard.
-constexpr Duration kFirstTryTimeout = 500ms;
-constexpr Duration kMaxTryTimeout = 8s;
-constexpr Duration kMinRetryDelay = 5ms;
-constexpr Duration kMaxRetryDelay = 250ms;
+constexpr base::Duration kFirstTryTimeout = 500ms;
+constexpr base::Duration kMaxTryTimeout = 8s;
+constexpr base::Duration kMinRetryDelay = 5ms;
+constexpr base::Duration kMaxRetryDelay = 250ms;
 
 Status check_reply_type(const pb::Message& reply, pb::Message::BodyCase reply_type) {
-  if (reply.has_refusal()) return convert_refusal(reply.refusal());
+  if (reply.has_refusal()) return protocol::convert_refusal(reply.refusal());
   if (reply.body_case() == reply_type) return {};
   return make_error(ErrorCode::kDataLoss, "the reply has message type {}; expected {}",
                     static_cast<int>(reply.body_case()), static_cast<int>(reply_type));
@@ -37,7 +37,7 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(ClusterAccess acc
   std::unique_ptr<OperatorClient> client(
       new OperatorClient(std::move(access), std::move(stop_token)));
   ASSIGN_OR_RETURN(client->transport_,
-                   TcpTransport::create(client->loop_, client->access_.credentials_directory));
+                   net::TcpTransport::create(client->loop_, client->access_.credentials_directory));
   client->transport_->set_handler(client.get());
   return client;
 }
@@ -49,14 +49,14 @@ OperatorClient::~OperatorClient() { loop_.shut_down(); }
 
 Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
                                                      pb::Message::BodyCase reply_type,
-                                                     Duration timeout) {
-  const TimePoint start_time = loop_.now();
-  const TimePoint deadline = start_time + timeout;
-  Duration try_timeout = kFirstTryTimeout;
+                                                     base::Duration timeout) {
+  const base::TimePoint start_time = loop_.now();
+  const base::TimePoint deadline = start_time + timeout;
+  base::Duration try_timeout = kFirstTryTimeout;
   std::map<std::string, std::string> errors_by_address;
   for (size_t try_count = 1; loop_.now() < deadline; ++try_count) {
     const std::string address = select_coordinator(try_count);
-    auto reply = exchange_messages(address, PeerRole::kCoordinator, request,
+    auto reply = exchange_messages(address, net::PeerRole::kCoordinator, request,
                                    std::min(try_timeout, deadline - loop_.now()));
     if (reply.ok() && !reply->message.has_not_leader()) {
       leader_address_ = address;
@@ -81,7 +81,7 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
   errors.reserve(errors_by_address.size());
   for (const auto& [address, error] : errors_by_address) errors.push_back(error);
   return make_error(ErrorCode::kUnavailable, "no active coordinator answered within {:g} s: {}",
-                    to_seconds(timeout), fmt::join(errors, "; "));
+                    base::to_seconds(timeout), fmt::join(errors, "; "));
 }
 
 // Hints may be stale or cyclic, so at most every second try follows one.
@@ -93,14 +93,14 @@ std::string OperatorClient::select_coordinator(size_t try_count) {
 
 Result<ServerReply> OperatorClient::call_server(const std::string& address, pb::Message request,
                                                 pb::Message::BodyCase reply_type,
-                                                Duration timeout) {
+                                                base::Duration timeout) {
   ASSIGN_OR_RETURN(ServerReply reply,
-                   exchange_messages(address, PeerRole::kServer, request, timeout));
+                   exchange_messages(address, net::PeerRole::kServer, request, timeout));
   RETURN_IF_ERROR(check_reply_type(reply.message, reply_type));
   return reply;
 }
 
-Result<pb::JobStatus> OperatorClient::fetch_status(bool detailed, Duration timeout) {
+Result<pb::JobStatus> OperatorClient::fetch_status(bool detailed, base::Duration timeout) {
   pb::Message request;
   request.mutable_status_request()->set_detailed(detailed);
   ASSIGN_OR_RETURN(pb::Message reply,
@@ -108,7 +108,7 @@ Result<pb::JobStatus> OperatorClient::fetch_status(bool detailed, Duration timeo
   return std::move(*reply.mutable_status_reply());
 }
 
-Result<pb::JobReply> OperatorClient::fetch_job(uint64_t job_id, Duration timeout) {
+Result<pb::JobReply> OperatorClient::fetch_job(uint64_t job_id, base::Duration timeout) {
   pb::Message request;
   request.set_job_id(job_id);
   request.mutable_job_request();
@@ -117,23 +117,26 @@ Result<pb::JobReply> OperatorClient::fetch_job(uint64_t job_id, Duration timeout
   return std::move(*reply.mutable_job_reply());
 }
 
-Status OperatorClient::sleep_for(Duration duration) { return run_until(loop_.now() + duration); }
+Status OperatorClient::sleep_for(base::Duration duration) {
+  return run_until(loop_.now() + duration);
+}
 
-Result<ServerReply> OperatorClient::exchange_messages(const std::string& address, PeerRole role,
-                                                      pb::Message& request, Duration timeout) {
+Result<ServerReply> OperatorClient::exchange_messages(const std::string& address,
+                                                      net::PeerRole role, pb::Message& request,
+                                                      base::Duration timeout) {
   const auto [entry, is_new] = connections_.try_emplace(address);
   if (is_new) entry->second = transport_->connect(address, role);
-  const ConnectionId connection = entry->second;
+  const net::ConnectionId connection = entry->second;
   pending_connection_ = connection;
   request.set_request_id(++pending_request_id_);
-  send_message(*transport_, connection, request);
+  protocol::send_message(*transport_, connection, request);
 
   const Status interruption = run_until(loop_.now() + timeout);
   pending_connection_ = 0;
   Result<ServerReply> outcome =
       std::exchange(outcome_, std::nullopt)
           .value_or(make_error(ErrorCode::kDeadlineExceeded, "{} did not answer within {:.1f} s",
-                               address, to_seconds(timeout)));
+                               address, base::to_seconds(timeout)));
   if (!outcome.ok()) {
     transport_->close(connection);
     connections_.erase(address);
@@ -143,18 +146,19 @@ Result<ServerReply> OperatorClient::exchange_messages(const std::string& address
 }
 
 // Runs the event loop until deadline, or until the request in flight has an outcome.
-Status OperatorClient::run_until(TimePoint deadline) {
+Status OperatorClient::run_until(base::TimePoint deadline) {
   while (!stop_token_.stop_requested()) {
-    const Duration remaining_time = deadline - loop_.now();
+    const base::Duration remaining_time = deadline - loop_.now();
     if (outcome_ || remaining_time <= 0s) return {};
     loop_.run_once(std::min(remaining_time, kStopPollInterval));
   }
   return make_error(ErrorCode::kAborted, "interrupted");
 }
 
-void OperatorClient::handle_frame(ConnectionId connection, PeerRole role, Frame frame) {
+void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole role,
+                                  net::Frame frame) {
   if (connection != pending_connection_) return;
-  auto message = decode_message(frame, role);
+  auto message = protocol::decode_message(frame, role);
   if (!message.ok()) {
     outcome_.emplace(message.status());
   } else if (message->request_id() == pending_request_id_ || message->has_refusal()) {
@@ -163,7 +167,7 @@ void OperatorClient::handle_frame(ConnectionId connection, PeerRole role, Frame 
   }
 }
 
-void OperatorClient::handle_close(ConnectionId connection, const Status& reason) {
+void OperatorClient::handle_close(net::ConnectionId connection, const Status& reason) {
   std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
   if (connection == pending_connection_ && !outcome_) outcome_.emplace(reason);
 }
@@ -173,4 +177,4 @@ bool is_transient(const Status& error) {
          error.code() != ErrorCode::kInvalidArgument;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -11,7 +11,7 @@
 #include "net/tcp_transport.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // How an operator reaches a cluster.
 struct ClusterAccess {
@@ -21,7 +21,7 @@ struct ClusterAccess {
 
 struct ServerReply {
   pb::Message message;
-  Buffer payload;
+  base::Buffer payload;
 };
 
 // Returns whether a call that failed with error may succeed later or at another peer.
@@ -30,7 +30,7 @@ bool is_transient(const Status& error);
 // Blocking requests to the active coordinator and to servers. Not thread-safe: use one client per
 // thread. Every call returns kAborted soon after a stop is requested on stop_token, and a Refusal
 // as the error that it carries.
-class OperatorClient final : private TransportHandler {
+class OperatorClient final : private net::TransportHandler {
  public:
   static Result<std::unique_ptr<OperatorClient>> create(ClusterAccess access,
                                                         std::stop_token stop_token = {});
@@ -39,42 +39,42 @@ class OperatorClient final : private TransportHandler {
   // Sends request, which must be idempotent, until the active coordinator answers it with a body
   // of reply_type. Returns kUnavailable, with each coordinator's last error, after timeout.
   Result<pb::Message> call_coordinator(pb::Message request, pb::Message::BodyCase reply_type,
-                                       Duration timeout);
+                                       base::Duration timeout);
 
   // Sends request once. Returns kDeadlineExceeded if timeout expires.
   Result<ServerReply> call_server(const std::string& address, pb::Message request,
-                                  pb::Message::BodyCase reply_type, Duration timeout);
+                                  pb::Message::BodyCase reply_type, base::Duration timeout);
 
-  Result<pb::JobStatus> fetch_status(bool detailed, Duration timeout);
+  Result<pb::JobStatus> fetch_status(bool detailed, base::Duration timeout);
 
   // job_id 0 accepts any job.
-  Result<pb::JobReply> fetch_job(uint64_t job_id, Duration timeout);
+  Result<pb::JobReply> fetch_job(uint64_t job_id, base::Duration timeout);
 
   // Sleeps for duration. Returns kAborted if a stop is requested.
-  Status sleep_for(Duration duration);
+  Status sleep_for(base::Duration duration);
 
  private:
   OperatorClient(ClusterAccess access, std::stop_token stop_token);
 
   std::string select_coordinator(size_t try_count);
-  Result<ServerReply> exchange_messages(const std::string& address, PeerRole role,
-                                        pb::Message& request, Duration timeout);
-  Status run_until(TimePoint deadline);
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override;
-  void handle_close(ConnectionId connection, const Status& reason) override;
+  Result<ServerReply> exchange_messages(const std::string& address, net::PeerRole role,
+                                        pb::Message& request, base::Duration timeout);
+  Status run_until(base::TimePoint deadline);
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
+  void handle_close(net::ConnectionId connection, const Status& reason) override;
 
   ClusterAccess access_;
   std::stop_token stop_token_;
-  EventLoop loop_;
-  std::unique_ptr<TcpTransport> transport_;
-  std::map<std::string, ConnectionId> connections_;
+  net::EventLoop loop_;
+  std::unique_ptr<net::TcpTransport> transport_;
+  std::map<std::string, net::ConnectionId> connections_;
   std::string leader_address_;  // The coordinator to try next.
   size_t next_coordinator_index_ = 0;
 
   // The request in flight.
-  ConnectionId pending_connection_ = 0;
+  net::ConnectionId pending_connection_ = 0;
   uint64_t pending_request_id_ = 0;
   std::optional<Result<ServerReply>> outcome_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -2,7 +2,7 @@
 
 #include "client/row_copy.h"
 
-namespace spotps {
+namespace spotps::client {
 
 Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
                                   std::span<const uint64_t> keys) {
@@ -24,7 +24,7 @@ std::vector<ShardRead> PullPlan::encode_reads() const {
   const size_t row_bytes = layout_->rows[partition_.get_table()].pull_bytes;
   std::vector<ShardRead> reads;
   reads.reserve(layout_->shard_count);
-  for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
+  for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
     const size_t value_bytes = partition_.get_indexes(shard).size() * row_bytes;
     if (value_bytes != 0) reads.push_back({shard, partition_.get_read_slice(shard), value_bytes});
   }
@@ -36,10 +36,10 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   const TableId table = partition_.get_table();
   RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, partition_.get_key_count(),
                                         values.size(), /*is_update=*/false));
-  const RowLayout& row = layout_->rows[table];
+  const protocol::RowLayout& row = layout_->rows[table];
   RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
   size_t read_index = 0;
-  for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
+  for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
     const std::span<const uint32_t> indexes = partition_.get_indexes(shard);
     if (indexes.empty()) continue;
     copier.scatter_rows(pulled.values[read_index++].data(), indexes,
@@ -51,4 +51,4 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
 template Status PullPlan::decode_values(const PulledValues&, std::span<float>) const;
 template Status PullPlan::decode_values(const PulledValues&, std::span<int64_t>) const;
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,7 +7,7 @@
 #include "client/key_partition.h"
 #include "client/pull_router.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Encodes the requests of one pull and decodes its answer. The layout must outlive it.
 class PullPlan {
@@ -31,4 +31,4 @@ class PullPlan {
   KeyPartition partition_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

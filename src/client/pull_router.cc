@@ -5,14 +5,14 @@
 #include <tuple>
 #include <utility>
 
-namespace spotps {
+namespace spotps::client {
 
-PullRouter::PullRouter(const WorkerSessionOptions& options, Executor& executor,
+PullRouter::PullRouter(const WorkerSessionOptions& options, base::Executor& executor,
                        ServerChannels& channels)
     : options_(options), executor_(executor), channels_(channels) {}
 
-void PullRouter::start_pull(Clock clock, LogIndex min_log_index, std::vector<ShardRead> reads,
-                            PullCallback callback) {
+void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
+                            std::vector<ShardRead> reads, PullCallback callback) {
   Batch batch{.pull_id = next_pull_id_++, .read_indexes = ReadIndexes(reads.size())};
   std::iota(batch.read_indexes.begin(), batch.read_indexes.end(), 0);
   Pull& pull = pulls_[batch.pull_id];
@@ -29,8 +29,8 @@ void PullRouter::abort_pulls(const Status& error) {
   while (!pulls_.empty()) finish_pull(pulls_.begin()->first, error);
 }
 
-ServerId PullRouter::choose_replica(ShardId shard,
-                                    std::optional<ServerId> previous_server_id) const {
+protocol::ServerId PullRouter::choose_replica(
+    protocol::ShardId shard, std::optional<protocol::ServerId> previous_server_id) const {
   const auto& replicas = channels_.get_shard_map().shards(static_cast<int>(shard)).replicas();
   const auto get_rank = [&](const pb::ShardMap::Replica& replica) {
     const bool is_slow = std::ranges::any_of(replicas, [&](const pb::ShardMap::Replica& other) {
@@ -51,7 +51,7 @@ void PullRouter::route_batch(const Batch& batch) {
   for (const uint32_t index : batch.read_indexes) {
     server_reads[choose_replica(pull.reads[index].shard, batch.server_id)].push_back(index);
   }
-  for (ServerId server_id = 0; server_id < server_reads.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < server_reads.size(); ++server_id) {
     if (server_reads[server_id].empty()) {
       if (!batch.server_id) latencies_.record_skip(server_id);
       continue;
@@ -62,7 +62,7 @@ void PullRouter::route_batch(const Batch& batch) {
   }
 }
 
-void PullRouter::send_batch(const Pull& pull, ServerId server_id, Batch batch) {
+void PullRouter::send_batch(const Pull& pull, protocol::ServerId server_id, Batch batch) {
   ServerChannels::Request request{
       .server_id = server_id, .timeout = options_.pull_timeout, .retry_count = batch.failure_count};
   *request.message.mutable_pull_request() = pull.request;
@@ -72,15 +72,15 @@ void PullRouter::send_batch(const Pull& pull, ServerId server_id, Batch batch) {
   }
   request.handler = [this, start_time = executor_.now(), batch = std::move(batch)](
                         const Status& status, const pb::Message& reply,
-                        const Buffer& payload) mutable {
+                        const base::Buffer& payload) mutable {
     handle_reply(std::move(batch), executor_.now() - start_time, status, reply.pull_reply(),
                  payload);
   };
   channels_.send_request(std::move(request));
 }
 
-void PullRouter::handle_reply(Batch batch, Duration latency, const Status& status,
-                              const pb::PullReply& reply, const Buffer& payload) {
+void PullRouter::handle_reply(Batch batch, base::Duration latency, const Status& status,
+                              const pb::PullReply& reply, const base::Buffer& payload) {
   const auto entry = pulls_.find(batch.pull_id);
   if (entry == pulls_.end()) return;
   Pull& pull = entry->second;
@@ -128,7 +128,7 @@ void PullRouter::reroute_unready_batch(const Pull& pull, Batch batch, const pb::
   route_batch(ready_batch);
   if (batch.unready_count++ == 0) return route_batch(batch);
   // Neither replica is ready, so poll them in turn.
-  const Duration delay = compute_reconnect_delay(
+  const base::Duration delay = compute_reconnect_delay(
       options_, options_.min_reconnect_delay * batch.unready_count, executor_);
   executor_.post_after(delay, [this, batch = std::move(batch)] { route_batch(batch); });
 }
@@ -139,4 +139,4 @@ void PullRouter::finish_pull(PullId pull_id, const Status& status) {
   pull.callback(std::move(pull.result));
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -9,17 +9,17 @@
 #include "client/server_channels.h"
 #include "client/server_latencies.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // One shard's part of a pull.
 struct ShardRead {
-  ShardId shard = 0;
-  Buffer slice;
+  protocol::ShardId shard = 0;
+  base::Buffer slice;
   size_t value_bytes = 0;  // The size of its answer.
 };
 
 struct PulledValues {
-  std::vector<Buffer> values;                                // For each ShardRead, in order.
+  std::vector<base::Buffer> values;                          // For each ShardRead, in order.
   uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
 };
 
@@ -29,11 +29,12 @@ using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 // or a timeout. It retries until it has every shard or a server refuses the request.
 class PullRouter {
  public:
-  PullRouter(const WorkerSessionOptions& options, Executor& executor, ServerChannels& channels);
+  PullRouter(const WorkerSessionOptions& options, base::Executor& executor,
+             ServerChannels& channels);
 
   // Requires at least one read.
-  void start_pull(Clock clock, LogIndex min_log_index, std::vector<ShardRead> reads,
-                  PullCallback callback);
+  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
+                  std::vector<ShardRead> reads, PullCallback callback);
 
   // Ends every pull with error.
   void abort_pulls(const Status& error);
@@ -54,25 +55,26 @@ class PullRouter {
   struct Batch {
     PullId pull_id = 0;
     ReadIndexes read_indexes;
-    std::optional<ServerId> server_id;  // The server that was asked last.
-    uint32_t failure_count = 0;         // Closed connections and timeouts.
+    std::optional<protocol::ServerId> server_id;  // The server that was asked last.
+    uint32_t failure_count = 0;                   // Closed connections and timeouts.
     uint32_t unready_count = 0;
   };
 
-  ServerId choose_replica(ShardId shard, std::optional<ServerId> previous_server_id) const;
+  protocol::ServerId choose_replica(protocol::ShardId shard,
+                                    std::optional<protocol::ServerId> previous_server_id) const;
   void route_batch(const Batch& batch);
-  void send_batch(const Pull& pull, ServerId server_id, Batch batch);
-  void handle_reply(Batch batch, Duration latency, const Status& status, const pb::PullReply& reply,
-                    const Buffer& payload);
+  void send_batch(const Pull& pull, protocol::ServerId server_id, Batch batch);
+  void handle_reply(Batch batch, base::Duration latency, const Status& status,
+                    const pb::PullReply& reply, const base::Buffer& payload);
   void reroute_unready_batch(const Pull& pull, Batch batch, const pb::PullReply& reply);
   void finish_pull(PullId pull_id, const Status& status);
 
   const WorkerSessionOptions& options_;
-  Executor& executor_;
+  base::Executor& executor_;
   ServerChannels& channels_;
   ServerLatencies latencies_;
   std::map<PullId, Pull> pulls_;
   PullId next_pull_id_ = 1;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // No shard map has this version, so a commit request with it is never accepted. A revoked push
@@ -11,7 +11,7 @@ constexpr uint64_t kUnstagedMapVersion = 0;
 
 }  // namespace
 
-PushTracker::PushTracker(const WorkerSessionOptions& options, Executor& executor,
+PushTracker::PushTracker(const WorkerSessionOptions& options, base::Executor& executor,
                          ServerChannels& channels, CoordinatorLink& link,
                          OutcomeHandler outcome_handler)
     : options_(options),
@@ -20,9 +20,9 @@ PushTracker::PushTracker(const WorkerSessionOptions& options, Executor& executor
       link_(link),
       outcome_handler_(std::move(outcome_handler)) {}
 
-void PushTracker::start_push(pb::CommitRequest commit, std::vector<Buffer> slices,
+void PushTracker::start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices,
                              bool is_revoked) {
-  const AttemptId attempt_id = commit.attempt_id();
+  const protocol::AttemptId attempt_id = commit.attempt_id();
   Push& push = pushes_[attempt_id];
   push.commit = std::move(commit);
   push.slices = std::move(slices);
@@ -30,7 +30,7 @@ void PushTracker::start_push(pb::CommitRequest commit, std::vector<Buffer> slice
   stage_push(push);
 }
 
-void PushTracker::revoke_push(AttemptId attempt_id) {
+void PushTracker::revoke_push(protocol::AttemptId attempt_id) {
   const auto entry = pushes_.find(attempt_id);
   if (entry == pushes_.end()) return;
   Push& push = entry->second;
@@ -71,7 +71,7 @@ void PushTracker::handle_commit_reply(RequestId request_id, const pb::CommitRepl
   }
 }
 
-void PushTracker::repeat_commits(Duration min_age) {
+void PushTracker::repeat_commits(base::Duration min_age) {
   for (auto& [attempt_id, push] : pushes_) {
     if (push.commit_request_id != 0 && executor_.now() - push.commit_time >= min_age) {
       send_commit(push);
@@ -91,22 +91,22 @@ void PushTracker::abort_pushes() {
 void PushTracker::stage_push(Push& push) {
   cancel_stages(push);
   push.commit.set_map_version(channels_.get_shard_map().version());
-  std::vector<std::vector<Buffer>> server_slices = group_slices_by_server(push);
-  for (ServerId server_id = 0; server_id < server_slices.size(); ++server_id) {
+  std::vector<std::vector<base::Buffer>> server_slices = group_slices_by_server(push);
+  for (protocol::ServerId server_id = 0; server_id < server_slices.size(); ++server_id) {
     if (server_slices[server_id].empty()) continue;
     send_stage(push, server_id, std::move(server_slices[server_id]), /*retry_count=*/0);
   }
 }
 
-void PushTracker::send_stage(Push& push, ServerId server_id, std::vector<Buffer> slices,
-                             uint32_t retry_count) {
-  const AttemptId attempt_id = push.commit.attempt_id();
+void PushTracker::send_stage(Push& push, protocol::ServerId server_id,
+                             std::vector<base::Buffer> slices, uint32_t retry_count) {
+  const protocol::AttemptId attempt_id = push.commit.attempt_id();
   ServerChannels::Request request{
       .server_id = server_id,
       .payload_parts = std::move(slices),
       .timeout = options_.stage_timeout,
       .retry_count = retry_count,
-      .handler = [=, this](const Status& status, const pb::Message& reply, const Buffer&) {
+      .handler = [=, this](const Status& status, const pb::Message& reply, const base::Buffer&) {
         handle_stage_reply(attempt_id, server_id, retry_count, status, reply.stage_reply());
       }};
   request.message.mutable_stage_request()->set_attempt_id(attempt_id);
@@ -114,8 +114,9 @@ void PushTracker::send_stage(Push& push, ServerId server_id, std::vector<Buffer>
   push.stage_requests[server_id] = channels_.send_request(std::move(request));
 }
 
-void PushTracker::handle_stage_reply(AttemptId attempt_id, ServerId server_id, uint32_t retry_count,
-                                     const Status& status, const pb::StageReply& reply) {
+void PushTracker::handle_stage_reply(protocol::AttemptId attempt_id, protocol::ServerId server_id,
+                                     uint32_t retry_count, const Status& status,
+                                     const pb::StageReply& reply) {
   Push& push = pushes_.at(attempt_id);
   if (status.code() == ErrorCode::kUnavailable) {
     if (has_newer_map(push)) return stage_push(push);
@@ -129,9 +130,9 @@ void PushTracker::handle_stage_reply(AttemptId attempt_id, ServerId server_id, u
   if (push.stage_requests.empty()) start_commit(push);
 }
 
-std::vector<std::vector<Buffer>> PushTracker::group_slices_by_server(const Push& push) const {
+std::vector<std::vector<base::Buffer>> PushTracker::group_slices_by_server(const Push& push) const {
   const pb::ShardMap& map = channels_.get_shard_map();
-  std::vector<std::vector<Buffer>> server_slices(map.servers_size());
+  std::vector<std::vector<base::Buffer>> server_slices(map.servers_size());
   for (int shard = 0; shard < map.shards_size(); ++shard) {
     for (const pb::ShardMap::Replica& replica : map.shards(shard).replicas()) {
       server_slices[replica.server_id()].push_back(push.slices[shard]);
@@ -161,8 +162,8 @@ void PushTracker::send_commit(Push& push) {
   link_.send(std::move(message));
 }
 
-void PushTracker::finish_push(AttemptId attempt_id, const Result<PushOutcome>& outcome,
-                              LogIndex log_index) {
+void PushTracker::finish_push(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
+                              protocol::LogIndex log_index) {
   cancel_stages(pushes_.at(attempt_id));
   pushes_.erase(attempt_id);
   outcome_handler_(attempt_id, outcome, log_index);
@@ -172,4 +173,4 @@ bool PushTracker::has_newer_map(const Push& push) const {
   return channels_.get_shard_map().version() > push.commit.map_version();
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

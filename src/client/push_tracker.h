@@ -8,7 +8,7 @@
 #include "client/server_channels.h"
 #include "spotps/unit.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Takes each push through stage and commit, across map changes and coordinator failovers.
 //
@@ -17,24 +17,25 @@ namespace spotps {
 class PushTracker {
  public:
   // log_index is set with kSaved. An error is a server's refusal; the push is then never applied.
-  using OutcomeHandler = absl::AnyInvocable<void(
-      AttemptId attempt_id, const Result<PushOutcome>& outcome, LogIndex log_index)>;
+  using OutcomeHandler =
+      absl::AnyInvocable<void(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
+                              protocol::LogIndex log_index)>;
 
-  PushTracker(const WorkerSessionOptions& options, Executor& executor, ServerChannels& channels,
-              CoordinatorLink& link, OutcomeHandler outcome_handler);
+  PushTracker(const WorkerSessionOptions& options, base::Executor& executor,
+              ServerChannels& channels, CoordinatorLink& link, OutcomeHandler outcome_handler);
 
   // slices has one checksummed slice for each shard. The map_version of commit is ignored.
-  void start_push(pb::CommitRequest commit, std::vector<Buffer> slices, bool is_revoked);
+  void start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices, bool is_revoked);
 
   // Stops staging the attempt. Ignores one that is not being pushed.
-  void revoke_push(AttemptId attempt_id);
+  void revoke_push(protocol::AttemptId attempt_id);
 
   // Restages the pushes that are staging under an older map.
   void handle_map_change();
   void handle_commit_reply(RequestId request_id, const pb::CommitReply& reply);
 
   // Repeats the commit requests that have been unanswered for at least min_age.
-  void repeat_commits(Duration min_age);
+  void repeat_commits(base::Duration min_age);
 
   // Ends every push: as kUnknown if its commit may have been accepted, else as kRejected.
   void abort_pushes();
@@ -44,33 +45,34 @@ class PushTracker {
  private:
   struct Push {
     pb::CommitRequest commit;
-    std::vector<Buffer> slices;
+    std::vector<base::Buffer> slices;
     bool is_revoked = false;
     // The servers that have not acknowledged the stage under commit.map_version.
-    std::map<ServerId, RequestId> stage_requests;
+    std::map<protocol::ServerId, RequestId> stage_requests;
     RequestId commit_request_id = 0;  // 0 while staging.
-    TimePoint commit_time;
+    base::TimePoint commit_time;
   };
 
   void stage_push(Push& push);
-  void send_stage(Push& push, ServerId server_id, std::vector<Buffer> slices, uint32_t retry_count);
-  void handle_stage_reply(AttemptId attempt_id, ServerId server_id, uint32_t retry_count,
-                          const Status& status, const pb::StageReply& reply);
-  std::vector<std::vector<Buffer>> group_slices_by_server(const Push& push) const;
+  void send_stage(Push& push, protocol::ServerId server_id, std::vector<base::Buffer> slices,
+                  uint32_t retry_count);
+  void handle_stage_reply(protocol::AttemptId attempt_id, protocol::ServerId server_id,
+                          uint32_t retry_count, const Status& status, const pb::StageReply& reply);
+  std::vector<std::vector<base::Buffer>> group_slices_by_server(const Push& push) const;
   void cancel_stages(Push& push);
   void start_commit(Push& push);
   void send_commit(Push& push);
-  void finish_push(AttemptId attempt_id, const Result<PushOutcome>& outcome,
-                   LogIndex log_index = 0);
+  void finish_push(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
+                   protocol::LogIndex log_index = 0);
   bool has_newer_map(const Push& push) const;
 
   const WorkerSessionOptions& options_;
-  Executor& executor_;
+  base::Executor& executor_;
   ServerChannels& channels_;
   CoordinatorLink& link_;
   OutcomeHandler outcome_handler_;
-  std::map<AttemptId, Push> pushes_;
+  std::map<protocol::AttemptId, Push> pushes_;
   RequestId next_commit_request_id_ = 1;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -3,27 +3,27 @@
 #include <future>
 #include <thread>
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
-constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
+constexpr base::Duration kRoundInterval = std::chrono::milliseconds(100);
 
 // One replica's digests by log index.
-using DigestHistory = std::map<LogIndex, uint64_t>;
-using DigestHistories = std::map<std::pair<ShardId, ServerId>, DigestHistory>;
+using DigestHistory = std::map<protocol::LogIndex, uint64_t>;
+using DigestHistories = std::map<std::pair<protocol::ShardId, protocol::ServerId>, DigestHistory>;
 
 Result<ServerReply> query_server(const ClusterAccess& cluster, const std::string& address,
-                                 const pb::Message& request, Duration timeout) {
+                                 const pb::Message& request, base::Duration timeout) {
   ASSIGN_OR_RETURN(const auto client, OperatorClient::create(cluster));
   return client->call_server(address, request, pb::Message::kReplicaQueryReply, timeout);
 }
 
 // Queries all servers at once, so that they are likely to be at the same log index.
 Status collect_digests(const ClusterAccess& cluster, const pb::JobReply& job,
-                       const std::vector<ShardId>& shards, Duration timeout,
+                       const std::vector<protocol::ShardId>& shards, base::Duration timeout,
                        DigestHistories& histories) {
-  std::map<ServerId, pb::Message> requests;
-  for (const ShardId shard : shards) {
+  std::map<protocol::ServerId, pb::Message> requests;
+  for (const protocol::ShardId shard : shards) {
     for (const auto& replica : job.shard_map().shards(shard).replicas()) {
       pb::Message& request = requests[replica.server_id()];
       request.set_job_id(job.spec().job_id());
@@ -31,7 +31,7 @@ Status collect_digests(const ClusterAccess& cluster, const pb::JobReply& job,
       request.mutable_replica_query()->add_shards(shard);
     }
   }
-  std::map<ServerId, std::future<Result<ServerReply>>> pending_replies;
+  std::map<protocol::ServerId, std::future<Result<ServerReply>>> pending_replies;
   for (const auto& [server_id, request] : requests) {
     pending_replies[server_id] =
         std::async(std::launch::async, query_server, cluster,
@@ -59,8 +59,8 @@ std::optional<bool> are_digests_equal(const DigestHistory& left, const DigestHis
 }  // namespace
 
 Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const pb::JobReply& job,
-                                           Duration timeout) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+                                           base::Duration timeout) {
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   ReplicaComparison comparison;
   for (int shard = 0; shard < job.shard_map().shards_size(); ++shard) {
     comparison.uncompared_shards.push_back(shard);
@@ -69,7 +69,7 @@ Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const p
   while (true) {
     RETURN_IF_ERROR(
         collect_digests(cluster, job, comparison.uncompared_shards, timeout, histories));
-    for (const ShardId shard : std::exchange(comparison.uncompared_shards, {})) {
+    for (const protocol::ShardId shard : std::exchange(comparison.uncompared_shards, {})) {
       const auto& replicas = job.shard_map().shards(shard).replicas();
       const std::optional<bool> is_equal = are_digests_equal(
           histories[{shard, replicas[0].server_id()}], histories[{shard, replicas[1].server_id()}]);
@@ -88,4 +88,4 @@ Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const p
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,7 +7,7 @@
 #include "base/prefetch.h"
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // Calls copy_rows(copy_row), where copy_row(target, source) takes a few moves instead of a call to
@@ -43,8 +43,8 @@ void for_each_row(const std::byte* array, std::span<const uint32_t> indexes, siz
   if (row_bytes >= kMinPrefetchedRowBytes) {
     for (size_t prefetched_row = 0; prefetched_row < indexes.size(); ++prefetched_row) {
       const std::byte* address = array + indexes[prefetched_row] * row_bytes;
-      prefetch_line(address);
-      prefetch_line(address + std::min(row_bytes - 1, kCacheLineBytes));
+      base::prefetch_line(address);
+      base::prefetch_line(address + std::min(row_bytes - 1, base::kCacheLineBytes));
       if (prefetched_row >= kPrefetchDistance) process_row(row++);
     }
   }
@@ -54,14 +54,14 @@ void for_each_row(const std::byte* array, std::span<const uint32_t> indexes, siz
 SPOTPS_VECTORIZED
 void encode_bfloat16_values(std::span<const float> values, uint16_t* target) {
   for (size_t index = 0; index < values.size(); ++index) {
-    target[index] = encode_bfloat16(values[index]);
+    target[index] = base::encode_bfloat16(values[index]);
   }
 }
 
 SPOTPS_VECTORIZED
 void decode_bfloat16_values(const uint16_t* source, std::span<float> values) {
   for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = decode_bfloat16(source[index]);
+    values[index] = base::decode_bfloat16(source[index]);
   }
 }
 
@@ -97,4 +97,4 @@ std::span<float> RowCopier::reserve_floats(size_t row_count) {
   return std::span(floats_).first(value_count);
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

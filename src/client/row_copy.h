@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-namespace spotps {
+namespace spotps::client {
 
 // Copies rows between a caller's array and the wire format. Rows may be unaligned.
 class RowCopier {
@@ -30,4 +30,4 @@ class RowCopier {
   std::vector<float> floats_;  // The rows of one call, which stay in the cache for the conversion.
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

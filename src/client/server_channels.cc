@@ -7,16 +7,16 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 constexpr uint32_t kMaxTimeoutDoublingCount = 3;
 // A timeout allows for sending its request at 10 MB/s.
-constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
+constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
 
-Duration compute_timeout(const ServerChannels::Request& request) {
+base::Duration compute_timeout(const ServerChannels::Request& request) {
   int64_t payload_bytes = 0;
-  for (const Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
+  for (const base::Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
   return (request.timeout + payload_bytes * kTransferTimePerByte) *
          (1 << std::min(request.retry_count, kMaxTimeoutDoublingCount));
 }
@@ -25,8 +25,8 @@ Status make_retryable_error() { return {ErrorCode::kUnavailable, "no reply"}; }
 
 }  // namespace
 
-ServerChannels::ServerChannels(const WorkerSessionOptions& options, Executor& executor,
-                               Transport& transport)
+ServerChannels::ServerChannels(const WorkerSessionOptions& options, base::Executor& executor,
+                               net::Transport& transport)
     : options_(options), executor_(executor), transport_(transport) {}
 
 void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) {
@@ -39,7 +39,7 @@ void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) 
     for (const auto& replica : shard.replicas()) has_replicas.at(replica.server_id()) = true;
   }
   std::vector<RequestId> stale_requests;
-  for (ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     Channel& channel = channels_[server_id];
     const pb::ShardMap::Server& server = map_.servers(static_cast<int>(server_id));
     const bool has_restarted = channel.incarnation != server.incarnation();
@@ -62,23 +62,23 @@ RequestId ServerChannels::send_request(Request request) {
   request.message.set_job_id(job_id_);
   request.message.set_request_id(request_id);
   Channel& channel = channels_.at(request.server_id);
-  const TimePoint now = executor_.now();
+  const base::TimePoint now = executor_.now();
   if (!channel.waiting_since) channel.waiting_since = now;
   if (!channel.is_backing_off) transmit_request(request);
   requests_.emplace_hint(requests_.end(), request_id, PendingRequest{std::move(request), now});
   return request_id;
 }
 
-bool ServerChannels::has_failed_recently(ServerId server_id) const {
-  const std::optional<TimePoint>& failure_time = channels_[server_id].failure_time;
+bool ServerChannels::has_failed_recently(protocol::ServerId server_id) const {
+  const std::optional<base::TimePoint>& failure_time = channels_[server_id].failure_time;
   return failure_time && executor_.now() - *failure_time < options_.server_avoidance_time;
 }
 
-std::vector<ServerId> ServerChannels::list_unresponsive_servers() const {
-  const TimePoint cutoff_time = executor_.now() - options_.unresponsive_threshold;
-  std::vector<ServerId> server_ids;
-  for (ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
-    const std::optional<TimePoint>& waiting_since = channels_[server_id].waiting_since;
+std::vector<protocol::ServerId> ServerChannels::list_unresponsive_servers() const {
+  const base::TimePoint cutoff_time = executor_.now() - options_.unresponsive_threshold;
+  std::vector<protocol::ServerId> server_ids;
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    const std::optional<base::TimePoint>& waiting_since = channels_[server_id].waiting_since;
     if (waiting_since && *waiting_since <= cutoff_time) server_ids.push_back(server_id);
   }
   // A server with a hung disk answers pulls and no stages. Requests are ordered by start time.
@@ -88,18 +88,19 @@ std::vector<ServerId> ServerChannels::list_unresponsive_servers() const {
       server_ids.push_back(pending.request.server_id);
     }
   }
-  std::erase_if(server_ids, [&](ServerId server_id) { return !channels_[server_id].has_replicas; });
+  std::erase_if(server_ids,
+                [&](protocol::ServerId server_id) { return !channels_[server_id].has_replicas; });
   return server_ids;
 }
 
-void ServerChannels::handle_message(ConnectionId connection, const pb::Message& message,
-                                    Buffer payload) {
+void ServerChannels::handle_message(net::ConnectionId connection, const pb::Message& message,
+                                    base::Buffer payload) {
   const auto entry = server_ids_.find(connection);
   if (entry == server_ids_.end()) return;
-  const ServerId server_id = entry->second;
+  const protocol::ServerId server_id = entry->second;
   Status status;
   if (message.has_refusal()) {
-    status = convert_refusal(message.refusal());
+    status = protocol::convert_refusal(message.refusal());
     // Any other refusal is about the server, such as one of another job at this address.
     if (status.code() != ErrorCode::kInvalidArgument && status.code() != ErrorCode::kDataLoss) {
       return fail_connection(server_id, status.message());
@@ -109,7 +110,7 @@ void ServerChannels::handle_message(ConnectionId connection, const pb::Message& 
   finish_request(message.request_id(), status, message, std::move(payload));
 }
 
-void ServerChannels::handle_close(ConnectionId connection, const Status& reason) {
+void ServerChannels::handle_close(net::ConnectionId connection, const Status& reason) {
   const auto entry = server_ids_.find(connection);
   if (entry != server_ids_.end()) fail_connection(entry->second, reason.message());
 }
@@ -125,8 +126,8 @@ void ServerChannels::check_timeouts() {
   probe_silent_servers();
 }
 
-void ServerChannels::skip_pause(Duration pause_duration) {
-  const auto advance_time = [&](TimePoint& time) {
+void ServerChannels::skip_pause(base::Duration pause_duration) {
+  const auto advance_time = [&](base::TimePoint& time) {
     time = std::min(executor_.now(), time + pause_duration);
   };
   for (auto& [request_id, pending] : requests_) advance_time(pending.start_time);
@@ -137,7 +138,7 @@ void ServerChannels::skip_pause(Duration pause_duration) {
 
 void ServerChannels::stop() {
   is_stopped_ = true;
-  for (ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     disconnect_server(server_id);
   }
   requests_.clear();
@@ -147,26 +148,26 @@ void ServerChannels::transmit_request(Request& request) {
   Channel& channel = channels_[request.server_id];
   if (channel.connection == 0) {
     channel.connection = transport_.connect(
-        map_.servers(static_cast<int>(request.server_id)).address(), PeerRole::kServer);
+        map_.servers(static_cast<int>(request.server_id)).address(), net::PeerRole::kServer);
     channel.connect_time = executor_.now();
     server_ids_[channel.connection] = request.server_id;
   }
-  send_message(transport_, channel.connection, request.message, request.payload_parts);
+  protocol::send_message(transport_, channel.connection, request.message, request.payload_parts);
 }
 
-void ServerChannels::disconnect_server(ServerId server_id) {
-  const ConnectionId connection = std::exchange(channels_[server_id].connection, 0);
+void ServerChannels::disconnect_server(protocol::ServerId server_id) {
+  const net::ConnectionId connection = std::exchange(channels_[server_id].connection, 0);
   if (server_ids_.erase(connection) != 0) transport_.close(connection);
 }
 
-void ServerChannels::fail_connection(ServerId server_id, const std::string& reason) {
+void ServerChannels::fail_connection(protocol::ServerId server_id, const std::string& reason) {
   spdlog::debug("{} lost server {}: {}", options_.name, server_id, reason);
   disconnect_server(server_id);
   Channel& channel = channels_[server_id];
-  const TimePoint now = executor_.now();
+  const base::TimePoint now = executor_.now();
   channel.failure_time = now;
   channel.is_backing_off = true;
-  const Duration outage_duration = now - channel.waiting_since.value_or(now);
+  const base::Duration outage_duration = now - channel.waiting_since.value_or(now);
   executor_.post_after(compute_reconnect_delay(options_, outage_duration, executor_),
                        [this, server_id] {
                          if (!std::exchange(channels_[server_id].is_backing_off, false)) return;
@@ -180,12 +181,12 @@ void ServerChannels::fail_connection(ServerId server_id, const std::string& reas
 }
 
 void ServerChannels::finish_request(RequestId request_id, const Status& status,
-                                    const pb::Message& reply, Buffer payload) {
+                                    const pb::Message& reply, base::Buffer payload) {
   auto node = requests_.extract(request_id);
   if (!node.empty()) node.mapped().request.handler(status, reply, std::move(payload));
 }
 
-std::vector<RequestId> ServerChannels::list_requests(ServerId server_id) const {
+std::vector<RequestId> ServerChannels::list_requests(protocol::ServerId server_id) const {
   std::vector<RequestId> request_ids;
   for (const auto& [request_id, pending] : requests_) {
     if (pending.request.server_id == server_id) request_ids.push_back(request_id);
@@ -196,11 +197,11 @@ std::vector<RequestId> ServerChannels::list_requests(ServerId server_id) const {
 void ServerChannels::expire_request(RequestId request_id) {
   const auto entry = requests_.find(request_id);
   if (entry == requests_.end()) return;
-  const ServerId server_id = entry->second.request.server_id;
+  const protocol::ServerId server_id = entry->second.request.server_id;
   Channel& channel = channels_[server_id];
-  const TimePoint now = executor_.now();
+  const base::TimePoint now = executor_.now();
   channel.failure_time = now;
-  const TimePoint silence_start =
+  const base::TimePoint silence_start =
       std::max(channel.waiting_since.value_or(now), channel.connect_time);
   if (channel.connection != 0 && now - silence_start >= options_.connection_timeout) {
     return fail_connection(server_id, "no reply");
@@ -210,13 +211,13 @@ void ServerChannels::expire_request(RequestId request_id) {
 
 // A worker that reports a server gets no work, so only a probe can show that the server is back.
 void ServerChannels::probe_silent_servers() {
-  for (const ServerId server_id : list_unresponsive_servers()) {
+  for (const protocol::ServerId server_id : list_unresponsive_servers()) {
     if (list_requests(server_id).empty()) send_probe(server_id);
   }
 }
 
 void ServerChannels::probe_idle_servers() {
-  for (ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     const Channel& channel = channels_[server_id];
     if (channel.has_replicas && !channel.waiting_since) send_probe(server_id);
   }
@@ -224,19 +225,19 @@ void ServerChannels::probe_idle_servers() {
 
 // Every push needs every server that has a replica. If a whole fleet connected only when a new
 // server got its first one, no unit could commit until all the handshakes were done.
-void ServerChannels::schedule_connection(ServerId server_id) {
-  const Duration delay(executor_.generate_random() % options_.max_preconnect_delay.count());
+void ServerChannels::schedule_connection(protocol::ServerId server_id) {
+  const base::Duration delay(executor_.generate_random() % options_.max_preconnect_delay.count());
   executor_.post_after(delay, [this, server_id] {
     if (!is_stopped_ && channels_[server_id].connection == 0) send_probe(server_id);
   });
 }
 
-void ServerChannels::send_probe(ServerId server_id) {
+void ServerChannels::send_probe(protocol::ServerId server_id) {
   Request probe{.server_id = server_id,
                 .timeout = options_.pull_timeout,
-                .handler = [](const Status&, const pb::Message&, const Buffer&) {}};
-  probe.message.mutable_pull_request()->set_clock(kLoadClock);
+                .handler = [](const Status&, const pb::Message&, const base::Buffer&) {}};
+  probe.message.mutable_pull_request()->set_clock(protocol::kLoadClock);
   send_request(std::move(probe));
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

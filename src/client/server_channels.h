@@ -12,7 +12,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::client {
 
 using RequestId = uint64_t;
 
@@ -23,19 +23,20 @@ class ServerChannels {
  public:
   // With an error, reply and payload are empty: kUnavailable if a retry may succeed, else the
   // server's refusal. Never called from within send_request.
-  using ReplyHandler =
-      absl::AnyInvocable<void(const Status& status, const pb::Message& reply, Buffer payload)>;
+  using ReplyHandler = absl::AnyInvocable<void(const Status& status, const pb::Message& reply,
+                                               base::Buffer payload)>;
 
   struct Request {
-    ServerId server_id = 0;
+    protocol::ServerId server_id = 0;
     pb::Message message;
-    std::vector<Buffer> payload_parts;
-    Duration timeout{};
+    std::vector<base::Buffer> payload_parts;
+    base::Duration timeout{};
     uint32_t retry_count = 0;  // Each retry doubles the timeout.
     ReplyHandler handler;
   };
 
-  ServerChannels(const WorkerSessionOptions& options, Executor& executor, Transport& transport);
+  ServerChannels(const WorkerSessionOptions& options, base::Executor& executor,
+                 net::Transport& transport);
 
   // Adopts map unless it is older than the current one. Fails the requests to servers that have
   // restarted or no longer hold a replica.
@@ -47,18 +48,19 @@ class ServerChannels {
   // The handler is not called. Ignores a request that has finished.
   void cancel_request(RequestId request_id) { requests_.erase(request_id); }
 
-  bool has_failed_recently(ServerId server_id) const;
-  std::vector<ServerId> list_unresponsive_servers() const;
+  bool has_failed_recently(protocol::ServerId server_id) const;
+  std::vector<protocol::ServerId> list_unresponsive_servers() const;
 
   // Probes every server with replicas that has no request in flight.
   void probe_idle_servers();
 
-  void handle_message(ConnectionId connection, const pb::Message& message, Buffer payload);
-  void handle_close(ConnectionId connection, const Status& reason);
+  void handle_message(net::ConnectionId connection, const pb::Message& message,
+                      base::Buffer payload);
+  void handle_close(net::ConnectionId connection, const Status& reason);
   void check_timeouts();
 
   // Excludes a pause of this process from every timeout.
-  void skip_pause(Duration pause_duration);
+  void skip_pause(base::Duration pause_duration);
 
   // Closes every connection and cancels every request.
   void stop();
@@ -67,41 +69,41 @@ class ServerChannels {
   struct Channel {
     bool has_replicas = false;
     uint64_t incarnation = 0;
-    ConnectionId connection = 0;
-    TimePoint connect_time;
+    net::ConnectionId connection = 0;
+    base::TimePoint connect_time;
     bool is_backing_off = false;
-    std::optional<TimePoint> failure_time;
+    std::optional<base::TimePoint> failure_time;
     // The time of the first request since the last reply.
-    std::optional<TimePoint> waiting_since;
+    std::optional<base::TimePoint> waiting_since;
   };
 
   struct PendingRequest {
     Request request;
-    TimePoint start_time;
+    base::TimePoint start_time;
   };
 
   void transmit_request(Request& request);
-  void disconnect_server(ServerId server_id);
-  void fail_connection(ServerId server_id, const std::string& reason);
+  void disconnect_server(protocol::ServerId server_id);
+  void fail_connection(protocol::ServerId server_id, const std::string& reason);
   void finish_request(RequestId request_id, const Status& status, const pb::Message& reply = {},
-                      Buffer payload = {});
-  std::vector<RequestId> list_requests(ServerId server_id) const;
+                      base::Buffer payload = {});
+  std::vector<RequestId> list_requests(protocol::ServerId server_id) const;
   void expire_request(RequestId request_id);
   void probe_silent_servers();
-  void schedule_connection(ServerId server_id);
-  void send_probe(ServerId server_id);
+  void schedule_connection(protocol::ServerId server_id);
+  void send_probe(protocol::ServerId server_id);
 
   const WorkerSessionOptions& options_;
-  Executor& executor_;
-  Transport& transport_;
+  base::Executor& executor_;
+  net::Transport& transport_;
 
   uint64_t job_id_ = 0;
   pb::ShardMap map_;
   std::vector<Channel> channels_;  // Indexed by ServerId.
-  absl::flat_hash_map<ConnectionId, ServerId> server_ids_;
+  absl::flat_hash_map<net::ConnectionId, protocol::ServerId> server_ids_;
   std::map<RequestId, PendingRequest> requests_;
   RequestId next_request_id_ = 1;
   bool is_stopped_ = false;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -2,33 +2,34 @@
 
 #include <utility>
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 constexpr int kSmoothingSampleCount = 4;
 constexpr int kDecaySkipCount = 16;
 constexpr double kSlowRatio = 1.25;
-constexpr Duration kMinDifference = std::chrono::milliseconds(2);
+constexpr base::Duration kMinDifference = std::chrono::milliseconds(2);
 
 }  // namespace
 
-void ServerLatencies::record_latency(ServerId server_id, Duration latency) {
+void ServerLatencies::record_latency(protocol::ServerId server_id, base::Duration latency) {
   if (server_id >= estimates_.size()) estimates_.resize(server_id + 1);
   Estimate& estimate = estimates_[server_id];
   const int sample_count = std::exchange(estimate.is_current, true) ? kSmoothingSampleCount : 1;
   estimate.latency += (latency - estimate.latency) / sample_count;
 }
 
-void ServerLatencies::record_skip(ServerId server_id) {
+void ServerLatencies::record_skip(protocol::ServerId server_id) {
   if (server_id >= estimates_.size()) return;
   Estimate& estimate = estimates_[server_id];
   estimate = {.latency = estimate.latency - estimate.latency / kDecaySkipCount};
 }
 
-bool ServerLatencies::is_much_slower(ServerId server_id, ServerId other_server_id) const {
-  const Duration other_latency = get_latency(other_server_id);
-  return other_latency != Duration::zero() &&
-         get_latency(server_id) > scale_duration(other_latency, kSlowRatio) + kMinDifference;
+bool ServerLatencies::is_much_slower(protocol::ServerId server_id,
+                                     protocol::ServerId other_server_id) const {
+  const base::Duration other_latency = get_latency(other_server_id);
+  return other_latency != base::Duration::zero() &&
+         get_latency(server_id) > base::scale_duration(other_latency, kSlowRatio) + kMinDifference;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -5,32 +5,32 @@
 #include "base/executor.h"
 #include "protocol/identifiers.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Estimates how long each server takes to answer a pull. Every server must take every push, but
 // either replica can answer a read, so moving reads away from a slow server relieves the fleet's
 // bottleneck. See journal/scaling.md.
 class ServerLatencies {
  public:
-  void record_latency(ServerId server_id, Duration latency);
+  void record_latency(protocol::ServerId server_id, base::Duration latency);
 
   // Lowers the estimate of a server that a pull did not use, so that it is tried again.
-  void record_skip(ServerId server_id);
+  void record_skip(protocol::ServerId server_id);
 
   // Returns false unless both servers have been measured and the difference is beyond noise.
-  bool is_much_slower(ServerId server_id, ServerId other_server_id) const;
+  bool is_much_slower(protocol::ServerId server_id, protocol::ServerId other_server_id) const;
 
  private:
   struct Estimate {
-    Duration latency{};       // Zero until the first answer.
-    bool is_current = false;  // If false, the next answer replaces it.
+    base::Duration latency{};  // Zero until the first answer.
+    bool is_current = false;   // If false, the next answer replaces it.
   };
 
-  Duration get_latency(ServerId server_id) const {
-    return server_id < estimates_.size() ? estimates_[server_id].latency : Duration::zero();
+  base::Duration get_latency(protocol::ServerId server_id) const {
+    return server_id < estimates_.size() ? estimates_[server_id].latency : base::Duration::zero();
   }
 
   std::vector<Estimate> estimates_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

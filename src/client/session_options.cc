@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::client {
 
-Duration compute_reconnect_delay(const WorkerSessionOptions& options, Duration outage_duration,
-                                 Executor& executor) {
-  const Duration delay =
+base::Duration compute_reconnect_delay(const WorkerSessionOptions& options,
+                                       base::Duration outage_duration, base::Executor& executor) {
+  const base::Duration delay =
       std::clamp(outage_duration / 4, options.min_reconnect_delay, options.max_reconnect_delay);
   return delay / 2 + delay * static_cast<int64_t>(executor.generate_random() % 1024) / 1024;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

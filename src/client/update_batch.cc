@@ -8,7 +8,7 @@
 #include "client/duplicate_keys.h"
 #include "client/row_copy.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // Below this many buffered keys, duplicates are summed only at the push.
@@ -26,7 +26,7 @@ SPOTPS_VECTORIZED bool are_magnitudes_within(std::span<const float> values, int3
 }
 
 Status check_finite(const JobLayout& layout, TableId table, std::span<const float> values) {
-  const RowLayout& row = layout.rows[table];
+  const protocol::RowLayout& row = layout.rows[table];
   const int32_t limit = row.wire_value_bytes == sizeof(float) ? kMaxFloat32Bits : kMaxBfloat16Bits;
   if (are_magnitudes_within(values, limit)) return {};
   const size_t index =
@@ -85,7 +85,8 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
-  encode_rows(KeyPartition(table, keys, layout_->shard_count), Operation::kAssign, row_bytes,
+  encode_rows(KeyPartition(table, keys, layout_->shard_count), protocol::Operation::kAssign,
+              row_bytes,
               /*is_bfloat16=*/false, rows);
   return {};
 }
@@ -112,12 +113,12 @@ Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
 
 template <typename Value>
 void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
-  const RowLayout& row = layout_->rows[partition.get_table()];
-  encode_rows(partition, Operation::kUpdate, row.push_bytes,
+  const protocol::RowLayout& row = layout_->rows[partition.get_table()];
+  encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
               /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values));
 }
 
-void UpdateBatch::encode_rows(const KeyPartition& partition, Operation operation,
+void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation operation,
                               uint32_t wire_row_bytes, bool is_bfloat16,
                               std::span<const std::byte> rows) {
   RowCopier copier(wire_row_bytes, is_bfloat16);
@@ -131,7 +132,7 @@ void UpdateBatch::encode_rows(const KeyPartition& partition, Operation operation
 
 Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
   const bool has_pulled_update = std::ranges::any_of(encoded_rows_, [&](const EncodedRows& rows) {
-    return rows.table == table && rows.operation == Operation::kUpdate;
+    return rows.table == table && rows.operation == protocol::Operation::kUpdate;
   });
   if (!has_pulled_update && !(is_pulled && unsummed_rows_.contains(table))) return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -140,7 +141,7 @@ Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
 }
 
 // Follows the templates that it calls; otherwise Clang 14 does not instantiate them.
-Result<std::vector<Buffer>> UpdateBatch::encode_slices() && {
+Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
   for (auto& [table, variant] : unsummed_rows_) {
     const auto encode_table = [this, table = table](auto& rows) -> Status {
       RETURN_IF_ERROR(sum_rows(table, rows));
@@ -156,12 +157,12 @@ Result<std::vector<Buffer>> UpdateBatch::encode_slices() && {
   if (encoded_rows_.size() == 1) return std::move(encoded_rows_[0].slices);
 
   std::ranges::stable_sort(encoded_rows_, std::greater(), &EncodedRows::operation);
-  std::vector<Buffer> slices;
-  std::vector<Buffer> parts;
-  for (ShardId shard = 0; shard < layout_->shard_count; ++shard) {
+  std::vector<base::Buffer> slices;
+  std::vector<base::Buffer> parts;
+  for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
     parts.clear();
     for (EncodedRows& rows : encoded_rows_) parts.push_back(std::move(rows.slices[shard]));
-    slices.push_back(merge_slices(shard, parts));
+    slices.push_back(protocol::merge_slices(shard, parts));
   }
   return slices;
 }
@@ -173,4 +174,4 @@ template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
 template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>);
 template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>);
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -9,7 +9,7 @@
 #include "client/key_partition.h"
 #include "client/pull_plan.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Buffers the updates of one unit and encodes them as slices. Value is float or int64_t. A call
 // that fails buffers nothing. The layout must outlive it.
@@ -28,15 +28,15 @@ class UpdateBatch {
                          std::span<const std::byte> rows);
 
   // Returns a checksummed slice for each shard. Assignments precede updates.
-  Result<std::vector<Buffer>> encode_slices() &&;
+  Result<std::vector<base::Buffer>> encode_slices() &&;
 
  private:
   // The rows of one table and operation.
   struct EncodedRows {
     TableId table = 0;
-    Operation operation = Operation::kUpdate;
-    size_t request_bytes = 0;    // Counts towards kMaxRequestBytes.
-    std::vector<Buffer> slices;  // One for each shard.
+    protocol::Operation operation = protocol::Operation::kUpdate;
+    size_t request_bytes = 0;          // Counts towards kMaxRequestBytes.
+    std::vector<base::Buffer> slices;  // One for each shard.
   };
 
   template <typename Value>
@@ -52,8 +52,8 @@ class UpdateBatch {
   Status sum_rows(TableId table, UnsummedRows<Value>& rows) const;
   template <typename Value>
   void encode_updates(const KeyPartition& partition, std::span<const Value> values);
-  void encode_rows(const KeyPartition& partition, Operation operation, uint32_t wire_row_bytes,
-                   bool is_bfloat16, std::span<const std::byte> rows);
+  void encode_rows(const KeyPartition& partition, protocol::Operation operation,
+                   uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
@@ -61,4 +61,4 @@ class UpdateBatch {
   std::vector<EncodedRows> encoded_rows_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -6,13 +6,13 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // A process that uses a smaller share of one core is only polling.
 constexpr double kMinActiveCpuFraction = 0.01;
 
-uint32_t convert_to_microseconds(Duration duration) {
+uint32_t convert_to_microseconds(base::Duration duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration / std::chrono::microseconds(1), 0,
                                                    std::numeric_limits<uint32_t>::max()));
 }
@@ -25,7 +25,7 @@ AttemptEvent convert_to_event(PushOutcome outcome) {
 Status make_ended_error() { return {ErrorCode::kAborted, "the worker has left the job"}; }
 
 template <typename Callback, typename Value>
-void post_result(Executor& executor, Callback callback, Value value) {
+void post_result(base::Executor& executor, Callback callback, Value value) {
   executor.post([callback = std::move(callback), value = std::move(value)]() mutable {
     callback(std::move(value));
   });
@@ -33,7 +33,8 @@ void post_result(Executor& executor, Callback callback, Value value) {
 
 }  // namespace
 
-WorkerSession::WorkerSession(WorkerSessionOptions options, Executor& executor, Transport& transport)
+WorkerSession::WorkerSession(WorkerSessionOptions options, base::Executor& executor,
+                             net::Transport& transport)
     : options_(std::move(options)),
       executor_(executor),
       transport_(transport),
@@ -64,7 +65,7 @@ std::optional<Grant> WorkerSession::start_next_attempt() {
   return next->grant;
 }
 
-void WorkerSession::pull(AttemptId attempt_id, std::vector<ShardRead> reads,
+void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads,
                          PullCallback callback) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end()) {
@@ -82,7 +83,7 @@ void WorkerSession::pull(AttemptId attempt_id, std::vector<ShardRead> reads,
       });
 }
 
-void WorkerSession::push(AttemptId attempt_id, std::vector<Buffer> slices,
+void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffer> slices,
                          const UnitMetrics& metrics, PushCallback callback) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end()) {
@@ -105,24 +106,25 @@ void WorkerSession::push(AttemptId attempt_id, std::vector<Buffer> slices,
   push_tracker_.start_push(std::move(commit), std::move(slices), attempt.is_revoked);
 }
 
-void WorkerSession::release_attempt(AttemptId attempt_id) {
+void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.push_callback) return;
   next_report_.add_released_attempt_ids(attempt_id);
   remove_attempt(attempt_id, AttemptEvent::kReleased);
 }
 
-void WorkerSession::fail_attempt(AttemptId attempt_id, std::string reason, bool is_permanent) {
+void WorkerSession::fail_attempt(protocol::AttemptId attempt_id, std::string reason,
+                                 bool is_permanent) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.push_callback) return;
   pb::WorkerReport::Failure& failure = *next_report_.add_failures();
   failure.set_attempt_id(attempt_id);
-  failure.set_reason(sanitize_failure_reason(std::move(reason)));
+  failure.set_reason(protocol::sanitize_failure_reason(std::move(reason)));
   failure.set_is_permanent(is_permanent);
   remove_attempt(attempt_id, AttemptEvent::kFailed);
 }
 
-void WorkerSession::deduct_compute_time(AttemptId attempt_id, Duration duration) {
+void WorkerSession::deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration) {
   const auto entry = attempts_.find(attempt_id);
   if (entry != attempts_.end()) entry->second.compute_time -= duration;
 }
@@ -138,15 +140,16 @@ void WorkerSession::stop(const Status& status) {
   if (std::exchange(is_stopped_, true)) return;
   pull_router_.abort_pulls(status.ok() ? make_ended_error() : status);
   push_tracker_.abort_pushes();
-  for (const AttemptId attempt_id : list_attempt_ids()) release_attempt(attempt_id);
+  for (const protocol::AttemptId attempt_id : list_attempt_ids()) release_attempt(attempt_id);
   send_report();
   channels_.stop();
   link_.stop();
   if (callbacks_.on_ended) post_result(executor_, callbacks_.on_ended, status);
 }
 
-void WorkerSession::handle_frame(ConnectionId connection, PeerRole role, Frame frame) {
-  const Result<pb::Message> message = decode_message(frame, role);
+void WorkerSession::handle_frame(net::ConnectionId connection, net::PeerRole role,
+                                 net::Frame frame) {
+  const Result<pb::Message> message = protocol::decode_message(frame, role);
   if (!message.ok()) {
     transport_.close(connection);
     return handle_close(connection, message.status());
@@ -155,7 +158,7 @@ void WorkerSession::handle_frame(ConnectionId connection, PeerRole role, Frame f
   channels_.handle_message(connection, *message, std::move(frame.payload));
 }
 
-void WorkerSession::handle_close(ConnectionId connection, const Status& reason) {
+void WorkerSession::handle_close(net::ConnectionId connection, const Status& reason) {
   if (link_.owns_connection(connection)) return link_.handle_close(connection, reason);
   channels_.handle_close(connection, reason);
 }
@@ -172,7 +175,7 @@ void WorkerSession::handle_coordinator_message(const pb::Message& message) {
 }
 
 void WorkerSession::revoke_all_attempts() {
-  for (const AttemptId attempt_id : list_attempt_ids()) revoke_attempt(attempt_id);
+  for (const protocol::AttemptId attempt_id : list_attempt_ids()) revoke_attempt(attempt_id);
 }
 
 void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
@@ -181,7 +184,7 @@ void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
     if (callbacks_.on_joined) executor_.post(callbacks_.on_joined);
   }
   update_shard_map(welcome.shard_map());
-  push_tracker_.repeat_commits(Duration(0));
+  push_tracker_.repeat_commits(base::Duration(0));
   if (is_draining_) schedule_report();
 }
 
@@ -189,8 +192,9 @@ void WorkerSession::handle_update(const pb::WorkerUpdate& update) {
   if (link_.is_welcomed()) {
     if (update.has_shard_map()) update_shard_map(update.shard_map());
     accept_grants(update);
-    for (const AttemptId attempt_id : update.revoked_attempt_ids()) revoke_attempt(attempt_id);
-    for (const AttemptId attempt_id : update.recalled_attempt_ids()) {
+    for (const protocol::AttemptId attempt_id : update.revoked_attempt_ids())
+      revoke_attempt(attempt_id);
+    for (const protocol::AttemptId attempt_id : update.recalled_attempt_ids()) {
       const auto entry = attempts_.find(attempt_id);
       if (entry != attempts_.end() && entry->second.phase == pb::ATTEMPT_QUEUED) {
         release_attempt(attempt_id);
@@ -217,7 +221,8 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
   stop_if_finished();
 }
 
-void WorkerSession::handle_pull_result(AttemptId attempt_id, const Result<PulledValues>& result) {
+void WorkerSession::handle_pull_result(protocol::AttemptId attempt_id,
+                                       const Result<PulledValues>& result) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.phase != pb::ATTEMPT_PULLING) return;
   Attempt& attempt = entry->second;
@@ -228,8 +233,9 @@ void WorkerSession::handle_pull_result(AttemptId attempt_id, const Result<Pulled
   notify_event(attempt, AttemptEvent::kPullFinished);
 }
 
-void WorkerSession::handle_push_outcome(AttemptId attempt_id, const Result<PushOutcome>& outcome,
-                                        LogIndex log_index) {
+void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
+                                        const Result<PushOutcome>& outcome,
+                                        protocol::LogIndex log_index) {
   last_commit_index_ = std::max(last_commit_index_, log_index);
   post_result(executor_, std::exchange(attempts_.at(attempt_id).push_callback, nullptr), outcome);
   if (outcome.ok()) return remove_attempt(attempt_id, convert_to_event(*outcome));
@@ -242,9 +248,9 @@ void WorkerSession::update_shard_map(const pb::ShardMap& map) {
 }
 
 void WorkerSession::accept_grants(const pb::WorkerUpdate& update) {
-  const AttemptId previous_attempt_id = highest_attempt_id_;
+  const protocol::AttemptId previous_attempt_id = highest_attempt_id_;
   for (const pb::WorkerUpdate::Grant& grant : update.grants()) {
-    const AttemptId attempt_id = grant.attempt_id();
+    const protocol::AttemptId attempt_id = grant.attempt_id();
     if (attempts_.contains(attempt_id)) continue;
     highest_attempt_id_ = std::max(highest_attempt_id_, attempt_id);
     Attempt& attempt = attempts_[attempt_id];
@@ -260,7 +266,7 @@ void WorkerSession::accept_grants(const pb::WorkerUpdate& update) {
   }
 }
 
-void WorkerSession::revoke_attempt(AttemptId attempt_id) {
+void WorkerSession::revoke_attempt(protocol::AttemptId attempt_id) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || std::exchange(entry->second.is_revoked, true)) return;
   notify_event(entry->second, AttemptEvent::kRevoked);
@@ -269,20 +275,20 @@ void WorkerSession::revoke_attempt(AttemptId attempt_id) {
 }
 
 void WorkerSession::release_queued_attempts() {
-  for (const AttemptId attempt_id : list_attempt_ids()) {
+  for (const protocol::AttemptId attempt_id : list_attempt_ids()) {
     if (attempts_.at(attempt_id).phase == pb::ATTEMPT_QUEUED) release_attempt(attempt_id);
   }
 }
 
-std::vector<AttemptId> WorkerSession::list_attempt_ids() const {
-  std::vector<AttemptId> attempt_ids;
+std::vector<protocol::AttemptId> WorkerSession::list_attempt_ids() const {
+  std::vector<protocol::AttemptId> attempt_ids;
   attempt_ids.reserve(attempts_.size());
   for (const auto& [attempt_id, attempt] : attempts_) attempt_ids.push_back(attempt_id);
   return attempt_ids;
 }
 
 void WorkerSession::set_phase(Attempt& attempt, pb::AttemptPhase phase) {
-  const TimePoint now = executor_.now();
+  const base::TimePoint now = executor_.now();
   if (attempt.phase == pb::ATTEMPT_COMPUTING)
     attempt.compute_time += now - attempt.phase_start_time;
   attempt.phase = phase;
@@ -293,7 +299,7 @@ void WorkerSession::notify_event(const Attempt& attempt, AttemptEvent event) con
   if (callbacks_.on_attempt_event) callbacks_.on_attempt_event(attempt.grant, event);
 }
 
-void WorkerSession::remove_attempt(AttemptId attempt_id, AttemptEvent event) {
+void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event) {
   notify_event(attempts_.at(attempt_id), event);
   if (event != AttemptEvent::kSaved) schedule_report();
   attempts_.erase(attempt_id);
@@ -303,8 +309,8 @@ void WorkerSession::remove_attempt(AttemptId attempt_id, AttemptEvent event) {
 void WorkerSession::run_tick() {
   if (is_stopped_) return;
   executor_.post_after(options_.tick_interval, [this] { run_tick(); });
-  const TimePoint now = executor_.now();
-  const Duration gap = now - std::exchange(last_tick_time_, now);
+  const base::TimePoint now = executor_.now();
+  const base::Duration gap = now - std::exchange(last_tick_time_, now);
   if (gap >= options_.pause_threshold) {
     link_.skip_pause(gap);
     channels_.skip_pause(gap);
@@ -326,15 +332,15 @@ void WorkerSession::run_tick() {
   link_.check_timeouts();
 }
 
-void WorkerSession::update_activity(Duration elapsed_time) {
+void WorkerSession::update_activity(base::Duration elapsed_time) {
   if (!callbacks_.get_compute_cpu_time) return;
-  const Duration previous_cpu_time =
+  const base::Duration previous_cpu_time =
       std::exchange(compute_cpu_time_, callbacks_.get_compute_cpu_time());
   const bool is_waiting_for_servers = std::ranges::any_of(attempts_, [](const auto& entry) {
     return entry.second.phase == pb::ATTEMPT_PULLING || entry.second.phase == pb::ATTEMPT_PUSHING;
   });
   if (is_waiting_for_servers || compute_cpu_time_ - previous_cpu_time >=
-                                    scale_duration(elapsed_time, kMinActiveCpuFraction)) {
+                                    base::scale_duration(elapsed_time, kMinActiveCpuFraction)) {
     last_activity_time_ = last_tick_time_;
   }
 }
@@ -360,17 +366,17 @@ void WorkerSession::send_report() {
   report.set_sequence(++report_sequence_);
   report.set_draining(is_draining_);
   report.set_map_version(channels_.get_shard_map().version());
-  for (const ServerId server_id : channels_.list_unresponsive_servers()) {
+  for (const protocol::ServerId server_id : channels_.list_unresponsive_servers()) {
     report.add_unresponsive_server_ids(server_id);
   }
   for (const auto& [attempt_id, attempt] : attempts_) {
     pb::WorkerReport::Attempt& entry = *report.add_attempts();
     entry.set_attempt_id(attempt_id);
     entry.set_phase(attempt.phase);
-    const Duration phase_time = last_report_time_ - attempt.phase_start_time;
+    const base::Duration phase_time = last_report_time_ - attempt.phase_start_time;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
-    entry.set_compute_us(
-        convert_to_microseconds(attempt.compute_time + (is_computing ? phase_time : Duration(0))));
+    entry.set_compute_us(convert_to_microseconds(attempt.compute_time +
+                                                 (is_computing ? phase_time : base::Duration(0))));
     if (!is_computing && attempt.phase != pb::ATTEMPT_QUEUED) {
       entry.set_blocked_us(convert_to_microseconds(phase_time));
     } else if (is_computing && callbacks_.get_compute_cpu_time) {
@@ -387,4 +393,4 @@ void WorkerSession::stop_if_finished() {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

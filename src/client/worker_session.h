@@ -12,11 +12,11 @@
 #include "client/server_channels.h"
 #include "client/session_options.h"
 
-namespace spotps {
+namespace spotps::client {
 
 struct Grant {
-  AttemptId attempt_id = 0;
-  UnitId unit;
+  protocol::AttemptId attempt_id = 0;
+  protocol::UnitId unit;
 };
 
 enum class AttemptEvent {
@@ -40,7 +40,7 @@ using PushCallback = absl::AnyInvocable<void(Result<PushOutcome>)>;
 // tasks of their own, and may call the session. PullPlan and UpdateBatch make and read the slices.
 //
 // Every attempt from start_next_attempt must end with push, release_attempt or fail_attempt.
-class WorkerSession final : private TransportHandler, private CoordinatorLink::Listener {
+class WorkerSession final : private net::TransportHandler, private CoordinatorLink::Listener {
  public:
   // Each one is optional.
   struct Callbacks {
@@ -54,10 +54,10 @@ class WorkerSession final : private TransportHandler, private CoordinatorLink::L
     // Called synchronously; it must not call the session.
     std::function<void(const Grant&, AttemptEvent)> on_attempt_event;
     // Called synchronously. Returns the CPU time of the process, less the session's own.
-    std::function<Duration()> get_compute_cpu_time;
+    std::function<base::Duration()> get_compute_cpu_time;
   };
 
-  WorkerSession(WorkerSessionOptions options, Executor& executor, Transport& transport);
+  WorkerSession(WorkerSessionOptions options, base::Executor& executor, net::Transport& transport);
 
   void start(Callbacks callbacks);
 
@@ -67,19 +67,19 @@ class WorkerSession final : private TransportHandler, private CoordinatorLink::L
   std::optional<Grant> start_next_attempt();
 
   // Also serves a revoked attempt. Fails with kAborted once the session has ended.
-  void pull(AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);
+  void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);
 
   // slices has one checksummed slice for each shard. An error is a server's refusal, and has failed
   // the attempt.
-  void push(AttemptId attempt_id, std::vector<Buffer> slices, const UnitMetrics& metrics,
-            PushCallback callback);
+  void push(protocol::AttemptId attempt_id, std::vector<base::Buffer> slices,
+            const UnitMetrics& metrics, PushCallback callback);
 
   // These ignore an attempt that has ended or is being pushed.
-  void release_attempt(AttemptId attempt_id);
-  void fail_attempt(AttemptId attempt_id, std::string reason, bool is_permanent);
+  void release_attempt(protocol::AttemptId attempt_id);
+  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, bool is_permanent);
 
   // Excludes time that the attempt waited for another from the compute time that it reports.
-  void deduct_compute_time(AttemptId attempt_id, Duration duration);
+  void deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration);
 
   // Releases the queued attempts, and ends the session when the started ones have ended.
   void drain();
@@ -93,14 +93,14 @@ class WorkerSession final : private TransportHandler, private CoordinatorLink::L
     pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
     bool is_revoked = false;
     uint32_t pull_count = 0;  // In progress.
-    TimePoint phase_start_time;
-    Duration compute_time{};  // Before the current phase.
+    base::TimePoint phase_start_time;
+    base::Duration compute_time{};  // Before the current phase.
     std::optional<uint64_t> read_progress;
     PushCallback push_callback;
   };
 
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override;
-  void handle_close(ConnectionId connection, const Status& reason) override;
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
+  void handle_close(net::ConnectionId connection, const Status& reason) override;
   void handle_coordinator_message(const pb::Message& message) override;
   void handle_session_loss() override { revoke_all_attempts(); }
   void handle_link_failure(Status error) override { stop(error); }
@@ -108,27 +108,27 @@ class WorkerSession final : private TransportHandler, private CoordinatorLink::L
   void handle_welcome(const pb::WorkerWelcome& welcome);
   void handle_update(const pb::WorkerUpdate& update);
   void handle_job_phase(const pb::WorkerUpdate& update);
-  void handle_pull_result(AttemptId attempt_id, const Result<PulledValues>& result);
-  void handle_push_outcome(AttemptId attempt_id, const Result<PushOutcome>& outcome,
-                           LogIndex log_index);
+  void handle_pull_result(protocol::AttemptId attempt_id, const Result<PulledValues>& result);
+  void handle_push_outcome(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
+                           protocol::LogIndex log_index);
   void update_shard_map(const pb::ShardMap& map);
   void accept_grants(const pb::WorkerUpdate& update);
-  void revoke_attempt(AttemptId attempt_id);
+  void revoke_attempt(protocol::AttemptId attempt_id);
   void revoke_all_attempts();
   void release_queued_attempts();
-  std::vector<AttemptId> list_attempt_ids() const;
+  std::vector<protocol::AttemptId> list_attempt_ids() const;
   void set_phase(Attempt& attempt, pb::AttemptPhase phase);
   void notify_event(const Attempt& attempt, AttemptEvent event) const;
-  void remove_attempt(AttemptId attempt_id, AttemptEvent event);
+  void remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event);
   void run_tick();
-  void update_activity(Duration elapsed_time);
+  void update_activity(base::Duration elapsed_time);
   void schedule_report();
   void send_report();
   void stop_if_finished();
 
   const WorkerSessionOptions options_;
-  Executor& executor_;
-  Transport& transport_;
+  base::Executor& executor_;
+  net::Transport& transport_;
   Callbacks callbacks_;
   CoordinatorLink link_;
   ServerChannels channels_;
@@ -136,21 +136,21 @@ class WorkerSession final : private TransportHandler, private CoordinatorLink::L
   PushTracker push_tracker_;
 
   pb::JobSpec spec_;
-  std::map<AttemptId, Attempt> attempts_;
-  AttemptId highest_attempt_id_ = 0;
-  LogIndex last_commit_index_ = 0;
+  std::map<protocol::AttemptId, Attempt> attempts_;
+  protocol::AttemptId highest_attempt_id_ = 0;
+  protocol::LogIndex last_commit_index_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;
-  TimePoint last_report_time_;
-  TimePoint last_tick_time_;
-  TimePoint last_activity_time_;
-  Duration compute_cpu_time_{};  // At last_tick_time_.
+  base::TimePoint last_report_time_;
+  base::TimePoint last_tick_time_;
+  base::TimePoint last_activity_time_;
+  base::Duration compute_cpu_time_{};  // At last_tick_time_.
   bool is_coordinator_silent_ = false;
   bool is_draining_ = false;
   // Set once the job has ended, while attempts are still open.
-  std::optional<TimePoint> linger_deadline_;
+  std::optional<base::TimePoint> linger_deadline_;
   bool is_stopped_ = false;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

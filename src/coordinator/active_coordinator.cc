@@ -3,7 +3,7 @@
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr uint32_t kMaxAssumedWorkerCount = 1000;
@@ -24,8 +24,8 @@ ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log
       start_time_(context.get_running_time()),
       connected_time_(context.get_running_time()) {}
 
-void ActiveCoordinator::handle_message(ConnectionId connection, const pb::Message& message) {
-  const JobState& state = log_.get_durable_state();
+void ActiveCoordinator::handle_message(net::ConnectionId connection, const pb::Message& message) {
+  const protocol::JobState& state = log_.get_durable_state();
   if (message.has_coordinator_ping()) {
     standbys_.handle_ping(connection, message.coordinator_ping());
   } else if (message.has_submit_request()) {
@@ -34,25 +34,28 @@ void ActiveCoordinator::handle_message(ConnectionId connection, const pb::Messag
     dispatch_job_message(connection, message);
   } else {
     // A refusal is permanent, and a deposed coordinator may not know the job in force.
-    log_.call_when_durable([this, connection, request = make_reply(message)] {
+    log_.call_when_durable([this, connection, request = protocol::make_reply(message)] {
       const Status error = check_job_id(log_.get_durable_state(), request.job_id());
-      if (!error.ok()) send_message(context_.transport, connection, make_refusal(request, error));
+      if (!error.ok())
+        protocol::send_message(context_.transport, connection,
+                               protocol::make_refusal(request, error));
     });
   }
 }
 
-void ActiveCoordinator::dispatch_job_message(ConnectionId connection, const pb::Message& message) {
+void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
+                                             const pb::Message& message) {
   switch (message.body_case()) {
     case pb::Message::kWorkerHello:
       return workers_.handle_hello(connection, message);
     case pb::Message::kWorkerReport:
       return workers_.handle_report(connection, message.worker_report());
     case pb::Message::kCommitRequest:
-      if (get_attempt_term(message.commit_request().attempt_id()) >
+      if (protocol::get_attempt_term(message.commit_request().attempt_id()) >
           log_.get_durable_state().get_term().term()) {
-        pb::Message reply = make_reply(message);
+        pb::Message reply = protocol::make_reply(message);
         reply.mutable_not_leader();
-        return send_message(context_.transport, connection, reply);
+        return protocol::send_message(context_.transport, connection, reply);
       }
       return commits_.handle_commit(connection, message);
     case pb::Message::kServerHello:
@@ -66,16 +69,17 @@ void ActiveCoordinator::dispatch_job_message(ConnectionId connection, const pb::
     case pb::Message::kDrainServerRequest:
       return operators_.handle_request(connection, message);
     default:
-      send_message(context_.transport, connection,
-                   make_refusal(message, make_error(ErrorCode::kInvalidArgument,
-                                                    "{} is a coordinator and takes no message of "
-                                                    "type {}",
-                                                    context_.options.address,
-                                                    static_cast<int>(message.body_case()))));
+      protocol::send_message(
+          context_.transport, connection,
+          protocol::make_refusal(message, make_error(ErrorCode::kInvalidArgument,
+                                                     "{} is a coordinator and takes no message of "
+                                                     "type {}",
+                                                     context_.options.address,
+                                                     static_cast<int>(message.body_case()))));
   }
 }
 
-void ActiveCoordinator::handle_close(ConnectionId connection) {
+void ActiveCoordinator::handle_close(net::ConnectionId connection) {
   workers_.handle_close(connection);
   servers_.handle_close(connection);
   operators_.handle_close(connection);
@@ -83,7 +87,7 @@ void ActiveCoordinator::handle_close(ConnectionId connection) {
 }
 
 void ActiveCoordinator::handle_durable_state(bool has_job_ended) {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (!replicas_ || state.get_created_index() != created_index_) {
     created_index_ = state.get_created_index();
     replicas_ = std::make_unique<ReplicaManager>(context_, log_, servers_, workers_);
@@ -120,7 +124,7 @@ void ActiveCoordinator::tick() {
 }
 
 pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   pb::JobStatus status = make_job_status(state);
   replicas_->fill_status(status);
   rate_meter_.fill_status(state, context_.executor.now(), status);
@@ -148,7 +152,7 @@ bool ActiveCoordinator::has_lost_workers_to_standby() const {
   return 2 * worker_count < max_worker_count_ && departed_count > worker_count;
 }
 
-bool ActiveCoordinator::has_informed_peers(Duration time_since_end) const {
+bool ActiveCoordinator::has_informed_peers(base::Duration time_since_end) const {
   const bool are_others_informed =
       workers_.get_session_count() == 0 &&
       standbys_.get_standby_count() + 1 >= context_.options.coordinator_addresses.size();
@@ -184,4 +188,4 @@ bool ActiveCoordinator::is_isolated() const {
              worker_count);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -10,7 +10,7 @@
 #include "coordinator/job/operator_service.h"
 #include "coordinator/job/worker_sessions.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Everything that a coordinator does during its own term. Destroy it together with the
 // LogWriter, which holds its tasks.
@@ -19,8 +19,8 @@ class ActiveCoordinator {
   // Requires that the term's first batch is durable.
   ActiveCoordinator(CoordinatorContext& context, LogWriter& log);
 
-  void handle_message(ConnectionId connection, const pb::Message& message);
-  void handle_close(ConnectionId connection);
+  void handle_message(net::ConnectionId connection, const pb::Message& message);
+  void handle_close(net::ConnectionId connection);
 
   // Call after construction and after each batch. has_job_ended is whether the job is finished and
   // was not when the coordinators started.
@@ -31,7 +31,7 @@ class ActiveCoordinator {
 
   // Returns for how long this coordinator has been cut off from most servers or workers that
   // another might reach.
-  Duration get_isolation_duration() const { return context_.get_time_since(connected_time_); }
+  base::Duration get_isolation_duration() const { return context_.get_time_since(connected_time_); }
 
   // Returns whether most of this term's workers have stopped reporting, and contact a standby
   // instead.
@@ -40,7 +40,7 @@ class ActiveCoordinator {
   bool may_standby_reach_store() const { return standbys_.may_standby_reach_store(); }
 
   // Returns whether every process that can still learn of the job's end has learned of it.
-  bool has_informed_peers(Duration time_since_end) const;
+  bool has_informed_peers(base::Duration time_since_end) const;
 
   void announce_exit() { standbys_.announce_exit(); }
 
@@ -48,7 +48,7 @@ class ActiveCoordinator {
   void close_sessions();
 
  private:
-  void dispatch_job_message(ConnectionId connection, const pb::Message& message);
+  void dispatch_job_message(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
   bool is_isolated() const;
 
@@ -61,11 +61,11 @@ class ActiveCoordinator {
   StandbySessions standbys_;
   std::unique_ptr<ReplicaManager> replicas_;  // Replaced for each job.
   RateMeter rate_meter_;
-  LogIndex created_index_ = 0;
-  TimePoint start_time_;
-  TimePoint connected_time_;
+  protocol::LogIndex created_index_ = 0;
+  base::TimePoint start_time_;
+  base::TimePoint connected_time_;
   size_t connected_worker_count_ = 0;  // At connected_time_.
   size_t max_worker_count_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

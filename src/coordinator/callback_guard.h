@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // A member of an object that can be destroyed before its callbacks run. Not thread-safe.
 class CallbackGuard {
@@ -25,4 +25,4 @@ class CallbackGuard {
   std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

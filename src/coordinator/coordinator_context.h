@@ -7,13 +7,13 @@
 #include "etcd/key_value_store.h"
 #include "net/transport.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // What every part of one coordinator shares.
 class CoordinatorContext {
  public:
-  CoordinatorContext(CoordinatorOptions options, Executor& executor, MeteredTransport& transport,
-                     KeyValueStore& store)
+  CoordinatorContext(CoordinatorOptions options, base::Executor& executor,
+                     net::MeteredTransport& transport, etcd::KeyValueStore& store)
       : options(std::move(options)),
         executor(executor),
         transport(transport),
@@ -22,13 +22,13 @@ class CoordinatorContext {
 
   // The clock of all timeouts. It stands still while this process is paused or overloaded, so that
   // such a gap is not taken for the silence of a peer.
-  TimePoint get_running_time() const {
+  base::TimePoint get_running_time() const {
     constexpr int kMaxMissedTickCount = 3;
     return running_time_ + std::min(executor.now() - last_tick_time_,
                                     kMaxMissedTickCount * options.scheduler.tick_interval);
   }
 
-  Duration get_time_since(TimePoint running_time) const {
+  base::Duration get_time_since(base::TimePoint running_time) const {
     return get_running_time() - running_time;
   }
 
@@ -39,13 +39,13 @@ class CoordinatorContext {
   }
 
   const CoordinatorOptions options;
-  Executor& executor;
-  MeteredTransport& transport;
-  KeyValueStore& store;
+  base::Executor& executor;
+  net::MeteredTransport& transport;
+  etcd::KeyValueStore& store;
 
  private:
-  TimePoint last_tick_time_;
-  TimePoint running_time_;
+  base::TimePoint last_tick_time_;
+  base::TimePoint running_time_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

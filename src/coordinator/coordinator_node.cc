@@ -8,16 +8,17 @@
 #include "coordinator/log/log_follower.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // The roles, and the members that are set in each:
 //   standby    follower_, monitor_
 //   candidate  writer_, until the term's first batch is durable
 //   active     writer_, active_
-class CoordinatorNode::Implementation final : public TransportHandler {
+class CoordinatorNode::Implementation final : public net::TransportHandler {
  public:
-  Implementation(CoordinatorOptions options, Executor& executor, MeteredTransport& transport,
-                 KeyValueStore& store, absl::AnyInvocable<void(Status)> on_exit)
+  Implementation(CoordinatorOptions options, base::Executor& executor,
+                 net::MeteredTransport& transport, etcd::KeyValueStore& store,
+                 absl::AnyInvocable<void(Status)> on_exit)
       : context_(std::move(options), executor, transport, store), on_exit_(std::move(on_exit)) {}
 
   void start() {
@@ -32,15 +33,15 @@ class CoordinatorNode::Implementation final : public TransportHandler {
     return active_ ? active_->get_status(detailed) : make_job_status(cache_.get_state());
   }
 
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override;
-  void handle_close(ConnectionId connection, const Status& reason) override;
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
+  void handle_close(net::ConnectionId connection, const Status& reason) override;
 
  private:
   void tick();
   void become_standby();
-  void handle_caught_up(TimePoint read_time);
+  void handle_caught_up(base::TimePoint read_time);
   void handle_batch_durable();
-  void handle_standby_message(ConnectionId connection, const pb::Message& message);
+  void handle_standby_message(net::ConnectionId connection, const pb::Message& message);
   void resign_if_store_fails();
   void resign_if_isolated();
   void resign(std::string_view reason);
@@ -57,19 +58,20 @@ class CoordinatorNode::Implementation final : public TransportHandler {
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<ActiveCoordinator> active_;
 
-  TimePoint earliest_takeover_time_;
+  base::TimePoint earliest_takeover_time_;
   uint64_t isolated_term_ = 0;  // The last term that ended because of isolation.
   bool has_seen_unfinished_job_ = false;
-  std::optional<TimePoint> job_end_time_;
+  std::optional<base::TimePoint> job_end_time_;
   bool has_exited_ = false;
 };
 
-void CoordinatorNode::Implementation::handle_frame(ConnectionId connection, PeerRole role,
-                                                   Frame frame) {
+void CoordinatorNode::Implementation::handle_frame(net::ConnectionId connection, net::PeerRole role,
+                                                   net::Frame frame) {
   if (has_exited_) return;
-  const Result<pb::Message> message = decode_message(frame, role);
+  const Result<pb::Message> message = protocol::decode_message(frame, role);
   if (!message.ok()) {
-    send_message(context_.transport, connection, make_refusal({}, message.status()));
+    protocol::send_message(context_.transport, connection,
+                           protocol::make_refusal({}, message.status()));
     context_.transport.close(connection);
     return handle_close(connection, message.status());
   }
@@ -82,7 +84,7 @@ void CoordinatorNode::Implementation::handle_frame(ConnectionId connection, Peer
   active_->handle_message(connection, *message);
 }
 
-void CoordinatorNode::Implementation::handle_close(ConnectionId connection,
+void CoordinatorNode::Implementation::handle_close(net::ConnectionId connection,
                                                    const Status& /*reason*/) {
   if (active_) active_->handle_close(connection);
   if (monitor_ && monitor_->is_leader_connection(connection)) monitor_->handle_close();
@@ -107,11 +109,11 @@ void CoordinatorNode::Implementation::become_standby() {
   follower_ = std::make_unique<LogFollower>(
       context_, cache_,
       LogFollower::Callbacks{
-          .on_caught_up = [this](TimePoint read_time) { handle_caught_up(read_time); },
+          .on_caught_up = [this](base::TimePoint read_time) { handle_caught_up(read_time); },
           .on_corruption = [this](Status error) { exit(std::move(error)); }});
 }
 
-void CoordinatorNode::Implementation::handle_caught_up(TimePoint read_time) {
+void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time) {
   observe_job();
   const std::string reason = monitor_->check_leader(read_time);
   if (reason.empty() || context_.get_running_time() < earliest_takeover_time_) return;
@@ -133,7 +135,7 @@ void CoordinatorNode::Implementation::handle_batch_durable() {
   active_->handle_durable_state(job_end_time_.has_value());
 }
 
-void CoordinatorNode::Implementation::handle_standby_message(ConnectionId connection,
+void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId connection,
                                                              const pb::Message& message) {
   if (monitor_ && monitor_->is_leader_connection(connection)) {
     if (message.coordinator_ping().is_exiting()) return exit({});
@@ -143,7 +145,7 @@ void CoordinatorNode::Implementation::handle_standby_message(ConnectionId connec
   if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {
     return context_.transport.close(connection);
   }
-  pb::Message reply = make_reply(message);
+  pb::Message reply = protocol::make_reply(message);
   if (message.has_coordinator_ping()) {
     reply.mutable_coordinator_ping()->set_term(cache_.get_state().get_term().term());
   } else {
@@ -152,7 +154,7 @@ void CoordinatorNode::Implementation::handle_standby_message(ConnectionId connec
       monitor_->record_redirect(message);
     }
   }
-  send_message(context_.transport, connection, reply);
+  protocol::send_message(context_.transport, connection, reply);
 }
 
 // An outage of the whole store is no reason to revoke every attempt.
@@ -170,8 +172,9 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
   const ElectionOptions& options = context_.options.election;
   const uint64_t term = cache_.get_state().get_term().term();
   const bool is_repeated = isolated_term_ != 0 && term == isolated_term_ + 1;
-  const Duration timeout = active_->has_lost_workers_to_standby() ? options.worker_loss_timeout
-                                                                  : options.isolation_timeout;
+  const base::Duration timeout = active_->has_lost_workers_to_standby()
+                                     ? options.worker_loss_timeout
+                                     : options.isolation_timeout;
   if (active_->get_isolation_duration() <
       timeout * (is_repeated ? kRepeatedResignationFactor : 1)) {
     return;
@@ -196,8 +199,9 @@ void CoordinatorNode::Implementation::observe_job() {
 }
 
 void CoordinatorNode::Implementation::exit_after_job_end() {
-  const Duration elapsed_time = context_.get_time_since(job_end_time_.value_or(TimePoint()));
-  const Duration timeout = context_.options.linger_timeout;
+  const base::Duration elapsed_time =
+      context_.get_time_since(job_end_time_.value_or(base::TimePoint()));
+  const base::Duration timeout = context_.options.linger_timeout;
   if (!active_) {
     // The active coordinator normally ends a standby sooner.
     if (elapsed_time >= 2 * timeout) exit({});
@@ -225,8 +229,8 @@ void CoordinatorNode::Implementation::leave_role() {
   follower_.reset();
 }
 
-CoordinatorNode::CoordinatorNode(CoordinatorOptions options, Executor& executor,
-                                 MeteredTransport& transport, KeyValueStore& store,
+CoordinatorNode::CoordinatorNode(CoordinatorOptions options, base::Executor& executor,
+                                 net::MeteredTransport& transport, etcd::KeyValueStore& store,
                                  absl::AnyInvocable<void(Status)> on_exit)
     : implementation_(std::make_unique<Implementation>(std::move(options), executor, transport,
                                                        store, std::move(on_exit))) {}
@@ -241,4 +245,4 @@ pb::JobStatus CoordinatorNode::get_status(bool detailed) const {
   return implementation_->get_status(detailed);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -8,15 +8,16 @@
 #include "net/transport.h"
 #include "protocol/status.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // One coordinator process, standby or active. Call every method on the executor.
 class CoordinatorNode {
  public:
   // on_exit is called at most once: with OK shortly after the job has been exported or has failed,
   // and with an error if the store is corrupt.
-  CoordinatorNode(CoordinatorOptions options, Executor& executor, MeteredTransport& transport,
-                  KeyValueStore& store, absl::AnyInvocable<void(Status)> on_exit);
+  CoordinatorNode(CoordinatorOptions options, base::Executor& executor,
+                  net::MeteredTransport& transport, etcd::KeyValueStore& store,
+                  absl::AnyInvocable<void(Status)> on_exit);
   ~CoordinatorNode();
 
   // Installs the transport's handler and starts to follow the log. The store may be unavailable.
@@ -32,4 +33,4 @@ class CoordinatorNode {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -6,11 +6,11 @@
 #include "dashboard/metrics.h"
 #include "dashboard/status_poller.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 namespace {
 
-HttpResponse make_json_response(int status_code, const Json& json) {
-  return {status_code, "application/json", format_json(json, /*is_indented=*/false)};
+HttpResponse make_json_response(int status_code, const protocol::Json& json) {
+  return {status_code, "application/json", protocol::format_json(json, /*is_indented=*/false)};
 }
 
 auto make_asset_handler(const char* content_type, const char* body) {
@@ -19,12 +19,12 @@ auto make_asset_handler(const char* content_type, const char* body) {
 
 class PollingDashboard final : public Dashboard {
  public:
-  explicit PollingDashboard(const ClusterAccess& cluster) : poller_(cluster) {}
+  explicit PollingDashboard(const client::ClusterAccess& cluster) : poller_(cluster) {}
 
-  Status start_server(Address address, const std::string& credentials_directory) {
+  Status start_server(net::Address address, const std::string& credentials_directory) {
     ASSIGN_OR_RETURN(address.port, server_.start(address, credentials_directory, make_routes()));
     url_ = fmt::format("{}://{}/", credentials_directory.empty() ? "http" : "https",
-                       format_address(address));
+                       net::format_address(address));
     return {};
   }
 
@@ -45,7 +45,7 @@ class PollingDashboard final : public Dashboard {
 
   HttpResponse make_status_response() const {
     const Result<pb::JobStatus> status = poller_.get_status();
-    return status.ok() ? make_json_response(200, convert_status_to_json(*status))
+    return status.ok() ? make_json_response(200, client::convert_status_to_json(*status))
                        : make_json_response(503, {{"error", status.status().message()}});
   }
 
@@ -57,11 +57,11 @@ class PollingDashboard final : public Dashboard {
 }  // namespace
 
 Result<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& listen_address,
-                                                    const ClusterAccess& cluster) {
-  ASSIGN_OR_RETURN(const Address address, parse_address(listen_address));
+                                                    const client::ClusterAccess& cluster) {
+  ASSIGN_OR_RETURN(const net::Address address, net::parse_address(listen_address));
   auto dashboard = std::make_unique<PollingDashboard>(cluster);
   RETURN_IF_ERROR(dashboard->start_server(address, cluster.credentials_directory));
   return dashboard;
 }
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

@@ -6,7 +6,7 @@
 
 #include "client/operator_client.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 
 // The read-only web page (/), its data (/status.json, /history.json) and the Prometheus metrics
 // (/metrics). It polls the active coordinator as an operator does, on its own threads, so it works
@@ -17,11 +17,11 @@ class Dashboard {
   // cluster.credentials_directory it requires mutual TLS and an operator's certificate; without,
   // it requires a loopback address.
   static Result<std::unique_ptr<Dashboard>> start(const std::string& listen_address,
-                                                  const ClusterAccess& cluster);
+                                                  const client::ClusterAccess& cluster);
   virtual ~Dashboard() = default;
 
   // For example "http://127.0.0.1:8080/".
   virtual const std::string& get_url() const = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

@@ -6,7 +6,7 @@
 
 #include "net/tls_context.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 namespace {
 
 constexpr int kThreadCount = 8;
@@ -32,13 +32,14 @@ class BoundedThreadPool final : public httplib::TaskQueue {
 
 int verify_operator(int is_chain_valid, X509_STORE_CTX* chain) {
   if (is_chain_valid == 0 || X509_STORE_CTX_get_error_depth(chain) > 0) return is_chain_valid;
-  if (get_certificate_role(X509_STORE_CTX_get_current_cert(chain)) == PeerRole::kOperator) return 1;
+  if (net::get_certificate_role(X509_STORE_CTX_get_current_cert(chain)) == net::PeerRole::kOperator)
+    return 1;
   X509_STORE_CTX_set_error(chain, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
 
 Result<std::unique_ptr<httplib::Server>> make_tls_server(const std::string& credentials_directory) {
-  ASSIGN_OR_RETURN(const auto context, make_tls_context(credentials_directory));
+  ASSIGN_OR_RETURN(const auto context, net::make_tls_context(credentials_directory));
   SSL_CTX* const source = context->native_handle();
   auto server = std::make_unique<httplib::SSLServer>([source](SSL_CTX& target) {
     SSL_CTX_set1_cert_store(&target, SSL_CTX_get_cert_store(source));
@@ -58,9 +59,9 @@ Result<std::unique_ptr<httplib::Server>> make_tls_server(const std::string& cred
 // carry that name.
 bool has_loopback_host(const httplib::Request& request) {
   const std::string host = request.get_header_value("Host");
-  const auto address = parse_address(
+  const auto address = net::parse_address(
       host.ends_with(']') || host.find(':') == std::string::npos ? host + ":80" : host);
-  return address.ok() && is_loopback_host(address->host);
+  return address.ok() && net::is_loopback_host(address->host);
 }
 
 HttpResponse route_request(const HttpRoutes& routes, const httplib::Request& request) {
@@ -100,10 +101,10 @@ void configure_server(const HttpRoutes& routes, httplib::Server& server) {
       });
 }
 
-Result<uint16_t> bind_server(const Address& address, httplib::Server& server) {
+Result<uint16_t> bind_server(const net::Address& address, httplib::Server& server) {
   if (address.port != 0 && server.bind_to_port(address.host, address.port)) return address.port;
   const int port = address.port == 0 ? server.bind_to_any_port(address.host) : -1;
-  if (port < 0) return make_errno_error("listen on", format_address(address));
+  if (port < 0) return make_errno_error("listen on", net::format_address(address));
   return static_cast<uint16_t>(port);
 }
 
@@ -121,17 +122,17 @@ HttpServer::~HttpServer() {
   listener_.wait();
 }
 
-Result<uint16_t> HttpServer::start(const Address& address, const std::string& credentials_directory,
-                                   HttpRoutes routes) {
+Result<uint16_t> HttpServer::start(const net::Address& address,
+                                   const std::string& credentials_directory, HttpRoutes routes) {
   if (!credentials_directory.empty()) {
     ASSIGN_OR_RETURN(server_, make_tls_server(credentials_directory));
-  } else if (is_loopback_host(address.host)) {
+  } else if (net::is_loopback_host(address.host)) {
     server_ = std::make_unique<httplib::Server>();
   } else {
     return make_error(
         ErrorCode::kPermissionDenied,
         "{} is not a loopback address, so it requires --credentials (see `spotps init`)",
-        format_address(address));
+        net::format_address(address));
   }
   routes_ = std::move(routes);
   configure_server(routes_, *server_);
@@ -140,4 +141,4 @@ Result<uint16_t> HttpServer::start(const Address& address, const std::string& cr
   return port;
 }
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

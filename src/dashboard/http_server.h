@@ -13,7 +13,7 @@ namespace httplib {
 class Server;
 }
 
-namespace spotps {
+namespace spotps::dashboard {
 
 struct HttpResponse {
   int status_code = 200;
@@ -32,7 +32,7 @@ class HttpServer {
 
   // Returns the bound port. With credentials_directory it speaks mutual TLS and admits operators
   // only; without, address must be a loopback address. Call it once.
-  Result<uint16_t> start(const Address& address, const std::string& credentials_directory,
+  Result<uint16_t> start(const net::Address& address, const std::string& credentials_directory,
                          HttpRoutes routes);
 
  private:
@@ -41,4 +41,4 @@ class HttpServer {
   std::future<void> listener_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

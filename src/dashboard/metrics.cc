@@ -8,7 +8,7 @@
 
 #include "client/job_status.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
@@ -40,17 +40,17 @@ void add_job_metrics(const pb::JobStatus& status, MetricList& metrics) {
                      {{"job_id", std::to_string(status.job_id())}, {"model", status.model()}});
   for (int phase = pb::JobPhase_MIN; phase <= pb::JobPhase_MAX; ++phase) {
     metrics.add_series("job_phase", "1 for the job's current phase.", status.phase() == phase,
-                       {{"phase", get_phase_name(static_cast<pb::JobPhase>(phase))}});
+                       {{"phase", client::get_phase_name(static_cast<pb::JobPhase>(phase))}});
   }
   metrics.add_series("job_waiting", "1 while the job cannot advance.",
                      !status.wait_reason().empty());
   metrics.add_series("term", "Grows with each coordinator failover.", status.term());
   metrics.add_series("log_index", "Batches in the commit log.", status.log_index());
   metrics.add_series("progress_ratio", "The committed share of the work.",
-                     estimate_progress_fraction(status));
+                     client::estimate_progress_fraction(status));
   metrics.add_series("min_clock", "The lowest incomplete clock.", status.min_clock());
   metrics.add_series("clocks", "Clocks in the job.", status.clock_count());
-  metrics.add_series("units", "Units in the job.", get_total_unit_count(status));
+  metrics.add_series("units", "Units in the job.", client::get_total_unit_count(status));
   metrics.add_series("committed_units_total", "Committed units.", status.committed_unit_count());
   const pb::UnitMetrics& totals = status.totals();
   metrics.add_series("examples_total", "Examples in committed units.", totals.example_count());
@@ -79,7 +79,7 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
                      counters.max_reassignment_seconds());
   metrics.add_series("max_clock_stall_seconds", "The longest time that min_clock did not advance.",
                      counters.max_clock_stall_seconds());
-  if (const auto cost = compute_worker_cost(status)) {
+  if (const auto cost = client::compute_worker_cost(status)) {
     constexpr const char* kHelp = "The workers' connected time at each given price.";
     metrics.add_series("worker_cost_total", kHelp, cost->spot, {{"price", "spot"}});
     metrics.add_series("worker_cost_total", kHelp, cost->on_demand, {{"price", "on_demand"}});
@@ -119,4 +119,4 @@ std::string format_metrics(const Result<pb::JobStatus>& status) {
   return metrics.serialize();
 }
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

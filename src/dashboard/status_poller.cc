@@ -1,12 +1,12 @@
 #include "dashboard/status_poller.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 1s;
-constexpr Duration kPollTimeout = 3s;
+constexpr base::Duration kPollInterval = 1s;
+constexpr base::Duration kPollTimeout = 3s;
 
 }  // namespace
 
@@ -31,9 +31,9 @@ void StatusHistory::add_sample(double time_seconds, const pb::JobStatus& status)
                       .revocation_count = status.counters().revocation_count()});
 }
 
-Json StatusHistory::convert_to_json() const {
+protocol::Json StatusHistory::convert_to_json() const {
   const auto make_column = [this](auto member) {
-    Json column = Json::array();
+    protocol::Json column = protocol::Json::array();
     for (const Sample& sample : samples_) column.push_back(sample.*member);
     return column;
   };
@@ -45,7 +45,7 @@ Json StatusHistory::convert_to_json() const {
           {"revocation_count", make_column(&Sample::revocation_count)}};
 }
 
-StatusPoller::StatusPoller(ClusterAccess cluster)
+StatusPoller::StatusPoller(client::ClusterAccess cluster)
     : status_(Status(ErrorCode::kUnavailable, "no active coordinator has answered yet")),
       thread_([this, cluster = std::move(cluster)](const std::stop_token& stop_token) {
         poll_until_stopped(stop_token, cluster);
@@ -56,14 +56,14 @@ Result<pb::JobStatus> StatusPoller::get_status() const {
   return status_;
 }
 
-Json StatusPoller::get_history() const {
+protocol::Json StatusPoller::get_history() const {
   const std::lock_guard lock(mutex_);
   return history_.convert_to_json();
 }
 
 void StatusPoller::poll_until_stopped(const std::stop_token& stop_token,
-                                      const ClusterAccess& cluster) {
-  const auto client = OperatorClient::create(cluster, stop_token);
+                                      const client::ClusterAccess& cluster) {
+  const auto client = client::OperatorClient::create(cluster, stop_token);
   if (!client.ok()) return record_status(client.status());
   do {
     record_status((*client)->fetch_status(/*detailed=*/true, kPollTimeout));
@@ -74,7 +74,8 @@ void StatusPoller::record_status(Result<pb::JobStatus> status) {
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   if (!status_.ok()) return;
-  history_.add_sample(to_seconds(std::chrono::steady_clock::now().time_since_epoch()), *status_);
+  history_.add_sample(base::to_seconds(std::chrono::steady_clock::now().time_since_epoch()),
+                      *status_);
 }
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

@@ -8,7 +8,7 @@
 #include "client/operator_client.h"
 #include "protocol/message_json.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 
 // A time series of one job's status, in bounded memory: when it is full, it drops every second
 // sample and halves its rate.
@@ -20,7 +20,7 @@ class StatusHistory {
   void add_sample(double time_seconds, const pb::JobStatus& status);
 
   // Returns an object of parallel arrays; "seconds" counts from the first sample.
-  Json convert_to_json() const;
+  protocol::Json convert_to_json() const;
 
  private:
   struct Sample {
@@ -43,14 +43,14 @@ class StatusHistory {
 // the coordinator's load. Thread-safe.
 class StatusPoller {
  public:
-  explicit StatusPoller(ClusterAccess cluster);
+  explicit StatusPoller(client::ClusterAccess cluster);
 
   // Returns the result of the latest poll.
   Result<pb::JobStatus> get_status() const;
-  Json get_history() const;
+  protocol::Json get_history() const;
 
  private:
-  void poll_until_stopped(const std::stop_token& stop_token, const ClusterAccess& cluster);
+  void poll_until_stopped(const std::stop_token& stop_token, const client::ClusterAccess& cluster);
   void record_status(Result<pb::JobStatus> status);
 
   mutable std::mutex mutex_;
@@ -59,4 +59,4 @@ class StatusPoller {
   std::jthread thread_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::dashboard

@@ -6,7 +6,7 @@
 
 #include "data/example_batch.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Accumulates rows into the arrays behind an ExampleBatch. Reuses its memory across batches.
 class BatchBuilder {
@@ -74,4 +74,4 @@ class BatchBuilder {
   size_t key_count_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::data {
 
 class ByteStream::Decompressor {
  public:
@@ -88,7 +88,7 @@ std::unique_ptr<ByteStream::Decompressor> select_decompressor(std::string_view p
 
 }  // namespace
 
-ByteStream::ByteStream(const pb::InputFile& file, std::unique_ptr<ByteSource> source)
+ByteStream::ByteStream(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source)
     : file_(file), source_(std::move(source)) {}
 
 ByteStream::~ByteStream() = default;
@@ -113,7 +113,7 @@ Result<size_t> ByteStream::append_to(std::string& output, size_t byte_count) {
     if (is_compressed() && !decompressor_->is_at_frame_end) {
       return make_error(ErrorCode::kDataLoss,
                         "{} is truncated: the compressed stream is incomplete after {} bytes",
-                        redact_location(file_.location()), file_.byte_count());
+                        object_store::redact_location(file_.location()), file_.byte_count());
     }
     break;
   }
@@ -138,9 +138,10 @@ Status ByteStream::produce_output(std::span<char>& output) {
     output = output.subspan(count);
   } else if (const char* message = decompressor_->decompress(input_, output)) {
     return make_error(ErrorCode::kDataLoss, "{} has corrupt compressed data near byte {}: {}",
-                      redact_location(file_.location()), next_offset_ - input_.size(), message);
+                      object_store::redact_location(file_.location()), next_offset_ - input_.size(),
+                      message);
   }
   return {};
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 
 #include "data/input_files.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Sequential access to a file's contents, decompressed if it is gzip or zstd.
 class ByteStream {
@@ -25,17 +25,17 @@ class ByteStream {
   class Decompressor;
 
  private:
-  ByteStream(const pb::InputFile& file, std::unique_ptr<ByteSource> source);
+  ByteStream(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source);
 
   Status refill_input();
   Status produce_output(std::span<char>& output);
 
   const pb::InputFile& file_;
-  std::unique_ptr<ByteSource> source_;
+  std::unique_ptr<object_store::ByteSource> source_;
   std::unique_ptr<Decompressor> decompressor_;
   std::string input_buffer_;
   std::string_view input_;  // The unconsumed part of input_buffer_.
   uint64_t next_offset_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -12,7 +12,7 @@
 #include "data/binary/binary_writer.h"
 #include "data/text/chunk_stream.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Reads chunks one at a time, parses and encodes them in parallel, and writes them in order.
@@ -29,9 +29,9 @@ class StreamConverter {
 
   Status convert_rows(int thread_count) {
     ASSIGN_OR_RETURN(stream_, ChunkStream::open(file_, header_.data_offset, delimiter_));
-    const Status status =
-        run_ordered_tasks(std::numeric_limits<uint64_t>::max(), thread_count,
-                          [&](uint64_t chunk_index, int) { return convert_chunk(chunk_index); });
+    const Status status = base::run_ordered_tasks(
+        std::numeric_limits<uint64_t>::max(), thread_count,
+        [&](uint64_t chunk_index, int) { return convert_chunk(chunk_index); });
     return status.code() == kEndOfStream ? Status() : status;
   }
 
@@ -57,14 +57,14 @@ class StreamConverter {
 
   Status decode_chunk(const TextChunk& chunk, uint64_t& bad_row_budget, BatchCallback callback) {
     const auto locate_row = [&](size_t index) {
-      return fmt::format("{}:{}", redact_location(file_.location()),
+      return fmt::format("{}:{}", object_store::redact_location(file_.location()),
                          chunk.first_line_number + count_lines(chunk.get_text().substr(0, index)));
     };
     TextDecoder decoder(options_.schema, header_.layout, options_.label_type, delimiter_);
     return decoder.decode_rows(chunk.get_text(), bad_row_budget, locate_row, callback);
   }
 
-  Result<Completion> convert_chunk(uint64_t chunk_index) {
+  Result<base::Completion> convert_chunk(uint64_t chunk_index) {
     ASSIGN_OR_RETURN(TextChunk chunk, read_chunk(chunk_index));
     if (chunk.get_text().empty()) return Status(kEndOfStream, {});
     BlockEncoder encoder(/*keeps_bad_rows=*/true);
@@ -74,8 +74,8 @@ class StreamConverter {
       return Status();
     }));
     const uint64_t bad_row_count = options_.max_bad_row_count - budget;
-    return Completion([this, bad_row_count, chunk = std::move(chunk),
-                       blocks = encoder.take_blocks()] {
+    return base::Completion([this, bad_row_count, chunk = std::move(chunk),
+                             blocks = encoder.take_blocks()] {
       if (bad_row_count > bad_row_budget_) {  // Decoding again names the offending row.
         return decode_chunk(chunk, bad_row_budget_, [](const ExampleBatch&) { return Status(); });
       }
@@ -102,23 +102,24 @@ std::string make_converted_name(const pb::InputFile& file, const InputOptions& o
   const std::string identity = fmt::format(
       "{} {} {} {} {}", kBinaryVersion, static_cast<int>(options.label_type),
       options.max_bad_row_count, file.SerializeAsString(), options.schema.SerializeAsString());
-  return fmt::format("{:016x}.spotps", hash_bytes(identity));
+  return fmt::format("{:016x}.spotps", base::hash_bytes(identity));
 }
 
 }  // namespace
 
 Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path) {
   ASSIGN_OR_RETURN(BinaryWriter writer, BinaryWriter::create(output_path, manifest.schema(), {}));
-  const auto encode_chunk = [&](ChunkReader read_chunk) -> Result<Completion> {
+  const auto encode_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
     BlockEncoder encoder(/*keeps_bad_rows=*/false);
     RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
       encoder.add_batch(batch);
       return Status();
     }));
-    return Completion(
+    return base::Completion(
         [&writer, blocks = encoder.take_blocks()] { return writer.append_blocks(blocks); });
   };
-  ASSIGN_OR_RETURN(const RowCounts counts, scan_chunks(manifest, get_cpu_count(), encode_chunk));
+  ASSIGN_OR_RETURN(const RowCounts counts,
+                   scan_chunks(manifest, base::get_cpu_count(), encode_chunk));
   RETURN_IF_ERROR(writer.finish());
   return counts;
 }
@@ -131,14 +132,16 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
     return make_error(ErrorCode::kInvalidArgument,
                       "{} cannot be split by byte range, and there is no scratch directory; run "
                       "`spotps convert` on it first",
-                      redact_location(file.location()));
+                      object_store::redact_location(file.location()));
   }
   const std::string path = scratch_directory + "/" + make_converted_name(file, options);
   std::error_code error;
   if (!std::filesystem::exists(path, error)) {
-    spdlog::info("converting {} to a splittable file", redact_location(file.location()));
-    ASSIGN_OR_RETURN(BinaryWriter writer,
-                     BinaryWriter::create(path, options.schema, redact_location(file.location())));
+    spdlog::info("converting {} to a splittable file",
+                 object_store::redact_location(file.location()));
+    ASSIGN_OR_RETURN(
+        BinaryWriter writer,
+        BinaryWriter::create(path, options.schema, object_store::redact_location(file.location())));
     RETURN_IF_ERROR(StreamConverter(file, header, options, writer).convert_rows(thread_count));
     RETURN_IF_ERROR(writer.finish());
   }
@@ -148,4 +151,4 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
   return files.front();
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

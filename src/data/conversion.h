@@ -6,7 +6,7 @@
 #include "data/parallel_scan.h"
 #include "data/text/text_header.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Writes all rows of the input, without the bad ones, to one file of the binary format.
 Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path);
@@ -19,4 +19,4 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
                                                 const std::string& scratch_directory,
                                                 int thread_count);
 
-}  // namespace spotps
+}  // namespace spotps::data

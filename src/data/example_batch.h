@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Consecutive rows in compressed sparse row form. A view: it is valid only during the callback
 // that receives it. A row may have no features, and a key may repeat within a row.
@@ -28,4 +28,4 @@ struct ExampleBatch {
 // An error stops the read and is returned unchanged.
 using BatchCallback = absl::FunctionRef<Status(const ExampleBatch&)>;
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 #include "data/synthetic/synthetic_reader.h"
 #include "data/text/text_reader.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifest,
@@ -70,4 +70,4 @@ std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest)
   return std::make_unique<MultiFileReader>(manifest);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

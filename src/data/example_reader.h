@@ -6,7 +6,7 @@
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Reads rows by position. Not thread-safe: keep one per thread and reuse it, because it caches
 // buffers and an open file. Its memory does not depend on the size of the input or of a range.
@@ -29,4 +29,4 @@ class ExampleReader {
 // Performs no I/O. manifest must outlive the reader.
 std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest);
 
-}  // namespace spotps
+}  // namespace spotps::data

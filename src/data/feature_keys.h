@@ -7,7 +7,7 @@
 #include "base/hash.h"
 
 // The functions from cells to keys. Stored models depend on them; see docs/input-formats.md.
-namespace spotps {
+namespace spotps::data {
 
 inline constexpr int kCriteoIntegerCount = 13;
 inline constexpr int kCriteoFieldCount = 39;
@@ -29,11 +29,11 @@ constexpr uint64_t make_hashed_key(uint64_t hash) {
 }
 
 inline uint64_t make_text_key(uint64_t column_seed, std::string_view text) {
-  return make_hashed_key(hash_bytes(text, column_seed));
+  return make_hashed_key(base::hash_bytes(text, column_seed));
 }
 
 constexpr uint64_t make_bucket_key(uint64_t column_seed, float number) {
-  return make_hashed_key(mix64(column_seed + get_number_bucket(number)));
+  return make_hashed_key(base::mix64(column_seed + get_number_bucket(number)));
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

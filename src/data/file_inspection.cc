@@ -9,7 +9,7 @@
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/columns.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // CSV files are searched for quoted newlines in this many bytes in all, and at least in the
@@ -66,8 +66,8 @@ Status inspect_binary_file(SplittableFile& result, pb::InputSchema& schema) {
   if (is_compatible(schema, footer.schema())) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{} was converted with the options {{{}}}; expected {{{}}}",
-                    redact_location(result.file.location()), describe_schema(footer.schema()),
-                    describe_schema(schema));
+                    object_store::redact_location(result.file.location()),
+                    describe_schema(footer.schema()), describe_schema(schema));
 }
 
 Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_t quote_sample_size,
@@ -101,7 +101,7 @@ Status inspect_candidates(std::vector<Candidate>& candidates, InputOptions& opti
       return inspect_text_file(candidate, options.label_type, sample_size, schema);
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not in the binary format that `spotps convert` writes",
-                      redact_location(file.location()));
+                      object_store::redact_location(file.location()));
   };
   // The first file with text resolves the schema; the later ones are only checked against it.
   size_t first_index = 0;
@@ -110,10 +110,11 @@ Status inspect_candidates(std::vector<Candidate>& candidates, InputOptions& opti
     const pb::InputFormat format = candidates[first_index].result.file.format();
     is_resolved = format != pb::FORMAT_DETECT && format != pb::FORMAT_BINARY;
   }
-  return run_parallel_tasks(candidates.size() - first_index, kIoThreadCount, [&](uint64_t index) {
-    pb::InputSchema schema = options.schema;
-    return inspect(candidates[first_index + index], schema);
-  });
+  return base::run_parallel_tasks(candidates.size() - first_index, base::kIoThreadCount,
+                                  [&](uint64_t index) {
+                                    pb::InputSchema schema = options.schema;
+                                    return inspect(candidates[first_index + index], schema);
+                                  });
 }
 
 Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions& options,
@@ -124,8 +125,8 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   }
   // Decompression is sequential within a file, and keeps about this many parsing threads busy.
   constexpr int kMaxThreadsPerFile = 8;
-  const int cpu_count = get_cpu_count();
-  return run_parallel_tasks(pending.size(), cpu_count, [&](uint64_t index) -> Status {
+  const int cpu_count = base::get_cpu_count();
+  return base::run_parallel_tasks(pending.size(), cpu_count, [&](uint64_t index) -> Status {
     SplittableFile& result = pending[index]->result;
     const int thread_count = std::clamp<int>(cpu_count / pending.size(), 2, kMaxThreadsPerFile);
     ASSIGN_OR_RETURN(result.file,
@@ -150,4 +151,4 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
   return files;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -5,7 +5,7 @@
 
 #include "data/manifest.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // A file that can be read by position.
 struct SplittableFile {
@@ -19,4 +19,4 @@ struct SplittableFile {
 Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
                                                   const std::string& scratch_directory);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -4,7 +4,7 @@
 
 #include "data/example_batch.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Reads the rows of one splittable file by position, counted from the file's first position.
 class FileReader {
@@ -17,4 +17,4 @@ class FileReader {
                             BatchCallback callback) = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -7,12 +7,12 @@
 #include "data/manifest.pb.h"
 #include "object_store/byte_source.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Returns the files that location names, sorted, with location, byte_count and version set.
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
 // Opens the version of the file that the manifest records.
-Result<std::unique_ptr<ByteSource>> open_input_file(const pb::InputFile& file);
+Result<std::unique_ptr<object_store::ByteSource>> open_input_file(const pb::InputFile& file);
 
-}  // namespace spotps
+}  // namespace spotps::data

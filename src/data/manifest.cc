@@ -13,7 +13,7 @@
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr uint64_t kSampleCount = 64;
@@ -162,8 +162,8 @@ Result<pb::Manifest> make_manifest(const InputOptions& options,
   return make_error(
       ErrorCode::kInvalidArgument, "{} has no usable rows",
       absl::StrJoin(options.locations, ", ", [](std::string* text, const std::string& location) {
-        *text += redact_location(location);
+        *text += object_store::redact_location(location);
       }));
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 struct InputOptions {
   // Files, directories, glob patterns or URLs; or one "synthetic:name=value,..." specification.
@@ -28,4 +28,4 @@ struct InputOptions {
 Result<pb::Manifest> make_manifest(const InputOptions& options,
                                    const std::string& scratch_directory);
 
-}  // namespace spotps
+}  // namespace spotps::data

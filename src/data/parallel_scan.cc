@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr double kFeaturesPerChunk = 320'000;
@@ -27,12 +27,12 @@ Status describe_excess_bad_row(pb::Manifest manifest, uint64_t begin, uint64_t e
                     status.message());
 }
 
-Result<RowCounts> scan_ranges(const pb::Manifest& manifest, uint64_t stride, uint64_t chunk_size,
-                              int thread_count,
-                              absl::FunctionRef<Result<Completion>(ChunkReader)> process_chunk) {
+Result<RowCounts> scan_ranges(
+    const pb::Manifest& manifest, uint64_t stride, uint64_t chunk_size, int thread_count,
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk) {
   std::vector<std::unique_ptr<ExampleReader>> readers(thread_count);
   RowCounts totals;
-  const auto run_chunk = [&](uint64_t chunk_index, int thread_index) -> Result<Completion> {
+  const auto run_chunk = [&](uint64_t chunk_index, int thread_index) -> Result<base::Completion> {
     std::unique_ptr<ExampleReader>& reader = readers[thread_index];
     if (!reader) reader = make_example_reader(manifest);
     const uint64_t begin = chunk_index * stride;
@@ -45,8 +45,8 @@ Result<RowCounts> scan_ranges(const pb::Manifest& manifest, uint64_t stride, uin
         return callback(batch);
       });
     };
-    ASSIGN_OR_RETURN(Completion completion, process_chunk(read_chunk));
-    return Completion([&, begin, end, counts, completion = std::move(completion)]() mutable {
+    ASSIGN_OR_RETURN(base::Completion completion, process_chunk(read_chunk));
+    return base::Completion([&, begin, end, counts, completion = std::move(completion)]() mutable {
       if (totals.bad_row_count + counts.bad_row_count > manifest.max_bad_row_count()) {
         return describe_excess_bad_row(manifest, begin, end, totals.bad_row_count);
       }
@@ -56,25 +56,26 @@ Result<RowCounts> scan_ranges(const pb::Manifest& manifest, uint64_t stride, uin
     });
   };
   const uint64_t chunk_count = (manifest.position_count() + stride - 1) / stride;
-  RETURN_IF_ERROR(run_ordered_tasks(chunk_count, thread_count, run_chunk));
+  RETURN_IF_ERROR(base::run_ordered_tasks(chunk_count, thread_count, run_chunk));
   return totals;
 }
 
 }  // namespace
 
-Result<RowCounts> scan_chunks(const pb::Manifest& manifest, int thread_count,
-                              absl::FunctionRef<Result<Completion>(ChunkReader)> process_chunk) {
+Result<RowCounts> scan_chunks(
+    const pb::Manifest& manifest, int thread_count,
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk) {
   const uint64_t chunk_size = get_positions_per_chunk(manifest);
   return scan_ranges(manifest, chunk_size, chunk_size, thread_count, process_chunk);
 }
 
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
                                BatchCallback callback) {
-  return scan_ranges(manifest, stride, size, kIoThreadCount,
-                     [&](ChunkReader read_chunk) -> Result<Completion> {
+  return scan_ranges(manifest, stride, size, base::kIoThreadCount,
+                     [&](ChunkReader read_chunk) -> Result<base::Completion> {
                        RETURN_IF_ERROR(read_chunk(callback));
-                       return Completion([] { return Status(); });
+                       return base::Completion([] { return Status(); });
                      });
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -8,7 +8,7 @@
 #include "base/ordered_tasks.h"
 #include "data/example_reader.h"
 
-namespace spotps {
+namespace spotps::data {
 
 struct RowCounts {
   uint64_t row_count = 0;
@@ -20,8 +20,9 @@ using ChunkReader = absl::FunctionRef<Status(BatchCallback)>;
 
 // Cuts the input into chunks, independently of thread_count, and runs process_chunk on each as in
 // run_ordered_tasks. Fails if the input has more bad rows than the manifest allows.
-Result<RowCounts> scan_chunks(const pb::Manifest& manifest, int thread_count,
-                              absl::FunctionRef<Result<Completion>(ChunkReader)> process_chunk);
+Result<RowCounts> scan_chunks(
+    const pb::Manifest& manifest, int thread_count,
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk);
 
 // Passes the rows of the positions [i * stride, i * stride + size), for every i, to callback, which
 // runs concurrently. Applies the limit on bad rows to the samples.
@@ -35,15 +36,17 @@ template <typename Output>
 Result<RowCounts> scan_rows(const pb::Manifest& manifest,
                             absl::FunctionRef<void(const ExampleBatch&, Output&)> accumulate,
                             absl::FunctionRef<Status(Output&)> consume,
-                            int thread_count = get_cpu_count()) {
-  return scan_chunks(manifest, thread_count, [&](ChunkReader read_chunk) -> Result<Completion> {
-    Output output{};
-    RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
-      accumulate(batch, output);
-      return Status();
-    }));
-    return Completion([consume, output = std::move(output)]() mutable { return consume(output); });
-  });
+                            int thread_count = base::get_cpu_count()) {
+  return scan_chunks(
+      manifest, thread_count, [&](ChunkReader read_chunk) -> Result<base::Completion> {
+        Output output{};
+        RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
+          accumulate(batch, output);
+          return Status();
+        }));
+        return base::Completion(
+            [consume, output = std::move(output)]() mutable { return consume(output); });
+      });
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

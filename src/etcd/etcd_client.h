@@ -6,44 +6,45 @@
 #include "etcd/etcd_api.pb.h"
 #include "etcd/grpc_channel.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Blocking calls to one etcd member, with the errors of GrpcChannel. Not thread-safe.
 class EtcdClient {
  public:
   // timeout applies to connecting, and to each call until set_timeout changes it.
   static Result<EtcdClient> connect(const std::string& address, const GrpcSecurity& security,
-                                    Duration timeout) {
+                                    base::Duration timeout) {
     ASSIGN_OR_RETURN(auto channel, GrpcChannel::connect(address, security, timeout));
     return EtcdClient(std::move(channel), timeout);
   }
 
-  void set_timeout(Duration timeout) { timeout_ = timeout; }
+  void set_timeout(base::Duration timeout) { timeout_ = timeout; }
 
   // Linearizable, so success also shows that the member is a voter in a quorum.
-  Result<etcd::RangeResponse> read_range(const etcd::RangeRequest& request) {
-    return call<etcd::RangeResponse>("KV/Range", request);
+  Result<etcd_pb::RangeResponse> read_range(const etcd_pb::RangeRequest& request) {
+    return call<etcd_pb::RangeResponse>("KV/Range", request);
   }
-  Result<etcd::TransactionResponse> execute_transaction(const etcd::TransactionRequest& request) {
-    return call<etcd::TransactionResponse>("KV/Txn", request);
+  Result<etcd_pb::TransactionResponse> execute_transaction(
+      const etcd_pb::TransactionRequest& request) {
+    return call<etcd_pb::TransactionResponse>("KV/Txn", request);
   }
-  Result<etcd::Empty> compact(const etcd::CompactionRequest& request) {
-    return call<etcd::Empty>("KV/Compact", request);
+  Result<etcd_pb::Empty> compact(const etcd_pb::CompactionRequest& request) {
+    return call<etcd_pb::Empty>("KV/Compact", request);
   }
 
   // These two report the member's local state, which can be stale.
-  Result<etcd::StatusResponse> get_status() {
-    return call<etcd::StatusResponse>("Maintenance/Status", etcd::Empty());
+  Result<etcd_pb::StatusResponse> get_status() {
+    return call<etcd_pb::StatusResponse>("Maintenance/Status", etcd_pb::Empty());
   }
-  Result<etcd::MemberListResponse> list_members() {
-    return call<etcd::MemberListResponse>("Cluster/MemberList", etcd::Empty());
+  Result<etcd_pb::MemberListResponse> list_members() {
+    return call<etcd_pb::MemberListResponse>("Cluster/MemberList", etcd_pb::Empty());
   }
 
-  Result<etcd::MemberAddResponse> add_learner(const std::string& peer_url) {
-    etcd::MemberAddRequest request;
+  Result<etcd_pb::MemberAddResponse> add_learner(const std::string& peer_url) {
+    etcd_pb::MemberAddRequest request;
     request.add_peer_urls(peer_url);
     request.set_is_learner(true);
-    return call<etcd::MemberAddResponse>("Cluster/MemberAdd", request);
+    return call<etcd_pb::MemberAddResponse>("Cluster/MemberAdd", request);
   }
   Status promote_member(uint64_t id) { return change_member("Cluster/MemberPromote", id); }
   Status remove_member(uint64_t id) { return change_member("Cluster/MemberRemove", id); }
@@ -52,7 +53,7 @@ class EtcdClient {
   }
 
  private:
-  EtcdClient(std::unique_ptr<GrpcChannel> channel, Duration timeout)
+  EtcdClient(std::unique_ptr<GrpcChannel> channel, base::Duration timeout)
       : channel_(std::move(channel)), timeout_(timeout) {}
 
   template <typename Response>
@@ -63,14 +64,14 @@ class EtcdClient {
   }
 
   Status change_member(const std::string& method, uint64_t id, const std::string& peer_url = {}) {
-    etcd::MemberRequest request;
+    etcd_pb::MemberRequest request;
     request.set_id(id);
     if (!peer_url.empty()) request.add_peer_urls(peer_url);
-    return call<etcd::Empty>(method, request).status();
+    return call<etcd_pb::Empty>(method, request).status();
   }
 
   std::unique_ptr<GrpcChannel> channel_;
-  Duration timeout_;
+  base::Duration timeout_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -9,7 +9,7 @@
 #include "base/environment.h"
 #include "etcd/member_process.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using Version = std::array<int, 3>;
@@ -33,7 +33,7 @@ std::string identify_file(const std::string& path) {
 
 Result<Version> read_version(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string output,
-                   capture_output({path, "--version"}, make_etcd_environment()));
+                   base::capture_output({path, "--version"}, make_etcd_environment()));
   std::smatch match;
   if (!std::regex_search(output, match,
                          std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
@@ -47,12 +47,12 @@ Result<Version> read_version(const std::string& path) {
 }  // namespace
 
 Result<std::string> find_etcd_executable() {
-  Result<std::string> path = find_executable("etcd");
+  Result<std::string> path = base::find_executable("etcd");
   if (!path.ok()) {
     return make_error(ErrorCode::kNotFound, "{}; install the package etcd-server",
                       path.status().message());
   }
-  if (get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
+  if (base::get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
   ASSIGN_OR_RETURN(const Version version, read_version(*path));
   if (version < kMinVersion) {
     return make_error(
@@ -60,7 +60,8 @@ Result<std::string> find_etcd_executable() {
         "{} has version {}, which can lose acknowledged writes; expected {} or a later 3.4 release",
         *path, fmt::join(version, "."), fmt::join(kMinVersion, "."));
   }
-  if (version >= kMinUntestedVersion && get_environment_value({kAllowUntestedVariable}) != "1") {
+  if (version >= kMinUntestedVersion &&
+      base::get_environment_value({kAllowUntestedVariable}) != "1") {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has version {}, with which recovery is untested; put etcd {} or a later "
                       "3.4 release first in PATH, or set {}=1",
@@ -70,8 +71,8 @@ Result<std::string> find_etcd_executable() {
   return path;
 }
 
-Environment make_checked_etcd_environment(const std::string& path) {
+base::Environment make_checked_etcd_environment(const std::string& path) {
   return {{kCheckedVariable, identify_file(path)}};
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -10,7 +10,7 @@
 
 #include "etcd/etcd_client.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using namespace std::chrono_literals;
@@ -18,30 +18,30 @@ using std::chrono::steady_clock;
 
 // A request that etcd forwarded to a dead leader gets no reply for 5 s and more, so the timeout is
 // short. It follows the observed latency, so that a slow disk does not fail every request.
-constexpr Duration kMinTimeout = 250ms;
-constexpr Duration kMaxTimeout = 4s;
-constexpr Duration kConnectPeriod = 500ms;
-constexpr Duration kConnectRetryDelay = 4ms;
-constexpr Duration kInitialPeriod = 5s;
-constexpr Duration kWarningInterval = 5s;
+constexpr base::Duration kMinTimeout = 250ms;
+constexpr base::Duration kMaxTimeout = 4s;
+constexpr base::Duration kConnectPeriod = 500ms;
+constexpr base::Duration kConnectRetryDelay = 4ms;
+constexpr base::Duration kInitialPeriod = 5s;
+constexpr base::Duration kWarningInterval = 5s;
 
-etcd::TransactionRequest encode_transaction(Transaction transaction) {
-  etcd::TransactionRequest request;
-  etcd::Comparison& comparison = *request.add_comparisons();
+etcd_pb::TransactionRequest encode_transaction(Transaction transaction) {
+  etcd_pb::TransactionRequest request;
+  etcd_pb::Comparison& comparison = *request.add_comparisons();
   comparison.set_key(transaction.condition.key);
   if (transaction.condition.value.empty()) {
     comparison.set_version(0);
   } else {
-    comparison.set_target(etcd::Comparison::VALUE);
+    comparison.set_target(etcd_pb::Comparison::VALUE);
     comparison.set_value(std::move(transaction.condition.value));
   }
   for (KeyValue& entry : transaction.puts) {
-    etcd::PutRequest& put = *request.add_on_success()->mutable_put();
+    etcd_pb::PutRequest& put = *request.add_on_success()->mutable_put();
     put.set_key(std::move(entry.key));
     put.set_value(std::move(entry.value));
   }
   for (KeyRange& range : transaction.deletions) {
-    etcd::DeleteRangeRequest& deletion = *request.add_on_success()->mutable_delete_range();
+    etcd_pb::DeleteRangeRequest& deletion = *request.add_on_success()->mutable_delete_range();
     deletion.set_key(std::move(range.begin));
     deletion.set_range_end(std::move(range.end));
   }
@@ -58,7 +58,7 @@ class ConnectionPool {
   template <typename SendRequest>
   std::invoke_result_t<SendRequest, EtcdClient&> run_request(SendRequest& send_request) {
     ASSIGN_OR_RETURN(Connection connection, acquire_connection());
-    const TimePoint start_time = steady_clock::now();
+    const base::TimePoint start_time = steady_clock::now();
     connection.client.set_timeout(timeout_);
     auto result = send_request(connection.client);
     if (result.ok()) {
@@ -76,7 +76,7 @@ class ConnectionPool {
   };
 
   Result<Connection> acquire_connection() {
-    const TimePoint deadline = steady_clock::now() + kConnectPeriod;
+    const base::TimePoint deadline = steady_clock::now() + kConnectPeriod;
     while (true) {
       std::unique_lock lock(mutex_);
       const size_t generation = generation_;
@@ -99,7 +99,8 @@ class ConnectionPool {
   Result<EtcdClient> connect_to(const std::string& endpoint) const {
     ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
     ASSIGN_OR_RETURN(const auto list, client.list_members());
-    const auto voter_count = std::ranges::count(list.members(), false, &etcd::Member::is_learner);
+    const auto voter_count =
+        std::ranges::count(list.members(), false, &etcd_pb::Member::is_learner);
     const int required_count = steady_clock::now() < creation_time_ + kInitialPeriod
                                    ? options_.initial_voter_count
                                    : options_.min_voter_count;
@@ -108,7 +109,7 @@ class ConnectionPool {
                       endpoint, voter_count, required_count);
   }
 
-  void release_connection(Connection connection, Duration latency) {
+  void release_connection(Connection connection, base::Duration latency) {
     const std::lock_guard lock(mutex_);
     timeout_ = std::clamp(std::max(2 * latency, timeout_.load() * 7 / 8), kMinTimeout, kMaxTimeout);
     next_warning_time_ = steady_clock::now() + kWarningInterval;
@@ -129,17 +130,17 @@ class ConnectionPool {
   }
 
   const EtcdStoreOptions& options_;
-  const TimePoint creation_time_ = steady_clock::now();
-  std::atomic<Duration> timeout_ = kMinTimeout;
+  const base::TimePoint creation_time_ = steady_clock::now();
+  std::atomic<base::Duration> timeout_ = kMinTimeout;
   std::mutex mutex_;
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.
   std::vector<EtcdClient> idle_clients_;
-  TimePoint next_warning_time_ = creation_time_ + kWarningInterval;
+  base::TimePoint next_warning_time_ = creation_time_ + kWarningInterval;
 };
 
 class EtcdStore final : public KeyValueStore {
  public:
-  EtcdStore(EtcdStoreOptions options, Executor& executor)
+  EtcdStore(EtcdStoreOptions options, base::Executor& executor)
       : options_(std::move(options)), executor_(executor), pool_(options_) {}
 
   void execute_transaction(Transaction transaction,
@@ -162,7 +163,7 @@ class EtcdStore final : public KeyValueStore {
 
   void read_range(KeyRange range, size_t limit,
                   absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) override {
-    etcd::RangeRequest request;
+    etcd_pb::RangeRequest request;
     request.set_key(std::move(range.begin));
     request.set_range_end(std::move(range.end));
     request.set_limit(static_cast<int64_t>(limit));
@@ -170,7 +171,7 @@ class EtcdStore final : public KeyValueStore {
         [request = std::move(request)](EtcdClient& client) -> Result<std::vector<KeyValue>> {
           ASSIGN_OR_RETURN(auto response, client.read_range(request));
           std::vector<KeyValue> entries;
-          for (etcd::StoredValue& entry : *response.mutable_entries()) {
+          for (etcd_pb::StoredValue& entry : *response.mutable_entries()) {
             entries.push_back({entry.key(), std::move(*entry.mutable_value())});
           }
           return entries;
@@ -184,12 +185,12 @@ class EtcdStore final : public KeyValueStore {
       mark_time_ = executor_.now();
     }
     if (executor_.now() - mark_time_ < options_.history_retention) return;
-    etcd::CompactionRequest request;
+    etcd_pb::CompactionRequest request;
     request.set_revision(std::exchange(marked_revision_, 0));
     if (request.revision() <= compacted_revision_) return;
     compacted_revision_ = request.revision();
     run_request([request](EtcdClient& client) { return client.compact(request); },
-                [](const Result<etcd::Empty>&) {});
+                [](const Result<etcd_pb::Empty>&) {});
   }
 
  private:
@@ -205,18 +206,18 @@ class EtcdStore final : public KeyValueStore {
   }
 
   const EtcdStoreOptions options_;
-  Executor& executor_;
+  base::Executor& executor_;
   ConnectionPool pool_;
   std::atomic<int64_t> last_revision_ = 0;
   int64_t marked_revision_ = 0;  // Compacted once history_retention has passed; 0 if none.
-  TimePoint mark_time_;
+  base::TimePoint mark_time_;
   int64_t compacted_revision_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<KeyValueStore> make_etcd_store(EtcdStoreOptions options, Executor& executor) {
+std::unique_ptr<KeyValueStore> make_etcd_store(EtcdStoreOptions options, base::Executor& executor) {
   return std::make_unique<EtcdStore>(std::move(options), executor);
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -8,7 +8,7 @@
 #include "etcd/raft_wal.pb.h"
 #include "net/credentials.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 constexpr long kRequestTimeoutMs = 1000;
@@ -30,7 +30,7 @@ class PeerPortClient {
           return size;
         });
     if (options.security.credentials_directory.empty()) return;
-    const CredentialPaths paths(options.security.credentials_directory);
+    const net::CredentialPaths paths(options.security.credentials_directory);
     set_option(CURLOPT_CAINFO, paths.authority.c_str());
     set_option(CURLOPT_SSLCERT, paths.certificate.c_str());
     set_option(CURLOPT_SSLKEY, paths.key.c_str());
@@ -44,18 +44,18 @@ class PeerPortClient {
     curl_header* cluster_id = nullptr;
     if (members.size() != 1 || !members.contains(id_pointer) ||
         !members[id_pointer].is_number_unsigned() ||
-        get_curl().easy_header(handle_.get(), "X-Etcd-Cluster-ID", 0, CURLH_HEADER, -1,
-                               &cluster_id) != CURLHE_OK) {
+        base::get_curl().easy_header(handle_.get(), "X-Etcd-Cluster-ID", 0, CURLH_HEADER, -1,
+                                     &cluster_id) != CURLHE_OK) {
       return make_error(ErrorCode::kUnavailable, "{} does not list exactly one member", base_url_);
     }
-    headers_ = make_curl_header_list(
+    headers_ = base::make_curl_header_list(
         std::array<std::string, 3>{fmt::format("X-Etcd-Cluster-ID: {}", cluster_id->value),
                                    "X-Server-Version: 3.4.0", "X-Min-Cluster-Version: 3.0.0"});
     set_option(CURLOPT_HTTPHEADER, headers_.get());
     return members[id_pointer].get<uint64_t>();
   }
 
-  Status send_raft_message(const etcd::RaftMessage& message) {
+  Status send_raft_message(const etcd_pb::RaftMessage& message) {
     const std::string bytes = message.SerializeAsString();
     set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(bytes.size()));
     set_option(CURLOPT_COPYPOSTFIELDS, bytes.data());
@@ -65,36 +65,36 @@ class PeerPortClient {
  private:
   template <typename Value>
   void set_option(CURLoption option, Value value) {
-    get_curl().easy_setopt(handle_.get(), option, value);
+    base::get_curl().easy_setopt(handle_.get(), option, value);
   }
 
   Status send_request(const std::string& path) {
     const std::string url = base_url_ + path;
     set_option(CURLOPT_URL, url.c_str());
-    const CURLcode code = get_curl().easy_perform(handle_.get());
+    const CURLcode code = base::get_curl().easy_perform(handle_.get());
     if (code == CURLE_OK) return {};
     const bool is_starting = code == CURLE_COULDNT_CONNECT || code == CURLE_OPERATION_TIMEDOUT;
     return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
-                      "{}: {}", url, get_curl().easy_strerror(code));
+                      "{}: {}", url, base::get_curl().easy_strerror(code));
   }
 
   const std::string base_url_;
   std::string body_;
-  CurlHeaderList headers_ = make_curl_header_list({});
-  CurlHandle handle_ = make_curl_handle();
+  base::CurlHeaderList headers_ = base::make_curl_header_list({});
+  base::CurlHandle handle_ = base::make_curl_handle();
 };
 
 }  // namespace
 
 Status request_first_election(const MemberOptions& options) {
-  RETURN_IF_ERROR(load_curl());
+  RETURN_IF_ERROR(base::load_curl());
   PeerPortClient client(options);
   ASSIGN_OR_RETURN(const uint64_t member_id, client.fetch_only_member_id());
-  etcd::RaftMessage message;
-  message.set_type(etcd::RaftMessage::TIMEOUT_NOW);
+  etcd_pb::RaftMessage message;
+  message.set_type(etcd_pb::RaftMessage::TIMEOUT_NOW);
   message.set_receiver_id(member_id);
   message.set_sender_id(member_id);
   return client.send_raft_message(message);
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

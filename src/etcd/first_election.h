@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "etcd/member_options.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Asks the only member of a new cluster to campaign now, instead of after its randomized election
 // timeout. etcd has no API for this, so it sends Raft's leadership-transfer message to the member's
@@ -11,4 +11,4 @@ namespace spotps {
 // Returns kUnavailable while the member is starting.
 Status request_first_election(const MemberOptions& options);
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -13,7 +13,7 @@
 #include "net/source_address.h"
 #include "net/tls_context.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using asio::ip::tcp;
@@ -97,8 +97,8 @@ class Http2Channel final : public GrpcChannel {
   explicit Http2Channel(std::string address) : address_(std::move(address)) {}
   ~Http2Channel() override { nghttp2_session_del(session_); }
 
-  Status open_socket(const Address& address, Duration timeout) {
-    ASSIGN_OR_RETURN(const auto source_address, read_source_address());
+  Status open_socket(const net::Address& address, base::Duration timeout) {
+    ASSIGN_OR_RETURN(const auto source_address, net::read_source_address());
     asio::error_code error;
     const auto endpoints =
         tcp::resolver(io_context_).resolve(address.host, std::to_string(address.port), error);
@@ -117,7 +117,7 @@ class Http2Channel final : public GrpcChannel {
   }
 
   Status start_tls(std::shared_ptr<asio::ssl::context> context,
-                   const std::optional<std::string>& expected_host, Duration timeout) {
+                   const std::optional<std::string>& expected_host, base::Duration timeout) {
     tls_context_ = std::move(context);
     SSL* session = tls_stream_.emplace(socket_, *tls_context_).native_handle();
     SSL_set_min_proto_version(session, TLS1_2_VERSION);  // The highest that etcd 3.4.23 offers.
@@ -137,7 +137,7 @@ class Http2Channel final : public GrpcChannel {
   }
 
   Status call(const std::string& method, const google::protobuf::MessageLite& request,
-              google::protobuf::MessageLite& response, Duration timeout) override {
+              google::protobuf::MessageLite& response, base::Duration timeout) override {
     call_ = {.request_body = encode_message(request)};
     const std::array headers = {make_header(":method", "POST"),
                                 make_header(":scheme", tls_stream_ ? "https" : "http"),
@@ -168,7 +168,7 @@ class Http2Channel final : public GrpcChannel {
   }
 
   // start_operation passes its argument to one asynchronous operation. Returns its byte count.
-  Result<size_t> run_operation(Duration timeout, const auto& start_operation) {
+  Result<size_t> run_operation(base::Duration timeout, const auto& start_operation) {
     std::optional<Result<size_t>> result;
     start_operation([&](asio::error_code error, size_t byte_count = 0) {
       result = error ? Result<size_t>(convert_error(error)) : byte_count;
@@ -181,10 +181,10 @@ class Http2Channel final : public GrpcChannel {
     socket_.close(ignored_error);
     io_context_.run();
     return make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {:.2f} s", address_,
-                      to_seconds(timeout));
+                      base::to_seconds(timeout));
   }
 
-  Status send_frames(Duration timeout) {
+  Status send_frames(base::Duration timeout) {
     output_.clear();
     const uint8_t* bytes = nullptr;
     while (const ssize_t count = nghttp2_session_mem_send(session_, &bytes)) {
@@ -199,7 +199,7 @@ class Http2Channel final : public GrpcChannel {
     return run_operation(timeout, start_write).status();
   }
 
-  Status receive_frames(Duration timeout) {
+  Status receive_frames(base::Duration timeout) {
     const auto start_read = [&](auto handler) {
       if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(input_), handler);
       socket_.async_read_some(asio::buffer(input_), handler);
@@ -237,16 +237,16 @@ class Http2Channel final : public GrpcChannel {
 
 Result<std::unique_ptr<GrpcChannel>> GrpcChannel::connect(const std::string& address,
                                                           const GrpcSecurity& security,
-                                                          Duration timeout) {
-  ASSIGN_OR_RETURN(const Address parsed_address, parse_address(address));
+                                                          base::Duration timeout) {
+  ASSIGN_OR_RETURN(const net::Address parsed_address, net::parse_address(address));
   auto channel = std::make_unique<Http2Channel>(address);
   RETURN_IF_ERROR(channel->open_socket(parsed_address, timeout));
   if (security.credentials_directory.empty()) return channel;
-  ASSIGN_OR_RETURN(auto context, make_tls_context(security.credentials_directory));
+  ASSIGN_OR_RETURN(auto context, net::make_tls_context(security.credentials_directory));
   std::optional<std::string> expected_host;
   if (security.verifies_host_name) expected_host = parsed_address.host;
   RETURN_IF_ERROR(channel->start_tls(std::move(context), expected_host, timeout));
   return channel;
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "base/executor.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 struct GrpcSecurity {
   std::string credentials_directory;  // See CredentialPaths. Empty for plaintext.
@@ -20,13 +20,13 @@ class GrpcChannel {
  public:
   static Result<std::unique_ptr<GrpcChannel>> connect(const std::string& address,
                                                       const GrpcSecurity& security,
-                                                      Duration timeout);
+                                                      base::Duration timeout);
   virtual ~GrpcChannel() = default;
 
   // method is "/package.Service/Method"; timeout limits each wait for the socket. An error reply
   // is returned as kFailedPrecondition. After any other error the channel is unusable.
   virtual Status call(const std::string& method, const google::protobuf::MessageLite& request,
-                      google::protobuf::MessageLite& response, Duration timeout) = 0;
+                      google::protobuf::MessageLite& response, base::Duration timeout) = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 struct KeyValue {
   std::string key;
@@ -50,4 +50,4 @@ class KeyValueStore {
   virtual void compact() = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

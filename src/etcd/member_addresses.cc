@@ -4,19 +4,19 @@
 
 #include "net/address.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 std::string derive_address(const std::string& coordinator_address, MemberPort port) {
-  Address address = *parse_address(coordinator_address);
+  net::Address address = *net::parse_address(coordinator_address);
   address.port += static_cast<int>(port);
-  return format_address(address);
+  return net::format_address(address);
 }
 
 Status validate_member_addresses(const std::vector<std::string>& coordinator_addresses) {
   constexpr int kMaxPort = 65535 - static_cast<int>(MemberPort::kMembership);
   std::map<std::string, std::string> owners;
   for (const std::string& coordinator : coordinator_addresses) {
-    ASSIGN_OR_RETURN(const Address address, parse_address(coordinator));
+    ASSIGN_OR_RETURN(const net::Address address, net::parse_address(coordinator));
     if (address.port == 0 || address.port > kMaxPort) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the port of coordinator {} is {}; expected a port in [1, {}]", coordinator,
@@ -35,4 +35,4 @@ Status validate_member_addresses(const std::vector<std::string>& coordinator_add
   return {};
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // The further ports of a coordinator that runs an etcd member, as offsets from its own port. They
 // are spaced so that coordinators on one host can have consecutive or round port numbers.
@@ -17,4 +17,4 @@ std::string derive_address(const std::string& coordinator_address, MemberPort po
 // Checks that every derived port exists and that no two coincide.
 Status validate_member_addresses(const std::vector<std::string>& coordinator_addresses);
 
-}  // namespace spotps
+}  // namespace spotps::etcd

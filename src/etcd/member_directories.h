@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Each identity of a coordinator's etcd member has its own directory, member-N, below one root.
 
@@ -28,4 +28,4 @@ Status mark_as_voter(const std::string& root, const std::string& directory);
 Result<uint64_t> read_seed_term(const std::string& root);
 Status write_seed_term(const std::string& root, uint64_t term);
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -8,7 +8,7 @@
 #include "base/executor.h"
 #include "etcd/grpc_channel.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Below the coordinator's data directory. The PID file is replaced each time etcd starts.
 constexpr const char* kEtcdPidFile = "/etcd.pid";
@@ -26,7 +26,7 @@ struct MemberOptions {
   // etcd draws each timeout from [election_timeout, 2 * election_timeout).
   std::chrono::milliseconds election_timeout{500};
   // After etcd exited while it was in service; unset for no restart.
-  std::optional<Duration> restart_delay = Duration::zero();
+  std::optional<base::Duration> restart_delay = base::Duration::zero();
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

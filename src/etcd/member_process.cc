@@ -13,7 +13,7 @@
 #include "net/address.h"
 #include "net/credentials.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
@@ -26,7 +26,7 @@ std::string make_url(const MemberOptions& options, const std::string& coordinato
 
 // etcd does not listen on host names.
 Result<std::string> resolve_address(const std::string& text) {
-  ASSIGN_OR_RETURN(const Address address, parse_address(text));
+  ASSIGN_OR_RETURN(const net::Address address, net::parse_address(text));
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   std::array<char, NI_MAXHOST> host{};
@@ -36,7 +36,7 @@ Result<std::string> resolve_address(const std::string& text) {
                           0, NI_NUMERICHOST);
     ::freeaddrinfo(entries);
   }
-  if (error == 0) return format_address({host.data(), address.port});
+  if (error == 0) return net::format_address({host.data(), address.port});
   return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", text, ::gai_strerror(error));
 }
 
@@ -60,7 +60,7 @@ Result<std::vector<std::string>> make_common_arguments(const MemberOptions& opti
       "--max-wals=2", "--max-snapshots=2", "--enable-grpc-gateway=false", "--logger=zap",
       "--log-level=warn"};
   if (options.security.credentials_directory.empty()) return arguments;
-  const CredentialPaths paths(options.security.credentials_directory);
+  const net::CredentialPaths paths(options.security.credentials_directory);
   for (const char* prefix : {"--", "--peer-"}) {
     arguments.push_back(fmt::format("{}cert-file={}", prefix, paths.certificate));
     arguments.push_back(fmt::format("{}key-file={}", prefix, paths.key));
@@ -74,8 +74,8 @@ Result<std::vector<std::string>> make_common_arguments(const MemberOptions& opti
 
 }  // namespace
 
-Environment make_etcd_environment() {
-  Environment environment = read_environment();
+base::Environment make_etcd_environment() {
+  base::Environment environment = base::read_environment();
   // These configure another etcd, or would send peer traffic through a proxy.
   std::erase_if(environment, [](const auto& variable) {
     const std::string& name = variable.first;
@@ -106,9 +106,9 @@ MemberProcess::StartResult MemberProcess::start_as_only_member(const MemberOptio
 
 MemberProcess::StartResult MemberProcess::start_added_member(
     const MemberOptions& options, const std::string& directory,
-    const etcd::MemberAddResponse& addition) {
+    const etcd_pb::MemberAddResponse& addition) {
   std::vector<std::string> entries;
-  for (const etcd::Member& member : addition.members()) {
+  for (const etcd_pb::Member& member : addition.members()) {
     const std::string name =
         member.id() == addition.member().id() ? options.address : std::to_string(member.id());
     for (const std::string& url : member.peer_urls()) {
@@ -126,9 +126,10 @@ MemberProcess::StartResult MemberProcess::start(const MemberOptions& options,
   ASSIGN_OR_RETURN(auto arguments, make_common_arguments(options, directory));
   arguments.insert(arguments.end(), cluster_arguments.begin(), cluster_arguments.end());
   const std::string log_path = options.coordinator_directory + kEtcdLogFile;
-  FileSystem& file_system = get_posix_file_system();
+  base::FileSystem& file_system = base::get_posix_file_system();
   static_cast<void>(file_system.rename_path(log_path, log_path + ".previous"));
-  ASSIGN_OR_RETURN(const pid_t pid, spawn_process(arguments, make_etcd_environment(), log_path));
+  ASSIGN_OR_RETURN(const pid_t pid,
+                   base::spawn_process(arguments, make_etcd_environment(), log_path));
   std::unique_ptr<MemberProcess> process(new MemberProcess(pid, log_path));
   RETURN_IF_ERROR(file_system.write_file_atomically(options.coordinator_directory + kEtcdPidFile,
                                                     fmt::format("{}\n", pid)));
@@ -145,11 +146,11 @@ MemberProcess::~MemberProcess() {
 Status MemberProcess::check_running() {
   int wait_status = 0;
   if (exit_status_.ok() && ::waitpid(pid_, &wait_status, WNOHANG) == pid_) {
-    std::string message = "etcd " + describe_wait_status(wait_status);
-    if (!is_killed_externally(wait_status)) message += "; " + read_log_tail(log_path_);
+    std::string message = "etcd " + base::describe_wait_status(wait_status);
+    if (!base::is_killed_externally(wait_status)) message += "; " + base::read_log_tail(log_path_);
     exit_status_ = {ErrorCode::kAborted, std::move(message)};
   }
   return exit_status_;
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -10,9 +10,9 @@
 #include "etcd/etcd_api.pb.h"
 #include "etcd/member_options.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
-Environment make_etcd_environment();
+base::Environment make_etcd_environment();
 
 std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address);
 
@@ -30,7 +30,7 @@ class MemberProcess {
 
   // Starts the member that was just added.
   static StartResult start_added_member(const MemberOptions& options, const std::string& directory,
-                                        const etcd::MemberAddResponse& addition);
+                                        const etcd_pb::MemberAddResponse& addition);
 
   ~MemberProcess();
 
@@ -48,4 +48,4 @@ class MemberProcess {
   Status exit_status_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

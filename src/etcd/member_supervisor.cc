@@ -10,30 +10,30 @@
 #include "etcd/member_addresses.h"
 #include "etcd/raft_wal.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-constexpr Duration kMinPollInterval = 3ms;
-constexpr Duration kMaxPollInterval = 200ms;
-constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kMembershipChangeTimeout = 3s;
-constexpr Duration kYieldPeriod = 1s;
-constexpr Duration kStartTimeout = 60s;
-constexpr Duration kWarningInterval = 5s;
-constexpr Duration kStartRetryDelay = 300ms;
+constexpr base::Duration kMinPollInterval = 3ms;
+constexpr base::Duration kMaxPollInterval = 200ms;
+constexpr base::Duration kProbeTimeout = 1s;
+constexpr base::Duration kMembershipChangeTimeout = 3s;
+constexpr base::Duration kYieldPeriod = 1s;
+constexpr base::Duration kStartTimeout = 60s;
+constexpr base::Duration kWarningInterval = 5s;
+constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
 // A member without a leader for this many election timeouts stops, if a peer waits for that.
 constexpr int kLeaderlessElectionCount = 6;
 
-bool has_peer_url(const etcd::Member& member, const std::string& url) {
+bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
 }
 
 Status check_quorum(EtcdClient& client) {
-  etcd::RangeRequest request;
+  etcd_pb::RangeRequest request;
   request.set_key("quorum");
   return client.read_range(request).status();
 }
@@ -41,14 +41,15 @@ Status check_quorum(EtcdClient& client) {
 // Returns the Raft term of a cluster with one voter, and nullopt if the cluster has more.
 Result<std::optional<uint64_t>> fetch_single_voter_term(EtcdClient& client) {
   ASSIGN_OR_RETURN(const auto list, client.list_members());
-  const bool is_single = std::ranges::count(list.members(), false, &etcd::Member::is_learner) == 1;
+  const bool is_single =
+      std::ranges::count(list.members(), false, &etcd_pb::Member::is_learner) == 1;
   return is_single ? std::optional(list.header().raft_term()) : std::nullopt;
 }
 
 }  // namespace
 
 Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
-    MemberOptions options, EventLoop& loop, std::string credentials_directory,
+    MemberOptions options, net::EventLoop& loop, std::string credentials_directory,
     std::function<void(Status)> on_failure) {
   std::unique_ptr<MemberSupervisor> self(
       new MemberSupervisor(std::move(options), std::move(credentials_directory)));
@@ -112,8 +113,8 @@ Status MemberSupervisor::start_member() {
   service_->publish_report(report);
   yield_deadline_.reset();
 
-  const TimePoint start_time = steady_clock::now();
-  for (TimePoint warning_time = start_time + kWarningInterval;;) {
+  const base::TimePoint start_time = steady_clock::now();
+  for (base::TimePoint warning_time = start_time + kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
@@ -131,7 +132,7 @@ Status MemberSupervisor::start_member() {
       warning_time = steady_clock::now() + kWarningInterval;
       spdlog::warn("the etcd member cannot start yet: {}", obstacle.message());
     }
-    const Duration waited_time = steady_clock::now() - start_time;
+    const base::Duration waited_time = steady_clock::now() - start_time;
     RETURN_IF_ERROR(sleep_for(std::clamp(waited_time / 40, kMinPollInterval, kMaxPollInterval)));
   }
 }
@@ -139,7 +140,7 @@ Status MemberSupervisor::start_member() {
 // Returns when the process has exited or must stop.
 void MemberSupervisor::monitor_member() {
   Result<EtcdClient> client = connect_to_member(options_.address);
-  TimePoint last_leader_time = steady_clock::now();
+  base::TimePoint last_leader_time = steady_clock::now();
   do {
     if (!client.ok()) client = connect_to_member(options_.address);
     const auto status = client.ok() ? client->get_status() : client.status();
@@ -174,11 +175,11 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
 
 // Removes this coordinator's old identity and adds a new one as a learner, of which etcd allows
 // one.
-Result<etcd::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quorum) {
+Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quorum) {
   ASSIGN_OR_RETURN(const auto list, quorum.list_members());
   const std::string peer_url = make_peer_url(options_, options_.address);
   if (list.members_size() == 1) RETURN_IF_ERROR(yield_to_earlier_peer(list.members(0)));
-  for (const etcd::Member& member : list.members()) {
+  for (const etcd_pb::Member& member : list.members()) {
     if (!has_peer_url(member, peer_url)) {
       if (!member.is_learner()) continue;
       // A timeout would not do: a learner that is promoted meanwhile may be one of only two voters.
@@ -198,7 +199,7 @@ Result<etcd::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quo
 
 // Raft drops a membership change while another is pending, which costs a timeout. So of the two
 // members that join a seed, the later in --coordinators waits for kYieldPeriod.
-Status MemberSupervisor::yield_to_earlier_peer(const etcd::Member& seed) {
+Status MemberSupervisor::yield_to_earlier_peer(const etcd_pb::Member& seed) {
   const auto first = std::ranges::find_if(options_.coordinator_addresses, [&](const auto& address) {
     return !has_peer_url(seed, make_peer_url(options_, address));
   });
@@ -210,7 +211,8 @@ Status MemberSupervisor::yield_to_earlier_peer(const etcd::Member& seed) {
   return make_error(ErrorCode::kUnavailable, "the etcd member of {} is joining first", *first);
 }
 
-Status MemberSupervisor::join_cluster(EtcdClient& quorum, const etcd::MemberAddResponse& addition,
+Status MemberSupervisor::join_cluster(EtcdClient& quorum,
+                                      const etcd_pb::MemberAddResponse& addition,
                                       uint64_t seed_term) {
   service_->publish_report(make_running_report());
   if (service_->get_seed_term() != seed_term) {
@@ -228,10 +230,10 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum, const etcd::MemberAddR
 
 // An error leaves it unknown whether the member was promoted; find_voter_log resolves that.
 Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id) {
-  const auto is_promoted = [member_id](const etcd::Member& member) {
+  const auto is_promoted = [member_id](const etcd_pb::Member& member) {
     return member.id() == member_id && !member.is_learner();
   };
-  const TimePoint deadline = steady_clock::now() + kStartTimeout;
+  const base::TimePoint deadline = steady_clock::now() + kStartTimeout;
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
     // etcd refuses until the learner has caught up.
@@ -292,7 +294,7 @@ Status MemberSupervisor::start_seed(const StoredLog& log, uint64_t seed_term) {
   client.set_timeout(kMembershipChangeTimeout);
   ASSIGN_OR_RETURN(const auto list, client.list_members());
   const std::string peer_url = make_peer_url(options_, options_.address);
-  for (const etcd::Member& member : list.members()) {
+  for (const etcd_pb::Member& member : list.members()) {
     if (member.id() == list.header().member_id() && !has_peer_url(member, peer_url)) {
       return client.update_member(member.id(), peer_url);
     }
@@ -302,7 +304,7 @@ Status MemberSupervisor::start_seed(const StoredLog& log, uint64_t seed_term) {
 
 // Saves half an election timeout on average; see journal/main-job-start-and-exit.md.
 Status MemberSupervisor::trigger_first_election() const {
-  const TimePoint deadline = steady_clock::now() + 2 * options_.election_timeout;
+  const base::TimePoint deadline = steady_clock::now() + 2 * options_.election_timeout;
   Status status = request_first_election(options_);
   while (status.code() == ErrorCode::kUnavailable && steady_clock::now() < deadline) {
     RETURN_IF_ERROR(process_->check_running());
@@ -358,13 +360,13 @@ Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
 
 // A joining member gives up if the cluster loses its quorum, because the others then wait for it.
 Result<EtcdClient> MemberSupervisor::wait_until_serving(bool is_seed) {
-  const TimePoint start_time = steady_clock::now();
+  const base::TimePoint start_time = steady_clock::now();
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
     Result<EtcdClient> client = connect_to_member(options_.address);
     const Status status = client.ok() ? client->get_status().status() : client.status();
     if (status.ok()) return client;
-    const Duration waited_time = steady_clock::now() - start_time;
+    const base::Duration waited_time = steady_clock::now() - start_time;
     if (waited_time > kStartTimeout) return status;
     if (!is_seed && waited_time > kProbeTimeout && is_restart_pending()) {
       RETURN_IF_ERROR(connect_to_quorum(service_->get_seed_term()).status());
@@ -387,9 +389,9 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
   return report;
 }
 
-Status MemberSupervisor::sleep_for(Duration duration) const {
-  if (sleep_unless_stopped(duration, stop_token_)) return {};
+Status MemberSupervisor::sleep_for(base::Duration duration) const {
+  if (base::sleep_unless_stopped(duration, stop_token_)) return {};
   return {ErrorCode::kAborted, "the coordinator is stopping"};
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -13,7 +13,7 @@
 #include "etcd/membership_service.h"
 #include "etcd/seed_selection.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Keeps one coordinator's etcd member in the cluster, on a thread of its own.
 //
@@ -29,7 +29,8 @@ class MemberSupervisor {
  public:
   // on_failure is called on the supervisor's thread if etcd cannot be started. Stop loop before
   // destroying the supervisor.
-  static Result<std::unique_ptr<MemberSupervisor>> start(MemberOptions options, EventLoop& loop,
+  static Result<std::unique_ptr<MemberSupervisor>> start(MemberOptions options,
+                                                         net::EventLoop& loop,
                                                          std::string credentials_directory,
                                                          std::function<void(Status)> on_failure);
 
@@ -41,9 +42,9 @@ class MemberSupervisor {
   void monitor_member();
 
   Result<EtcdClient> connect_to_quorum(uint64_t min_seed_term) const;
-  Result<etcd::MemberAddResponse> replace_member(EtcdClient& quorum);
-  Status yield_to_earlier_peer(const etcd::Member& seed);
-  Status join_cluster(EtcdClient& quorum, const etcd::MemberAddResponse& addition,
+  Result<etcd_pb::MemberAddResponse> replace_member(EtcdClient& quorum);
+  Status yield_to_earlier_peer(const etcd_pb::Member& seed);
+  Status join_cluster(EtcdClient& quorum, const etcd_pb::MemberAddResponse& addition,
                       uint64_t seed_term);
   Status promote_learner(EtcdClient& quorum, uint64_t member_id);
 
@@ -57,16 +58,16 @@ class MemberSupervisor {
   Result<EtcdClient> wait_until_serving(bool is_seed);
   Result<EtcdClient> connect_to_member(const std::string& coordinator_address) const;
   pb::MemberReport make_running_report(bool has_leader = false) const;
-  Status sleep_for(Duration duration) const;
+  Status sleep_for(base::Duration duration) const;
 
   const MemberOptions options_;
   const std::string credentials_directory_;
   std::vector<std::string> peer_addresses_;
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
-  std::optional<TimePoint> yield_deadline_;
+  std::optional<base::TimePoint> yield_deadline_;
   std::stop_token stop_token_;
   std::jthread thread_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::etcd

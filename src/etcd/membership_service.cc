@@ -5,20 +5,20 @@
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRequestTimeout = 2s;
+constexpr base::Duration kRequestTimeout = 2s;
 // A declaration applies to one outage, and must not authorize the recovery of a later one.
-constexpr Duration kLostAddressesLifetime = 60s;
+constexpr base::Duration kLostAddressesLifetime = 60s;
 
-struct ReplyHandler final : TransportHandler {
-  explicit ReplyHandler(EventLoop& loop, Status timeout_error)
+struct ReplyHandler final : net::TransportHandler {
+  explicit ReplyHandler(net::EventLoop& loop, Status timeout_error)
       : loop(loop), result(std::move(timeout_error)) {}
 
-  void handle_frame(ConnectionId, PeerRole, Frame frame) override {
+  void handle_frame(net::ConnectionId, net::PeerRole, net::Frame frame) override {
     pb::MemberReport report;
     if (report.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
       result = std::move(report);
@@ -26,25 +26,25 @@ struct ReplyHandler final : TransportHandler {
     loop.stop();
   }
 
-  void handle_close(ConnectionId, const Status& reason) override {
+  void handle_close(net::ConnectionId, const Status& reason) override {
     if (!result.ok()) result = reason;
     loop.stop();
   }
 
-  EventLoop& loop;
+  net::EventLoop& loop;
   Result<pb::MemberReport> result;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<MembershipService>> MembershipService::start(
-    EventLoop& loop, const std::string& credentials_directory, const MemberOptions& options,
+    net::EventLoop& loop, const std::string& credentials_directory, const MemberOptions& options,
     pb::MemberReport initial_report) {
   std::unique_ptr<MembershipService> service(new MembershipService());
   service->report_ = std::move(initial_report);
   service->data_directory_ = options.data_directory;
   ASSIGN_OR_RETURN(service->seed_term_, read_seed_term(options.data_directory));
-  ASSIGN_OR_RETURN(service->transport_, TcpTransport::create(loop, credentials_directory));
+  ASSIGN_OR_RETURN(service->transport_, net::TcpTransport::create(loop, credentials_directory));
   service->transport_->set_handler(service.get());
   const std::string address = derive_address(options.listen_address, MemberPort::kMembership);
   RETURN_IF_ERROR(service->transport_->listen(address).status());
@@ -91,9 +91,10 @@ bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
   return status.ok();
 }
 
-void MembershipService::handle_frame(ConnectionId connection, PeerRole role, Frame frame) {
+void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole role,
+                                     net::Frame frame) {
   pb::MembershipRequest request;
-  if (role != PeerRole::kWorker && role != PeerRole::kServer &&
+  if (role != net::PeerRole::kWorker && role != net::PeerRole::kServer &&
       request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
     const std::lock_guard lock(mutex_);
     if (!request.lost_addresses().empty()) {
@@ -113,17 +114,17 @@ Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_addr
                                              const std::string& credentials_directory,
                                              const pb::MembershipRequest& request) {
   const std::string address = derive_address(coordinator_address, MemberPort::kMembership);
-  EventLoop loop;
+  net::EventLoop loop;
   ReplyHandler handler(loop, make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {} s",
-                                        address, to_seconds(kRequestTimeout)));
-  ASSIGN_OR_RETURN(const auto transport, TcpTransport::create(loop, credentials_directory));
+                                        address, base::to_seconds(kRequestTimeout)));
+  ASSIGN_OR_RETURN(const auto transport, net::TcpTransport::create(loop, credentials_directory));
   transport->set_handler(&handler);
-  transport->send(transport->connect(address, PeerRole::kCoordinator), request.SerializeAsString(),
-                  {});
+  transport->send(transport->connect(address, net::PeerRole::kCoordinator),
+                  request.SerializeAsString(), {});
   loop.post_after(kRequestTimeout, [&loop] { loop.stop(); });
   loop.run();
   loop.shut_down();
   return handler.result;
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -9,12 +9,12 @@
 #include "etcd/membership.pb.h"
 #include "net/tcp_transport.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // Answers each MembershipRequest with the last published report, and keeps the seed term.
-class MembershipService final : private TransportHandler {
+class MembershipService final : private net::TransportHandler {
  public:
-  static Result<std::unique_ptr<MembershipService>> start(EventLoop& loop,
+  static Result<std::unique_ptr<MembershipService>> start(net::EventLoop& loop,
                                                           const std::string& credentials_directory,
                                                           const MemberOptions& options,
                                                           pb::MemberReport initial_report);
@@ -32,20 +32,20 @@ class MembershipService final : private TransportHandler {
  private:
   MembershipService() = default;
 
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override;
-  void handle_close(ConnectionId, const Status&) override {}
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
+  void handle_close(net::ConnectionId, const Status&) override {}
 
   // These require mutex_.
   bool accept_proposal(const pb::SeedProposal& proposal);
   Status store_seed_term(uint64_t term);
 
   std::string data_directory_;
-  std::unique_ptr<TcpTransport> transport_;
+  std::unique_ptr<net::TcpTransport> transport_;
   mutable std::mutex mutex_;
   pb::MemberReport report_;
   uint64_t seed_term_ = 0;
   std::set<std::string> lost_addresses_;
-  TimePoint lost_addresses_expiry_;
+  base::TimePoint lost_addresses_expiry_;
 };
 
 // Sends request to the MembershipService of a coordinator, and blocks for the reply.
@@ -53,4 +53,4 @@ Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_addr
                                              const std::string& credentials_directory,
                                              const pb::MembershipRequest& request = {});
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -11,7 +11,7 @@
 #include "base/file_system.h"
 #include "etcd/raft_wal.pb.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 // A frame is a 64-bit header, a WalRecord, and padding to a multiple of 8 bytes. The header's low
@@ -37,7 +37,7 @@ uint32_t extend_crc32c(uint32_t checksum, std::string_view bytes) {
   return ~checksum;
 }
 
-std::string encode_frame(const etcd::WalRecord& record) {
+std::string encode_frame(const etcd_pb::WalRecord& record) {
   const std::string body = record.SerializeAsString();
   const uint64_t padding_size = -body.size() % kHeaderBytes;
   const uint64_t header =
@@ -59,8 +59,8 @@ bool has_unwritten_sector(std::string_view bytes, uint64_t offset) {
 
 struct WalScan {
   // Returns false if record is invalid.
-  bool add_record(const etcd::WalRecord& record) {
-    if (record.type() == etcd::WalRecord::CHECKSUM) {
+  bool add_record(const etcd_pb::WalRecord& record) {
+    if (record.type() == etcd_pb::WalRecord::CHECKSUM) {
       // The first retained file continues a checksum whose records were deleted.
       if (checksum != 0 && checksum != record.checksum()) return false;
       checksum = record.checksum();
@@ -69,13 +69,13 @@ struct WalScan {
     if (extend_crc32c(checksum, record.data()) != record.checksum()) return false;
     checksum = record.checksum();
     switch (record.type()) {
-      case etcd::WalRecord::METADATA:
+      case etcd_pb::WalRecord::METADATA:
         return metadata.ParseFromString(record.data());
-      case etcd::WalRecord::ENTRY:
+      case etcd_pb::WalRecord::ENTRY:
         return add_entry(record.data());
-      case etcd::WalRecord::HARD_STATE:
+      case etcd_pb::WalRecord::HARD_STATE:
         return add_hard_state(record.data());
-      case etcd::WalRecord::SNAPSHOT:
+      case etcd_pb::WalRecord::SNAPSHOT:
         return last_snapshot.ParseFromString(record.data());
       default:
         return false;
@@ -84,14 +84,14 @@ struct WalScan {
 
   // An entry replaces the earlier ones from its index on.
   bool add_entry(const std::string& data) {
-    etcd::RaftEntry entry;
+    etcd_pb::RaftEntry entry;
     if (!entry.ParseFromString(data)) return false;
     std::tie(last_term, last_index) = std::pair(entry.term(), entry.index());
     if (promotion_index >= entry.index()) promotion_index = 0;
-    etcd::RaftConfigurationChange change;
-    if (entry.type() == etcd::RaftEntry::CONFIGURATION_CHANGE && promotion_index == 0 &&
+    etcd_pb::RaftConfigurationChange change;
+    if (entry.type() == etcd_pb::RaftEntry::CONFIGURATION_CHANGE && promotion_index == 0 &&
         change.ParseFromString(entry.data()) && change.member_id() == metadata.member_id() &&
-        change.type() == etcd::RaftConfigurationChange::ADD_VOTER) {
+        change.type() == etcd_pb::RaftConfigurationChange::ADD_VOTER) {
       promotion_index = entry.index();
     }
     return true;
@@ -115,7 +115,7 @@ struct WalScan {
     last_file_size = file.tellg();
     file.seekg(0);
     std::string body;
-    etcd::WalRecord record;
+    etcd_pb::WalRecord record;
     uint64_t header = 0;
     for (end_offset = 0; file.read(reinterpret_cast<char*>(&header), kHeaderBytes) && header != 0;
          end_offset += kHeaderBytes + body.size()) {
@@ -137,10 +137,10 @@ struct WalScan {
     return file.bad() ? make_errno_error("read", path) : Status();
   }
 
-  etcd::WalMetadata metadata;
-  etcd::RaftHardState hard_state;
-  etcd::WalSnapshot last_snapshot;
-  etcd::WalSnapshot committed_snapshot;
+  etcd_pb::WalMetadata metadata;
+  etcd_pb::RaftHardState hard_state;
+  etcd_pb::WalSnapshot last_snapshot;
+  etcd_pb::WalSnapshot committed_snapshot;
   uint64_t last_term = 0;
   uint64_t last_index = 0;
   uint64_t promotion_index = 0;
@@ -152,7 +152,7 @@ struct WalScan {
 
 Result<WalScan> scan_wal(const std::string& member_directory) {
   const std::string directory = member_directory + "/member/wal/";
-  ASSIGN_OR_RETURN(auto names, get_posix_file_system().list_directory(directory));
+  ASSIGN_OR_RETURN(auto names, base::get_posix_file_system().list_directory(directory));
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(".wal"); });
   if (names.empty()) return make_error(ErrorCode::kNotFound, "{} has no WAL file", directory);
   WalScan scan;
@@ -164,14 +164,14 @@ Result<WalScan> scan_wal(const std::string& member_directory) {
 
 // A learner that lags receives its promotion within a snapshot, and not as an entry.
 Result<bool> is_voter_in_snapshot(const std::string& member_directory, const WalScan& scan) {
-  const etcd::WalSnapshot& position = scan.committed_snapshot;
+  const etcd_pb::WalSnapshot& position = scan.committed_snapshot;
   if (position.index() == 0) return false;
   const std::string path = fmt::format("{}/member/snap/{:016x}-{:016x}.snap", member_directory,
                                        position.term(), position.index());
-  const Result<std::string> contents = get_posix_file_system().read_file(path);
+  const Result<std::string> contents = base::get_posix_file_system().read_file(path);
   if (contents.status().code() == ErrorCode::kIoError) return contents.status();
-  etcd::SnapshotFile file;
-  etcd::RaftSnapshot snapshot;
+  etcd_pb::SnapshotFile file;
+  etcd_pb::RaftSnapshot snapshot;
   return contents.ok() && file.ParseFromString(*contents) &&
          extend_crc32c(0, file.data()) == file.checksum() &&
          snapshot.ParseFromString(file.data()) &&
@@ -195,11 +195,11 @@ Result<RaftWalSummary> read_raft_wal(const std::string& member_directory) {
 
 Status commit_raft_wal(const std::string& member_directory, uint64_t min_term) {
   ASSIGN_OR_RETURN(const WalScan scan, scan_wal(member_directory));
-  etcd::RaftHardState hard_state;
+  etcd_pb::RaftHardState hard_state;
   hard_state.set_term(std::max({scan.hard_state.term(), scan.last_term, min_term}));
   hard_state.set_commit_index(scan.last_index);
-  etcd::WalRecord record;
-  record.set_type(etcd::WalRecord::HARD_STATE);
+  etcd_pb::WalRecord record;
+  record.set_type(etcd_pb::WalRecord::HARD_STATE);
   record.set_data(hard_state.SerializeAsString());
   record.set_checksum(extend_crc32c(scan.checksum, record.data()));
   const std::string frame = encode_frame(record);
@@ -210,10 +210,10 @@ Status commit_raft_wal(const std::string& member_directory, uint64_t min_term) {
       return make_errno_error("truncate", scan.last_path);
     }
   }
-  ASSIGN_OR_RETURN(const auto file,
-                   get_posix_file_system().open_file(scan.last_path, OpenMode::kUpdate));
+  ASSIGN_OR_RETURN(const auto file, base::get_posix_file_system().open_file(
+                                        scan.last_path, base::OpenMode::kUpdate));
   RETURN_IF_ERROR(file->write_at(scan.end_offset, std::as_bytes(std::span(frame))));
   return file->sync();
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

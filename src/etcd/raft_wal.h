@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // What the write-ahead log (WAL) of a stopped etcd member holds. etcd has no API for it.
 struct RaftWalSummary {
@@ -24,4 +24,4 @@ Result<RaftWalSummary> read_raft_wal(const std::string& member_directory);
 // and is not synced, so those entries include acknowledged writes.
 Status commit_raft_wal(const std::string& member_directory, uint64_t min_term);
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-namespace spotps {
+namespace spotps::etcd {
 
 Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap) {
   std::map<uint64_t, int> log_counts;  // By cluster ID.
@@ -44,4 +44,4 @@ uint64_t compute_seed_term(const MemberReports& reports) {
   return highest_term + kTermIncrement;
 }
 
-}  // namespace spotps
+}  // namespace spotps::etcd

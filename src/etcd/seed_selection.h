@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
 
-namespace spotps {
+namespace spotps::etcd {
 
 // By coordinator address.
 using MemberReports = std::map<std::string, pb::MemberReport>;
@@ -20,4 +20,4 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
 // missing from reports.
 uint64_t compute_seed_term(const MemberReports& reports);
 
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -7,7 +7,7 @@
 #include "models/training/integer_updates.h"
 #include "protocol/job.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 constexpr TableId kTable = 0;
@@ -158,4 +158,4 @@ Status run_builtin_worker(Worker& worker) {
   return worker.finish();
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

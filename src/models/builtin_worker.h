@@ -4,7 +4,7 @@
 
 #include "spotps/worker.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // The WorkerOptions.pipeline_depth that run_builtin_worker needs.
 constexpr uint32_t kBuiltinPipelineDepth = 2;
@@ -13,4 +13,4 @@ constexpr uint32_t kBuiltinPipelineDepth = 2;
 // worker.finish(). Returns kFailedPrecondition if the job's model is custom.
 Status run_builtin_worker(Worker& worker);
 
-}  // namespace spotps
+}  // namespace spotps::models

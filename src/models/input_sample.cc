@@ -6,7 +6,7 @@
 #include "base/ordered_tasks.h"
 #include "data/batch_builder.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 constexpr double kMaxFeaturesPerProbe = 32768;
@@ -25,7 +25,7 @@ PositionRange locate_probe(PositionRange range, size_t probe, size_t probe_count
   return {begin, begin + length};
 }
 
-Status copy_rows(const ExampleBatch& batch, BatchBuilder& builder) {
+Status copy_rows(const data::ExampleBatch& batch, data::BatchBuilder& builder) {
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
     for (size_t offset = batch.row_offsets[row]; offset < batch.row_offsets[row + 1]; ++offset) {
       builder.add_feature(batch.keys[offset], batch.values.empty() ? 1 : batch.values[offset]);
@@ -44,26 +44,27 @@ uint64_t estimate_position_count(const pb::Manifest& manifest, double row_count)
 }
 
 Status read_probes(const pb::Manifest& manifest, PositionRange range, size_t probe_count,
-                   size_t rows_per_probe, absl::FunctionRef<void(const ExampleBatch&)> consume) {
+                   size_t rows_per_probe,
+                   absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
   const uint64_t max_length = estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
-  std::vector<std::unique_ptr<ExampleReader>> readers(kIoThreadCount);
-  const auto read_probe = [&](uint64_t probe, int thread_index) -> Result<Completion> {
-    std::unique_ptr<ExampleReader>& reader = readers[thread_index];
-    if (!reader) reader = make_example_reader(manifest);
+  std::vector<std::unique_ptr<data::ExampleReader>> readers(base::kIoThreadCount);
+  const auto read_probe = [&](uint64_t probe, int thread_index) -> Result<base::Completion> {
+    std::unique_ptr<data::ExampleReader>& reader = readers[thread_index];
+    if (!reader) reader = data::make_example_reader(manifest);
     const auto [begin, end] = locate_probe(range, probe, probe_count, max_length);
-    BatchBuilder builder;
+    data::BatchBuilder builder;
     RETURN_IF_ERROR(reader->read_range(
-        begin, end, [&](const ExampleBatch& batch) { return copy_rows(batch, builder); }));
-    return Completion([consume, builder = std::move(builder)]() mutable {
-      return builder.flush([&](const ExampleBatch& batch) {
+        begin, end, [&](const data::ExampleBatch& batch) { return copy_rows(batch, builder); }));
+    return base::Completion([consume, builder = std::move(builder)]() mutable {
+      return builder.flush([&](const data::ExampleBatch& batch) {
         consume(batch);
         return Status();
       });
     });
   };
-  return run_ordered_tasks(probe_count, kIoThreadCount, read_probe);
+  return base::run_ordered_tasks(probe_count, base::kIoThreadCount, read_probe);
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

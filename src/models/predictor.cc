@@ -5,7 +5,7 @@
 
 #include "models/input_sample.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 // Bounds the values that are looked up at once, except for a single longer row.
@@ -29,7 +29,7 @@ Predictor::Predictor(const pb::ModelSettings& model)
       factor_sums_(model.factor_count()),
       interactions_(model.factor_count()) {}
 
-void Predictor::predict(const ExampleBatch& batch, RowLookup look_up_rows,
+void Predictor::predict(const data::ExampleBatch& batch, RowLookup look_up_rows,
                         std::vector<float>& predictions) {
   rows_.resize(std::max(rows_.size(), dimension_));
   look_up_rows({&kInterceptKey, 1}, std::span(rows_).first(dimension_));
@@ -96,7 +96,7 @@ Status check_convergence(const pb::JobSpec& spec, RowLookup look_up_rows) {
   double loss_sum = 0;
   double baseline_sum = 0;
   size_t row_count = 0;
-  const auto score_batch = [&](const ExampleBatch& batch) {
+  const auto score_batch = [&](const data::ExampleBatch& batch) {
     predictions.clear();
     predictor.predict(batch, look_up_rows, predictions);
     for (size_t row = 0; row < batch.get_row_count(); ++row, ++row_count) {
@@ -122,4 +122,4 @@ Status check_convergence(const pb::JobSpec& spec, RowLookup look_up_rows) {
           : "");
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -10,7 +10,7 @@
 #include "models/workload.h"
 #include "protocol/job.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Stores the values of keys[i] in table 0 at values[i * dimension]; zeros for an absent key. Keys
 // may repeat.
@@ -23,7 +23,8 @@ class Predictor {
   explicit Predictor(const pb::ModelSettings& model);
 
   // Appends one prediction for each row: a probability for lr and fm, a label for mf.
-  void predict(const ExampleBatch& batch, RowLookup look_up_rows, std::vector<float>& predictions);
+  void predict(const data::ExampleBatch& batch, RowLookup look_up_rows,
+               std::vector<float>& predictions);
 
  private:
   // Excludes the intercept. values is nullptr if every value is 1.
@@ -44,4 +45,4 @@ double compute_loss(pb::ModelKind kind, double prediction, double label);
 // Other errors are the input's. Succeeds without a lookup unless the model is predictive.
 Status check_convergence(const pb::JobSpec& spec, RowLookup look_up_rows);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 // Multiples of stride modulo count are evenly spread, for every length of run, if stride / count
@@ -73,7 +73,8 @@ std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t 
     const uint64_t block_number = offset / block_size_;
     const uint64_t epoch = block_number / block_count_;
     const auto block = static_cast<uint64_t>(
-        (static_cast<__uint128_t>(block_number) * block_stride_ + mix64(epoch)) % block_count_);
+        (static_cast<__uint128_t>(block_number) * block_stride_ + base::mix64(epoch)) %
+        block_count_);
     const uint64_t length = std::min(end_offset - offset, block_size_ - offset % block_size_);
     const uint64_t begin = block * block_size_ + offset % block_size_;
     if (begin < position_count_) {
@@ -85,4 +86,4 @@ std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t 
   return ranges;
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

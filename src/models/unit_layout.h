@@ -5,7 +5,7 @@
 
 #include "models/workload.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 struct PositionRange {
   uint64_t begin = 0;
@@ -46,4 +46,4 @@ class UnitLocator {
   uint64_t block_stride_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

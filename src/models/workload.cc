@@ -1,6 +1,6 @@
 #include "models/workload.h"
 
-namespace spotps {
+namespace spotps::models {
 
 Result<pb::Workload> parse_workload(std::string_view serialized_workload) {
   pb::Workload workload;
@@ -22,4 +22,4 @@ pb::LabelType get_label_type(pb::ModelKind kind) {
   return kind == pb::MODEL_MF ? pb::LABEL_REAL : pb::LABEL_BINARY;
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "models/workload.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // The key of the intercept in the table of lr, fm and mf. Its factors are unused.
 constexpr uint64_t kInterceptKey = std::numeric_limits<uint64_t>::max();
@@ -21,4 +21,4 @@ bool is_predictive(pb::ModelKind kind);
 // Returns the label type of the model's training and validation input.
 pb::LabelType get_label_type(pb::ModelKind kind);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -6,7 +6,7 @@
 #include <asio/ip/address.hpp>
 #include <charconv>
 
-namespace spotps {
+namespace spotps::net {
 
 Result<Address> parse_address(std::string_view text) {
   const auto make_syntax_error = [text] {
@@ -51,4 +51,4 @@ bool is_loopback_host(const std::string& host) {
   return error ? host == "localhost" : address.is_loopback();
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

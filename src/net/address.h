@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::net {
 
 struct Address {
   std::string host;  // An IPv6 literal has no brackets.
@@ -25,4 +25,4 @@ std::string format_address(const Address& address);
 // Returns whether host is "localhost" or a loopback literal.
 bool is_loopback_host(const std::string& host);
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -12,7 +12,7 @@
 #include "base/file_system.h"
 #include "net/credentials.h"
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 // Tolerates machines whose clocks are behind the issuer's.
@@ -122,7 +122,7 @@ Result<Identity> issue_identity(const Identity& authority, std::string_view unit
 }
 
 Status create_private_directory(const std::string& directory) {
-  RETURN_IF_ERROR(get_posix_file_system().create_directories(directory));
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(directory));
   return ::chmod(directory.c_str(), S_IRWXU) == 0 ? Status() : make_errno_error("chmod", directory);
 }
 
@@ -132,7 +132,7 @@ Status write_pem_file(const std::string& path, const auto& encode) {
   if (encode(memory.get()) != 1) return make_openssl_error("encode " + path);
   char* text = nullptr;
   const size_t size = BIO_get_mem_data(memory.get(), &text);
-  RETURN_IF_ERROR(get_posix_file_system().write_file_atomically(path, {text, size}));
+  RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(path, {text, size}));
   return ::chmod(path.c_str(), S_IRUSR | S_IWUSR) == 0 ? Status() : make_errno_error("chmod", path);
 }
 
@@ -207,4 +207,4 @@ Status issue_etcd_credentials(const std::string& coordinator_directory,
   return issue_credentials(*authority, "etcd", hosts, output_directory);
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::net {
 
 constexpr int kDefaultValidDayCount = 1825;
 
@@ -23,4 +23,4 @@ Status issue_etcd_credentials(const std::string& coordinator_directory,
                               const std::vector<std::string>& hosts,
                               const std::string& output_directory);
 
-}  // namespace spotps
+}  // namespace spotps::net

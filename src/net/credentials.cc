@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace spotps {
+namespace spotps::net {
 
 std::string_view get_role_name(PeerRole role) {
   constexpr std::array kRoleNames = {"unrestricted", "coordinator", "server", "worker", "operator"};
@@ -17,4 +17,4 @@ std::optional<PeerRole> parse_role_name(std::string_view name) {
   return std::nullopt;
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

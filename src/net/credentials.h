@@ -6,7 +6,7 @@
 
 #include "net/transport.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // The files of one role's credentials directory. A certificate's role is its subject's
 // organizational unit; host names are not verified, because spot machines have no stable names.
@@ -27,4 +27,4 @@ std::string_view get_role_name(PeerRole role);
 // The inverse of get_role_name, except that no name yields kUnrestricted.
 std::optional<PeerRole> parse_role_name(std::string_view name);
 
-}  // namespace spotps
+}  // namespace spotps::net

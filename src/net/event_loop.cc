@@ -10,7 +10,7 @@
 
 #include "base/background_threads.h"
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 constexpr size_t kComputationThreadCount = 4;
@@ -42,10 +42,10 @@ std::mt19937_64 make_random_engine() {
 struct EventLoop::State {
   asio::io_context io_context{1};
   std::list<SignalHandler> signal_handlers;
-  std::deque<Task> deferred_tasks;
+  std::deque<base::Task> deferred_tasks;
   std::mt19937_64 random_engine = make_random_engine();
-  BackgroundThreads background_threads;
-  BackgroundThreads computation_threads{kComputationThreadCount};
+  base::BackgroundThreads background_threads;
+  base::BackgroundThreads computation_threads{kComputationThreadCount};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -61,7 +61,7 @@ void EventLoop::run() {
   state_->io_context.restart();
 }
 
-void EventLoop::run_once(Duration timeout) {
+void EventLoop::run_once(base::Duration timeout) {
   const auto work_guard = asio::make_work_guard(state_->io_context);
   state_->io_context.restart();
   run_deferred_tasks();
@@ -70,7 +70,7 @@ void EventLoop::run_once(Duration timeout) {
 
 void EventLoop::run_deferred_tasks() {
   while (!state_->deferred_tasks.empty()) {
-    Task task = std::move(state_->deferred_tasks.front());
+    base::Task task = std::move(state_->deferred_tasks.front());
     state_->deferred_tasks.pop_front();
     task();
   }
@@ -91,26 +91,26 @@ void EventLoop::handle_signals(std::initializer_list<int> signal_numbers,
   added.wait_for_signal();
 }
 
-TimePoint EventLoop::now() const { return std::chrono::steady_clock::now(); }
+base::TimePoint EventLoop::now() const { return std::chrono::steady_clock::now(); }
 
 uint64_t EventLoop::generate_random() { return state_->random_engine(); }
 
-void EventLoop::post(Task task) { asio::post(state_->io_context, std::move(task)); }
+void EventLoop::post(base::Task task) { asio::post(state_->io_context, std::move(task)); }
 
-void EventLoop::post_after(Duration delay, Task task) {
+void EventLoop::post_after(base::Duration delay, base::Task task) {
   auto timer = std::make_shared<asio::steady_timer>(state_->io_context, delay);
   timer->async_wait([timer, task = std::move(task)](asio::error_code) mutable { task(); });
 }
 
-void EventLoop::run_in_background(Task work, Task completion) {
+void EventLoop::run_in_background(base::Task work, base::Task completion) {
   state_->background_threads.submit(append_completion(std::move(work), std::move(completion)));
 }
 
-void EventLoop::run_computation(Task work, Task completion) {
+void EventLoop::run_computation(base::Task work, base::Task completion) {
   state_->computation_threads.submit(append_completion(std::move(work), std::move(completion)));
 }
 
-Task EventLoop::append_completion(Task work, Task completion) {
+base::Task EventLoop::append_completion(base::Task work, base::Task completion) {
   return [this, work = std::move(work), completion = std::move(completion)]() mutable {
     work();
     work = nullptr;
@@ -123,8 +123,8 @@ void EventLoop::run_in_parallel(size_t task_count, size_t thread_count,
   state_->background_threads.run_in_parallel(task_count, thread_count, run_task);
 }
 
-void EventLoop::defer(Task task) { state_->deferred_tasks.push_back(std::move(task)); }
+void EventLoop::defer(base::Task task) { state_->deferred_tasks.push_back(std::move(task)); }
 
 asio::io_context& EventLoop::get_io_context() { return state_->io_context; }
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -10,11 +10,11 @@ namespace asio {
 class io_context;
 }  // namespace asio
 
-namespace spotps {
+namespace spotps::net {
 
 // The executor of a real process, on Asio. Call shut_down before destroying anything that its
 // tasks refer to.
-class EventLoop final : public Executor {
+class EventLoop final : public base::Executor {
  public:
   EventLoop();
   ~EventLoop() override;
@@ -23,7 +23,7 @@ class EventLoop final : public Executor {
   void run();
 
   // Runs the deferred tasks and then one more task, for which it waits up to timeout.
-  void run_once(Duration timeout);
+  void run_once(base::Duration timeout);
 
   // Makes run return. Thread-safe.
   void stop();
@@ -34,19 +34,19 @@ class EventLoop final : public Executor {
   // Calls handler on this executor each time the process receives one of signal_numbers.
   void handle_signals(std::initializer_list<int> signal_numbers, std::function<void(int)> handler);
 
-  TimePoint now() const override;
+  base::TimePoint now() const override;
   uint64_t generate_random() override;
-  void post(Task task) override;
-  void post_after(Duration delay, Task task) override;
-  void run_in_background(Task work, Task completion) override;
+  void post(base::Task task) override;
+  void post_after(base::Duration delay, base::Task task) override;
+  void run_in_background(base::Task work, base::Task completion) override;
   void run_in_parallel(size_t task_count, size_t thread_count,
                        absl::FunctionRef<void(size_t)> run_task) override;
 
   // Like run_in_background, for work that never blocks. A few threads run it, and the rest waits.
-  void run_computation(Task work, Task completion);
+  void run_computation(base::Task work, base::Task completion);
 
   // Runs task as soon as the current task returns. Call it on this executor, or before run.
-  void defer(Task task);
+  void defer(base::Task task);
 
   asio::io_context& get_io_context();
 
@@ -54,9 +54,9 @@ class EventLoop final : public Executor {
   struct State;
 
   void run_deferred_tasks();
-  Task append_completion(Task work, Task completion);
+  base::Task append_completion(base::Task work, base::Task completion);
 
   std::unique_ptr<State> state_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <utility>
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
@@ -19,11 +19,11 @@ Status validate_sizes(size_t header_size, size_t payload_size) {
 
 }  // namespace
 
-Result<Buffer> encode_frame_start(std::string_view header, size_t payload_size) {
+Result<base::Buffer> encode_frame_start(std::string_view header, size_t payload_size) {
   RETURN_IF_ERROR(validate_sizes(header.size(), payload_size));
   const FramePrefix prefix{.header_size = static_cast<uint32_t>(header.size()),
                            .payload_size = static_cast<uint32_t>(payload_size)};
-  Buffer buffer(sizeof(prefix) + header.size());
+  base::Buffer buffer(sizeof(prefix) + header.size());
   std::memcpy(buffer.data(), &prefix, sizeof(prefix));
   std::memcpy(buffer.data() + sizeof(prefix), header.data(), header.size());
   return buffer;
@@ -41,7 +41,7 @@ Status FrameDecoder::consume(size_t byte_count, const std::function<void(Frame)>
   }
   body_received_size_ += byte_count;
   if (body_received_size_ == body_.size()) {
-    const Buffer body = std::exchange(body_, {});
+    const base::Buffer body = std::exchange(body_, {});
     handle_frame({body.view().substr(0, body_header_size_),
                   body.slice(body_header_size_, body.size() - body_header_size_)});
   }
@@ -68,7 +68,7 @@ Status FrameDecoder::decode_input(const std::function<void(Frame)>& handle_frame
     }
     const auto payload = unread.subspan(prefix.header_size, prefix.payload_size);
     handle_frame({{reinterpret_cast<const char*>(unread.data()), prefix.header_size},
-                  payload.empty() ? Buffer() : Buffer::copy_from(payload)});
+                  payload.empty() ? base::Buffer() : base::Buffer::copy_from(payload)});
     unread = unread.subspan(body_size);
   }
   if (!unread.empty()) std::memmove(input_.data(), unread.data(), unread.size());
@@ -80,10 +80,10 @@ void FrameDecoder::start_large_frame(const FramePrefix& prefix,
                                      std::span<const std::byte> received) {
   const size_t body_size = size_t{prefix.header_size} + prefix.payload_size;
   const size_t padding = -size_t{prefix.header_size} % 8;  // Aligns the payload.
-  body_ = Buffer(padding + body_size).slice(padding, body_size);
+  body_ = base::Buffer(padding + body_size).slice(padding, body_size);
   std::memcpy(body_.data(), received.data(), received.size());
   body_header_size_ = prefix.header_size;
   body_received_size_ = received.size();
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -6,7 +6,7 @@
 
 #include "net/transport.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // A frame is this prefix in little-endian byte order, then the header, then the payload.
 struct FramePrefix {
@@ -18,7 +18,7 @@ struct FramePrefix {
 };
 
 // Returns the prefix and the header of a frame, or an error if a size exceeds its limit.
-Result<Buffer> encode_frame_start(std::string_view header, size_t payload_size);
+Result<base::Buffer> encode_frame_start(std::string_view header, size_t payload_size);
 
 // Splits a byte stream into frames. A large frame is read directly into its own buffer.
 class FrameDecoder {
@@ -36,12 +36,12 @@ class FrameDecoder {
   Status decode_input(const std::function<void(Frame)>& handle_frame);
   void start_large_frame(const FramePrefix& prefix, std::span<const std::byte> received);
 
-  Buffer input_{kInputCapacity};
+  base::Buffer input_{kInputCapacity};
   size_t input_size_ = 0;
   // The header and payload of an incomplete frame; empty between frames.
-  Buffer body_;
+  base::Buffer body_;
   size_t body_header_size_ = 0;
   size_t body_received_size_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -6,11 +6,11 @@
 #include "base/environment.h"
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // Returns the address in SPOTPS_SOURCE_ADDRESS, from which outbound connections originate.
 inline Result<std::optional<asio::ip::address>> read_source_address() {
-  const std::string text = get_environment_value({"SPOTPS_SOURCE_ADDRESS"});
+  const std::string text = base::get_environment_value({"SPOTPS_SOURCE_ADDRESS"});
   if (text.empty()) return std::nullopt;
   asio::error_code error;
   const auto address = asio::ip::make_address(text, error);
@@ -19,4 +19,4 @@ inline Result<std::optional<asio::ip::address>> read_source_address() {
                     "SPOTPS_SOURCE_ADDRESS is \"{}\"; expected an IP address", text);
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

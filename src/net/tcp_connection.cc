@@ -7,14 +7,14 @@
 
 #include "net/tls_context.h"
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
-constexpr Duration kSetupTimeout = 10s;
-constexpr Duration kCloseTimeout = 2s;
+constexpr base::Duration kSetupTimeout = 10s;
+constexpr base::Duration kCloseTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = 4 * kMaxFramePayloadBytes;
 constexpr size_t kMaxGatherCount = 64;  // Asio's limit for one system call.
 constexpr size_t kMaxRecordsPerWrite = 16;
@@ -34,9 +34,9 @@ void configure_socket(tcp::socket& socket) {
 }
 
 // Removes the first byte_count bytes.
-void drop_bytes(std::deque<Buffer>& queue, size_t byte_count) {
+void drop_bytes(std::deque<base::Buffer>& queue, size_t byte_count) {
   while (byte_count > 0) {
-    Buffer& first = queue.front();
+    base::Buffer& first = queue.front();
     if (byte_count < first.size()) {
       first = first.slice(byte_count, first.size() - byte_count);
       return;
@@ -161,7 +161,7 @@ void TcpConnection::finish_handshake_step(const Result<bool>& is_finished) {
 
 void TcpConnection::start_transfer() {
   is_established_ = true;
-  if (expected_role_) timer_.expires_at(TimePoint::max());
+  if (expected_role_) timer_.expires_at(base::TimePoint::max());
   if (!is_writing_) write_next();
   // The peer's first frames may have arrived with the end of its handshake.
   decode_input(0);
@@ -186,7 +186,7 @@ void TcpConnection::handle_read(asio::error_code error, size_t byte_count) {
 void TcpConnection::decode_input(size_t plaintext_count) {
   const auto handle_frame = [this](Frame frame) {
     if (is_closing_ || is_closed_) return;
-    if (std::exchange(is_awaiting_first_frame_, false)) timer_.expires_at(TimePoint::max());
+    if (std::exchange(is_awaiting_first_frame_, false)) timer_.expires_at(base::TimePoint::max());
     callbacks_.handle_frame(peer_role_, std::move(frame));
   };
   Result<size_t> byte_count = tls_ ? tls_->decrypt(decoder_.get_free_space()) : plaintext_count;
@@ -199,20 +199,20 @@ void TcpConnection::decode_input(size_t plaintext_count) {
   if (!is_closed_) read_next();
 }
 
-void TcpConnection::send(std::string_view header, std::vector<Buffer> payload_parts) {
+void TcpConnection::send(std::string_view header, std::vector<base::Buffer> payload_parts) {
   if (is_closed_) return;
   size_t payload_size = 0;
-  for (const Buffer& part : payload_parts) payload_size += part.size();
-  Result<Buffer> frame_start = encode_frame_start(header, payload_size);
+  for (const base::Buffer& part : payload_parts) payload_size += part.size();
+  Result<base::Buffer> frame_start = encode_frame_start(header, payload_size);
   if (!frame_start.ok()) return abort(frame_start.status());
   queued_bytes_ += frame_start->size() + payload_size;
   if (queued_bytes_ > kMaxQueuedBytes) {
     return abort(make_error(ErrorCode::kUnavailable, "{} has not read the last {} bytes",
                             peer_address_, queued_bytes_));
   }
-  std::deque<Buffer>& queue = tls_context_ != nullptr ? plaintext_queue_ : write_queue_;
+  std::deque<base::Buffer>& queue = tls_context_ != nullptr ? plaintext_queue_ : write_queue_;
   queue.push_back(*std::move(frame_start));
-  for (Buffer& part : payload_parts) {
+  for (base::Buffer& part : payload_parts) {
     if (!part.empty()) queue.push_back(std::move(part));
   }
   if (is_established_ && !std::exchange(is_writing_, true)) {
@@ -258,7 +258,7 @@ void TcpConnection::encrypt_queued_frames() {
 }
 
 void TcpConnection::take_tls_output() {
-  for (Buffer& ciphertext : tls_->take_output()) {
+  for (base::Buffer& ciphertext : tls_->take_output()) {
     queued_bytes_ += ciphertext.size();
     write_queue_.push_back(std::move(ciphertext));
   }
@@ -296,12 +296,12 @@ void TcpConnection::close_socket() {
   socket_.close(ignored_error);
 }
 
-void TcpConnection::set_timeout(Duration timeout, const char* expected_event) {
+void TcpConnection::set_timeout(base::Duration timeout, const char* expected_event) {
   timer_.expires_after(timeout);
   timer_.async_wait([self = shared_from_this(), timeout, expected_event](asio::error_code error) {
     if (error || self->timer_.expiry() > self->loop_.now()) return;
     self->abort(make_error(ErrorCode::kDeadlineExceeded, "no {} from {} within {} s",
-                           expected_event, self->peer_address_, to_seconds(timeout)));
+                           expected_event, self->peer_address_, base::to_seconds(timeout)));
   });
 }
 
@@ -313,4 +313,4 @@ void TcpConnection::abort_with_peer(const Status& reason) {
   abort(make_error(reason.code(), "connection with {}: {}", peer_address_, reason.message()));
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

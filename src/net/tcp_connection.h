@@ -11,7 +11,7 @@
 #include "net/framing.h"
 #include "net/tls_session.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // One framed connection of TcpTransport, with TLS if tls_context is set.
 class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
@@ -31,7 +31,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void start_outbound(const std::string& address, PeerRole expected_role,
                       const std::optional<asio::ip::address>& source_address);
 
-  void send(std::string_view header, std::vector<Buffer> payload_parts);
+  void send(std::string_view header, std::vector<base::Buffer> payload_parts);
 
   // Stops the callbacks, sends what is queued if established, and closes.
   void close();
@@ -58,7 +58,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void encrypt_queued_frames();
   void take_tls_output();
   void handle_write(asio::error_code error, size_t byte_count);
-  void set_timeout(Duration timeout, const char* expected_event);
+  void set_timeout(base::Duration timeout, const char* expected_event);
   void abort_on_error(asio::error_code error);
   void abort_with_peer(const Status& reason);
 
@@ -72,8 +72,8 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   PeerRole peer_role_ = PeerRole::kUnrestricted;
   std::optional<PeerRole> expected_role_;  // Set if the connection is outbound.
   FrameDecoder decoder_;
-  std::deque<Buffer> plaintext_queue_;  // Awaits encryption.
-  std::deque<Buffer> write_queue_;
+  std::deque<base::Buffer> plaintext_queue_;  // Awaits encryption.
+  std::deque<base::Buffer> write_queue_;
   std::vector<asio::const_buffer> write_buffers_;
   size_t queued_bytes_ = 0;
   bool is_established_ = false;
@@ -83,4 +83,4 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   bool is_closed_ = false;   // No more I/O.
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -8,7 +8,7 @@
 #include "net/tcp_connection.h"
 #include "net/tls_context.h"
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 using asio::ip::tcp;
@@ -59,7 +59,7 @@ class AsioTransport final : public TcpTransport {
     return id;
   }
 
-  void send(ConnectionId id, std::string header, std::vector<Buffer> payload_parts) override {
+  void send(ConnectionId id, std::string header, std::vector<base::Buffer> payload_parts) override {
     const auto entry = connections_.find(id);
     if (entry != connections_.end()) entry->second->send(header, std::move(payload_parts));
   }
@@ -142,4 +142,4 @@ Result<std::unique_ptr<TcpTransport>> TcpTransport::create(
   return std::make_unique<AsioTransport>(loop, std::move(tls_context), source_address);
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -6,7 +6,7 @@
 #include "net/event_loop.h"
 #include "net/transport.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // Transport over TCP, with mutual TLS if credentials are given. Without credentials it listens on
 // and connects to loopback addresses only. Destroy it after the loop has stopped and before the
@@ -23,4 +23,4 @@ class TcpTransport : public MeteredTransport {
   virtual Result<uint16_t> listen(const std::string& address) = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace spotps {
+namespace spotps::net {
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
     EventLoop& node_loop, const std::string& credentials_directory,
@@ -35,7 +35,7 @@ ConnectionId ThreadedTransport::connect(const std::string& address, PeerRole exp
 }
 
 void ThreadedTransport::send(ConnectionId connection, std::string header,
-                             std::vector<Buffer> parts) {
+                             std::vector<base::Buffer> parts) {
   run_on_io_thread(
       [this, connection, header = std::move(header), parts = std::move(parts)]() mutable {
         transport_->send(get_inner_id(connection), std::move(header), std::move(parts));
@@ -87,14 +87,14 @@ void ThreadedTransport::forget_connection(ConnectionId connection) {
 }
 
 // The calls of one node task cross to the I/O thread together.
-void ThreadedTransport::run_on_io_thread(Task task) {
+void ThreadedTransport::run_on_io_thread(base::Task task) {
   pending_tasks_.push_back(std::move(task));
   if (pending_tasks_.size() > 1) return;
   node_loop_.defer([this] {
     io_loop_.post([tasks = std::exchange(pending_tasks_, {})]() mutable {
-      for (Task& pending_task : tasks) pending_task();
+      for (base::Task& pending_task : tasks) pending_task();
     });
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

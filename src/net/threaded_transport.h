@@ -7,7 +7,7 @@
 
 #include "net/tcp_transport.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // A TcpTransport whose system calls and TLS run on a thread of its own. It delivers events on
 // node_loop, and is called there. Destroy it after node_loop has stopped.
@@ -23,7 +23,7 @@ class ThreadedTransport final : public Transport, private TransportHandler {
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   ConnectionId connect(const std::string& address, PeerRole expected_role) override;
-  void send(ConnectionId connection, std::string header, std::vector<Buffer> parts) override;
+  void send(ConnectionId connection, std::string header, std::vector<base::Buffer> parts) override;
   void close(ConnectionId connection) override;
 
  private:
@@ -36,14 +36,14 @@ class ThreadedTransport final : public Transport, private TransportHandler {
   ConnectionId get_outer_id(ConnectionId inner_id) const;
   void forget_connection(ConnectionId connection);
 
-  void run_on_io_thread(Task task);
+  void run_on_io_thread(base::Task task);
 
   // Used on node_loop. An outbound connection has an odd ID; an inbound one has twice its inner ID.
   EventLoop& node_loop_;
   TransportHandler* handler_ = nullptr;
   uint64_t outbound_count_ = 0;
   absl::flat_hash_set<ConnectionId> closing_connections_;  // May still have events in transit.
-  std::vector<Task> pending_tasks_;
+  std::vector<base::Task> pending_tasks_;
   uint16_t port_ = 0;
 
   // Used on the I/O thread.
@@ -54,4 +54,4 @@ class ThreadedTransport final : public Transport, private TransportHandler {
   std::thread io_thread_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -4,7 +4,7 @@
 
 #include <array>
 
-namespace spotps {
+namespace spotps::net {
 
 Result<std::shared_ptr<asio::ssl::context>> make_tls_context(
     const std::string& credentials_directory) {
@@ -48,4 +48,4 @@ std::optional<PeerRole> get_certificate_role(const X509* certificate) {
   return parse_role_name({name.data(), static_cast<size_t>(length)});
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -7,7 +7,7 @@
 
 #include "net/credentials.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // Returns a TLS 1.3 context, for both directions, that presents the directory's certificate and
 // requires the peer to present one of the same authority.
@@ -20,4 +20,4 @@ std::optional<PeerRole> get_peer_role(const SSL* session);
 // Returns the role in a certificate, which may be null, without verifying it.
 std::optional<PeerRole> get_certificate_role(const X509* certificate);
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-namespace spotps {
+namespace spotps::net {
 
 TlsSession::TlsSession(SSL_CTX* context, bool is_server) : handle_(SSL_new(context), SSL_free) {
   static const BIO_METHOD* const method = create_bio_method();
@@ -56,7 +56,7 @@ BIO_METHOD* TlsSession::create_bio_method() {
   });
   BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* written_count) {
     static_cast<TlsSession*>(BIO_get_data(bio))
-        ->output_.push_back(Buffer::copy_from(std::string_view(data, size)));
+        ->output_.push_back(base::Buffer::copy_from(std::string_view(data, size)));
     *written_count = size;
     return 1;
   });
@@ -80,4 +80,4 @@ Status TlsSession::check_failure(int result) const {
           description != nullptr ? description : "the peer ended the TLS session"};
 }
 
-}  // namespace spotps
+}  // namespace spotps::net

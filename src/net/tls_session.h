@@ -9,7 +9,7 @@
 #include "base/buffer.h"
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // One end of a TLS connection, on memory alone, so that a system call can carry many records. An
 // error is kPermissionDenied if either side refused the other's certificate. Not thread-safe.
@@ -35,7 +35,7 @@ class TlsSession {
   Status encrypt(std::span<const std::byte> plaintext);
 
   // Returns the bytes to send, which any of the calls above can produce.
-  std::vector<Buffer> take_output() { return std::exchange(output_, {}); }
+  std::vector<base::Buffer> take_output() { return std::exchange(output_, {}); }
 
   const SSL* get_handle() const { return handle_.get(); }
 
@@ -46,9 +46,9 @@ class TlsSession {
   Status check_failure(int result) const;
 
   std::unique_ptr<SSL, decltype(&SSL_free)> handle_;
-  Buffer input_storage_{4 * kRecordBytes};
+  base::Buffer input_storage_{4 * kRecordBytes};
   std::span<const std::byte> input_;
-  std::vector<Buffer> output_;
+  std::vector<base::Buffer> output_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

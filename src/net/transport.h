@@ -8,7 +8,7 @@
 #include "base/buffer.h"
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::net {
 
 // Never 0 and never reused.
 using ConnectionId = uint64_t;
@@ -27,7 +27,7 @@ enum class PeerRole { kUnrestricted, kCoordinator, kServer, kWorker, kOperator }
 
 struct Frame {
   std::string_view header;  // Valid during the call only.
-  Buffer payload;           // Aligned to 8.
+  base::Buffer payload;     // Aligned to 8.
 };
 
 // Receives a transport's events on its executor, never from within a Transport call.
@@ -57,7 +57,7 @@ class Transport {
   // Queues one frame whose payload is the concatenation of payload_parts. Frames queued during one
   // task share a system call. Ignores a closed connection.
   virtual void send(ConnectionId connection, std::string header,
-                    std::vector<Buffer> payload_parts) = 0;
+                    std::vector<base::Buffer> payload_parts) = 0;
 
   // Sends the queued frames, within a timeout, and closes. No further event is delivered. The
   // frames are dropped if the connection has not been established yet.
@@ -71,4 +71,4 @@ class MeteredTransport : public Transport {
   virtual size_t get_queued_bytes(ConnectionId connection) const = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::net

@@ -3,7 +3,7 @@
 #include "object_store/local_files.h"
 #include "object_store/remote_files.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 bool is_url(std::string_view location) {
   return location.starts_with("http://") || location.starts_with("https://") ||
@@ -24,4 +24,4 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {
   return open_local_file(file);
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

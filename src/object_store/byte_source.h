@@ -9,7 +9,7 @@
 #include "base/errors.h"
 #include "object_store/file_info.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 // Random access to one version of a local or remote file. Not thread-safe.
 class ByteSource {
@@ -35,4 +35,4 @@ Result<std::vector<FileInfo>> list_files(const std::string& location);
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file);
 
-}  // namespace spotps
+}  // namespace spotps::object_store

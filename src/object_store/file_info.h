@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-namespace spotps {
+namespace spotps::object_store {
 
 // One version of a local or remote file.
 struct FileInfo {
@@ -12,4 +12,4 @@ struct FileInfo {
   std::string version;  // The modification time or the ETag.
 };
 
-}  // namespace spotps
+}  // namespace spotps::object_store

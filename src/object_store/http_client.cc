@@ -10,7 +10,7 @@
 #include "base/curl_library.h"
 #include "base/environment.h"
 
-namespace spotps {
+namespace spotps::object_store {
 namespace {
 
 using namespace std::chrono_literals;
@@ -38,58 +38,59 @@ size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* t
 }
 
 CURL* get_thread_handle() {
-  thread_local const CurlHandle handle = make_curl_handle();
+  thread_local const base::CurlHandle handle = base::make_curl_handle();
   return handle.get();
 }
 
 void set_connection_options(CURL* handle) {
-  get_curl().easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-  get_curl().easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
-  get_curl().easy_setopt(handle, CURLOPT_USERAGENT, "spotps/" SPOTPS_VERSION);
-  get_curl().easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
-  get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kStallBytesPerSecond);
-  get_curl().easy_setopt(handle, CURLOPT_BUFFERSIZE, 256L << 10);
+  base::get_curl().easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  base::get_curl().easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  base::get_curl().easy_setopt(handle, CURLOPT_USERAGENT, "spotps/" SPOTPS_VERSION);
+  base::get_curl().easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  base::get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  base::get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kStallBytesPerSecond);
+  base::get_curl().easy_setopt(handle, CURLOPT_BUFFERSIZE, 256L << 10);
   const std::string authority_path =
-      get_environment_value({"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"});
+      base::get_environment_value({"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"});
   if (!authority_path.empty())
-    get_curl().easy_setopt(handle, CURLOPT_CAINFO, authority_path.c_str());
+    base::get_curl().easy_setopt(handle, CURLOPT_CAINFO, authority_path.c_str());
 }
 
 void set_request_options(CURL* handle, const HttpRequest& request) {
-  get_curl().easy_setopt(handle, CURLOPT_URL, request.url.c_str());
-  get_curl().easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);  // An S3 key may contain "/../".
+  base::get_curl().easy_setopt(handle, CURLOPT_URL, request.url.c_str());
+  base::get_curl().easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);  // An S3 key may contain "/../".
   if (request.credentials) {
     const std::string provider = fmt::format("aws:amz:{}:s3", request.credentials->region);
-    get_curl().easy_setopt(handle, CURLOPT_AWS_SIGV4, provider.c_str());
-    get_curl().easy_setopt(handle, CURLOPT_USERNAME, request.credentials->access_key_id.c_str());
-    get_curl().easy_setopt(handle, CURLOPT_PASSWORD,
-                           request.credentials->secret_access_key.c_str());
+    base::get_curl().easy_setopt(handle, CURLOPT_AWS_SIGV4, provider.c_str());
+    base::get_curl().easy_setopt(handle, CURLOPT_USERNAME,
+                                 request.credentials->access_key_id.c_str());
+    base::get_curl().easy_setopt(handle, CURLOPT_PASSWORD,
+                                 request.credentials->secret_access_key.c_str());
     // Signs again for the host of a redirect. A signature is valid only for the host that it names.
-    get_curl().easy_setopt(handle, CURLOPT_UNRESTRICTED_AUTH, 1L);
+    base::get_curl().easy_setopt(handle, CURLOPT_UNRESTRICTED_AUTH, 1L);
   }
-  get_curl().easy_setopt(handle, CURLOPT_FOLLOWLOCATION, 1L);
-  get_curl().easy_setopt(handle, CURLOPT_MAXREDIRS, 5L);
-  get_curl().easy_setopt(handle, CURLOPT_REDIR_PROTOCOLS_STR,
-                         request.url.starts_with("https:") ? "https" : "http,https");
+  base::get_curl().easy_setopt(handle, CURLOPT_FOLLOWLOCATION, 1L);
+  base::get_curl().easy_setopt(handle, CURLOPT_MAXREDIRS, 5L);
+  base::get_curl().easy_setopt(handle, CURLOPT_REDIR_PROTOCOLS_STR,
+                               request.url.starts_with("https:") ? "https" : "http,https");
 }
 
 CURLcode perform_transfer(const HttpRequest& request, Transfer& transfer) {
   CURL* handle = get_thread_handle();
   set_connection_options(handle);
   set_request_options(handle, request);
-  const CurlHeaderList headers = make_curl_header_list(request.headers);
-  get_curl().easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
-  get_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
-  get_curl().easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
-  get_curl().easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text);
-  const CURLcode code = get_curl().easy_perform(handle);
-  get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
+  const base::CurlHeaderList headers = base::make_curl_header_list(request.headers);
+  base::get_curl().easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
+  base::get_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
+  base::get_curl().easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+  base::get_curl().easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text);
+  const CURLcode code = base::get_curl().easy_perform(handle);
+  base::get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
   for (curl_header* header = nullptr;
-       (header = get_curl().easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
+       (header = base::get_curl().easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
     transfer.response.headers[absl::AsciiStrToLower(header->name)] = header->value;
   }
-  get_curl().easy_reset(handle);  // Keeps the connections.
+  base::get_curl().easy_reset(handle);  // Keeps the connections.
   return transfer.is_cut_off ? CURLE_OK : code;
 }
 
@@ -110,9 +111,9 @@ Result<HttpResponse> send_once(const HttpRequest& request) {
   Transfer transfer{.max_body_size = request.max_body_size};
   const CURLcode code = perform_transfer(request, transfer);
   if (code != CURLE_OK) {
-    return Status(
-        is_permanent_error(code) ? ErrorCode::kIoError : ErrorCode::kUnavailable,
-        transfer.error_text[0] != '\0' ? transfer.error_text : get_curl().easy_strerror(code));
+    return Status(is_permanent_error(code) ? ErrorCode::kIoError : ErrorCode::kUnavailable,
+                  transfer.error_text[0] != '\0' ? transfer.error_text
+                                                 : base::get_curl().easy_strerror(code));
   }
   if (is_transient_response(transfer.response)) {
     return make_error(ErrorCode::kUnavailable, "HTTP status {}", transfer.response.status_code);
@@ -123,7 +124,7 @@ Result<HttpResponse> send_once(const HttpRequest& request) {
 }  // namespace
 
 Result<HttpResponse> send_get_request(const HttpRequest& request) {
-  RETURN_IF_ERROR(load_curl());
+  RETURN_IF_ERROR(base::load_curl());
   const auto deadline = std::chrono::steady_clock::now() + request.retry_timeout;
   auto backoff = kFirstBackoff;
   for (int attempt_count = 1;; ++attempt_count, backoff = std::min(2 * backoff, kMaxBackoff)) {
@@ -139,4 +140,4 @@ Result<HttpResponse> send_get_request(const HttpRequest& request) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

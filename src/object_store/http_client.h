@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 struct AwsCredentials {
   std::string region;
@@ -41,4 +41,4 @@ struct HttpResponse {
 // kUnavailable after retry_timeout. Each thread keeps its connections open.
 Result<HttpResponse> send_get_request(const HttpRequest& request);
 
-}  // namespace spotps
+}  // namespace spotps::object_store

@@ -9,7 +9,7 @@
 
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::object_store {
 namespace {
 
 constexpr int kMaxDirectoryDepth = 16;
@@ -39,7 +39,7 @@ Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files
                       "{} is nested more than {} directories deep; check for a symbolic link cycle",
                       path, kMaxDirectoryDepth);
   }
-  ASSIGN_OR_RETURN(const auto names, get_posix_file_system().list_directory(path));
+  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(path));
   for (const std::string& name : names) {
     if (is_hidden_name(name)) continue;
     RETURN_IF_ERROR(add_path(std::filesystem::path(path) / name, depth + 1, files));
@@ -60,7 +60,7 @@ std::vector<std::string> expand_pattern(const std::string& pattern) {
 
 class LocalSource final : public ByteSource {
  public:
-  LocalSource(FileInfo file, std::unique_ptr<File> handle)
+  LocalSource(FileInfo file, std::unique_ptr<base::File> handle)
       : file_(std::move(file)), handle_(std::move(handle)) {}
 
   Status read_at(uint64_t offset, std::span<char> bytes) override {
@@ -89,7 +89,7 @@ class LocalSource final : public ByteSource {
   }
 
   const FileInfo file_;
-  std::unique_ptr<File> handle_;
+  std::unique_ptr<base::File> handle_;
 };
 
 }  // namespace
@@ -105,8 +105,9 @@ Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
 }
 
 Result<std::unique_ptr<ByteSource>> open_local_file(const FileInfo& file) {
-  ASSIGN_OR_RETURN(auto handle, get_posix_file_system().open_file(file.location, OpenMode::kRead));
+  ASSIGN_OR_RETURN(auto handle,
+                   base::get_posix_file_system().open_file(file.location, base::OpenMode::kRead));
   return std::make_unique<LocalSource>(file, std::move(handle));
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

@@ -2,7 +2,7 @@
 
 #include "object_store/byte_source.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 // Whether name is that of a hidden file or of a marker such as _SUCCESS.
 inline bool is_hidden_name(std::string_view name) {
@@ -14,4 +14,4 @@ Result<std::vector<FileInfo>> list_local_files(const std::string& pattern);
 
 Result<std::unique_ptr<ByteSource>> open_local_file(const FileInfo& file);
 
-}  // namespace spotps
+}  // namespace spotps::object_store

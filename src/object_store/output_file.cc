@@ -9,7 +9,7 @@
 
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 namespace {
 
@@ -30,7 +30,7 @@ Result<std::unique_ptr<OutputFile>> OutputFile::create(const std::string& path) 
     file->descriptor_ = create_named_file(path);
   } else {
     const fs::path target = fs::absolute(path, error);
-    RETURN_IF_ERROR(get_posix_file_system().create_directories(target.parent_path()));
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(target.parent_path()));
     // The leading dot keeps an incomplete file out of directory and glob inputs.
     file->temporary_path_ =
         target.parent_path() / fmt::format(".{}.{}.tmp", target.filename().string(), ::gettid());
@@ -67,10 +67,10 @@ Status OutputFile::commit() {
                               AT_SYMLINK_FOLLOW) != 0) {
     return make_errno_error("create", temporary_path_);
   }
-  FileSystem& file_system = get_posix_file_system();
+  base::FileSystem& file_system = base::get_posix_file_system();
   RETURN_IF_ERROR(file_system.rename_path(temporary_path_, path_));
   return file_system.sync_directory(
       std::filesystem::path(std::exchange(temporary_path_, {})).parent_path());
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

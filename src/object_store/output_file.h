@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::object_store {
 
 // A sequentially written file that appears at its path only when it is complete. Standard output
 // ("-"), symbolic links, devices and pipes are written directly.
@@ -34,4 +34,4 @@ class OutputFile {
   std::string temporary_path_;  // Empty if path_ is written directly.
 };
 
-}  // namespace spotps
+}  // namespace spotps::object_store

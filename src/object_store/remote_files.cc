@@ -9,7 +9,7 @@
 #include "object_store/local_files.h"
 #include "object_store/s3_requests.h"
 
-namespace spotps {
+namespace spotps::object_store {
 namespace {
 
 using namespace std::chrono_literals;
@@ -208,4 +208,4 @@ std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file) {
   return std::make_unique<RemoteSource>(file);
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

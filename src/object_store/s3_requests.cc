@@ -7,7 +7,7 @@
 
 #include "base/environment.h"
 
-namespace spotps {
+namespace spotps::object_store {
 namespace {
 
 constexpr std::string_view kScheme = "s3://";
@@ -28,13 +28,13 @@ std::string encode_uri(std::string_view text, bool keeps_slashes) {
 }
 
 std::string get_region() {
-  const std::string region = get_environment_value({"AWS_REGION", "AWS_DEFAULT_REGION"});
+  const std::string region = base::get_environment_value({"AWS_REGION", "AWS_DEFAULT_REGION"});
   return region.empty() ? "us-east-1" : region;
 }
 
 std::string make_bucket_url(const std::string& bucket) {
   const std::string name = encode_uri(bucket, false);
-  std::string endpoint = get_environment_value({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+  std::string endpoint = base::get_environment_value({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
   while (endpoint.ends_with('/')) endpoint.pop_back();
   if (!endpoint.empty()) return fmt::format("{}/{}/", endpoint, name);
   const std::string region = get_region();
@@ -51,12 +51,12 @@ std::string make_bucket_url(const std::string& bucket) {
 
 HttpRequest make_signed_request(std::string url) {
   HttpRequest request{.url = std::move(url)};
-  const std::string access_key_id = get_environment_value({"AWS_ACCESS_KEY_ID"});
+  const std::string access_key_id = base::get_environment_value({"AWS_ACCESS_KEY_ID"});
   if (access_key_id.empty()) return request;
   request.credentials = {get_region(), access_key_id,
-                         get_environment_value({"AWS_SECRET_ACCESS_KEY"})};
+                         base::get_environment_value({"AWS_SECRET_ACCESS_KEY"})};
   request.headers.push_back(fmt::format("x-amz-content-sha256: {}", kEmptyPayloadHash));
-  const std::string token = get_environment_value({"AWS_SESSION_TOKEN"});
+  const std::string token = base::get_environment_value({"AWS_SESSION_TOKEN"});
   if (!token.empty()) request.headers.push_back("x-amz-security-token: " + token);
   return request;
 }
@@ -112,10 +112,11 @@ std::string describe_s3_error(const HttpResponse& response) {
   const std::string region = response.get_header("x-amz-bucket-region");
   if (!region.empty() && region != get_region()) {
     description += fmt::format(" (set AWS_REGION={})", absl::CHexEscape(region));
-  } else if (response.status_code == 403 && get_environment_value({"AWS_ACCESS_KEY_ID"}).empty()) {
+  } else if (response.status_code == 403 &&
+             base::get_environment_value({"AWS_ACCESS_KEY_ID"}).empty()) {
     description += " (the request was anonymous; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)";
   }
   return description;
 }
 
-}  // namespace spotps
+}  // namespace spotps::object_store

@@ -9,7 +9,7 @@
 
 // The S3 REST API. Endpoint, region and credentials come from the AWS_* environment variables
 // alone; without credentials, requests are anonymous.
-namespace spotps {
+namespace spotps::object_store {
 
 struct S3Location {
   std::string bucket;
@@ -35,4 +35,4 @@ std::optional<S3ListPage> parse_s3_list_page(const std::string& bucket, const st
 // Returns what an error response says about its cause, starting with a space, or "".
 std::string describe_s3_error(const HttpResponse& response);
 
-}  // namespace spotps
+}  // namespace spotps::object_store

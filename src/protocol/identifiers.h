@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 using AttemptId = uint64_t;
 using Clock = int64_t;
@@ -53,7 +53,7 @@ constexpr uint64_t get_attempt_term(AttemptId attempt_id) {
 
 // Uses the high 32 bits of mix64(key); the low 32 bits are independent of the shard.
 constexpr ShardId get_shard(uint64_t key, uint32_t shard_count) {
-  return static_cast<ShardId>(((mix64(key) >> 32) * shard_count) >> 32);
+  return static_cast<ShardId>(((base::mix64(key) >> 32) * shard_count) >> 32);
 }
 
 // Returns the lowest min_clock at which a unit of clock may start and read.
@@ -62,4 +62,4 @@ constexpr Clock get_required_min_clock(Clock clock, uint32_t staleness_bound) {
   return clock > Clock{staleness_bound} ? clock - staleness_bound : 0;
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::protocol {
 
 void IntervalSet::insert(uint64_t begin, uint64_t end) {
   if (begin >= end) return;
@@ -54,4 +54,4 @@ IntervalSet IntervalSet::decode(absl::Span<const uint64_t> lengths) {
   return set;
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace spotps {
+namespace spotps::protocol {
 
 // A set of integers whose size in memory is proportional to its number of runs.
 class IntervalSet {
@@ -27,4 +27,4 @@ class IntervalSet {
   absl::btree_map<uint64_t, uint64_t> ends_by_begin_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::protocol

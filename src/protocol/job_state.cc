@@ -4,7 +4,7 @@
 
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 constexpr uint32_t kSnapshotFormatVersion = 1;
@@ -141,7 +141,7 @@ void JobState::apply_record(const pb::LogRecord& record) {
 
 void JobState::finish_batch(std::string_view serialized_batch) {
   fields_.set_log_index(get_log_index() + 1);
-  fields_.set_log_hash(hash_bytes(serialized_batch));
+  fields_.set_log_hash(base::hash_bytes(serialized_batch));
   if (get_log_index() == get_sealed_index()) fields_.set_sealed_hash(get_log_hash());
 }
 
@@ -215,4 +215,4 @@ void JobState::mark_committed(UnitId unit) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -9,7 +9,7 @@
 #include "protocol/interval_set.h"
 #include "protocol/log.pb.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 enum class AttemptOutcome { kUndecided, kCommitted, kAborted, kForgotten };
 
@@ -81,4 +81,4 @@ class JobState {
   IntervalSet committed_attempts_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::protocol

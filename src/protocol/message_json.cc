@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 using google::protobuf::FieldDescriptor;
@@ -84,4 +84,4 @@ std::string format_json(const Json& json, bool is_indented) {
   return json.dump(is_indented ? 2 : -1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-namespace spotps {
+namespace spotps::protocol {
 
 using Json = nlohmann::ordered_json;
 
@@ -17,4 +17,4 @@ Json convert_to_json(const google::protobuf::Message& message);
 // Serializes with a final newline. Invalid UTF-8 becomes U+FFFD.
 std::string format_json(const Json& json, bool is_indented = true);
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -4,15 +4,15 @@
 
 #include "net/credentials.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 // A type that is not listed is refused from every role.
-bool may_send(PeerRole role, pb::Message::BodyCase type) {
+bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
   using Message = pb::Message;
-  const bool is_operator = role == PeerRole::kOperator;
-  const bool is_server = role == PeerRole::kServer;
-  const bool is_coordinator = role == PeerRole::kCoordinator;
+  const bool is_operator = role == net::PeerRole::kOperator;
+  const bool is_server = role == net::PeerRole::kServer;
+  const bool is_coordinator = role == net::PeerRole::kCoordinator;
   switch (type) {
     // The submitter acts as a worker while it loads a warm start.
     case Message::kWorkerHello:
@@ -20,7 +20,7 @@ bool may_send(PeerRole role, pb::Message::BodyCase type) {
     case Message::kCommitRequest:
     case Message::kPullRequest:
     case Message::kStageRequest:
-      return role == PeerRole::kWorker || is_operator;
+      return role == net::PeerRole::kWorker || is_operator;
     case Message::kServerHello:
     case Message::kServerReport:
     case Message::kPullReply:
@@ -59,21 +59,21 @@ bool may_send(PeerRole role, pb::Message::BodyCase type) {
 
 }  // namespace
 
-void send_message(Transport& transport, ConnectionId connection, const pb::Message& message,
-                  std::vector<Buffer> payload_parts) {
+void send_message(net::Transport& transport, net::ConnectionId connection,
+                  const pb::Message& message, std::vector<base::Buffer> payload_parts) {
   transport.send(connection, message.SerializeAsString(), std::move(payload_parts));
 }
 
-Result<pb::Message> decode_message(const Frame& frame, PeerRole sender_role) {
+Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender_role) {
   pb::Message message;
   if (!message.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size())) ||
       message.body_case() == pb::Message::BODY_NOT_SET) {
     return make_error(ErrorCode::kInvalidArgument, "a frame header of {} bytes is not a message",
                       frame.header.size());
   }
-  if (sender_role != PeerRole::kUnrestricted && !may_send(sender_role, message.body_case())) {
+  if (sender_role != net::PeerRole::kUnrestricted && !may_send(sender_role, message.body_case())) {
     return make_error(ErrorCode::kPermissionDenied, "{} credentials may not send {}",
-                      get_role_name(sender_role),
+                      net::get_role_name(sender_role),
                       pb::Message::descriptor()->FindFieldByNumber(message.body_case())->name());
   }
   return message;
@@ -114,4 +114,4 @@ std::string sanitize_failure_reason(std::string reason) {
   return reason;
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -6,13 +6,13 @@
 #include "net/transport.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
-void send_message(Transport& transport, ConnectionId connection, const pb::Message& message,
-                  std::vector<Buffer> payload_parts = {});
+void send_message(net::Transport& transport, net::ConnectionId connection,
+                  const pb::Message& message, std::vector<base::Buffer> payload_parts = {});
 
 // Parses a frame's header. Returns kPermissionDenied if sender_role may not send its type.
-Result<pb::Message> decode_message(const Frame& frame, PeerRole sender_role);
+Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender_role);
 
 // Returns an empty message with the job_id and request_id of request.
 pb::Message make_reply(const pb::Message& request);
@@ -24,4 +24,4 @@ Status convert_refusal(const pb::Refusal& refusal);
 // refuses a string that is not UTF-8.
 std::string sanitize_failure_reason(std::string reason);
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -4,7 +4,7 @@
 
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 // Describes every property of spec that determines the meaning of a row's values and state.
@@ -81,4 +81,4 @@ void convert_row_for_next_run(const RowLayout& previous_layout, const std::byte*
       row);
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "protocol/table.pb.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 // Present in a row only if the table has admission or expiry.
 struct RowMetadata {
@@ -62,4 +62,4 @@ Status check_warm_start_compatible(const pb::TableSpec& previous_spec, const pb:
 void convert_row_for_next_run(const RowLayout& previous_layout, const std::byte* previous_row,
                               const RowLayout& layout, std::byte* row);
 
-}  // namespace spotps
+}  // namespace spotps::protocol

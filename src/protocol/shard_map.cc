@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 void place_replicas(const pb::ShardMapChanged::Placement& placement, LogIndex log_index,
@@ -98,4 +98,4 @@ void apply_replicas_synced(const pb::ReplicasSynced& record, pb::ShardMap& map) 
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

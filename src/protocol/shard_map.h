@@ -5,7 +5,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/log.pb.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 // Returns the shard's current replica on server_id, or nullptr.
 const pb::ShardMap::Replica* find_replica(const pb::ShardMap::Shard& shard, ServerId server_id);
@@ -21,4 +21,4 @@ void apply_shard_map_changed(const pb::ShardMapChanged& record, LogIndex log_ind
                              uint32_t shard_count, pb::ShardMap& map);
 void apply_replicas_synced(const pb::ReplicasSynced& record, pb::ShardMap& map);
 
-}  // namespace spotps
+}  // namespace spotps::protocol

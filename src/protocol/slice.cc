@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 constexpr uint16_t kFormatVersion = 1;
@@ -46,18 +46,19 @@ uint64_t get_block_bytes(const BlockHeader& header) {
   return sizeof(BlockHeader) + get_key_bytes(header) + get_value_bytes(header);
 }
 
-uint64_t compute_checksum(const Buffer& slice) {
-  return hash_bytes(slice.span().subspan(sizeof(SliceHeader)), load_value<uint64_t>(slice.data()));
+uint64_t compute_checksum(const base::Buffer& slice) {
+  return base::hash_bytes(slice.span().subspan(sizeof(SliceHeader)),
+                          load_value<uint64_t>(slice.data()));
 }
 
-void write_slice_header(ShardId shard, const Buffer& slice) {
+void write_slice_header(ShardId shard, const base::Buffer& slice) {
   SPOTPS_CHECK(slice.size() <= std::numeric_limits<uint32_t>::max());
   const SliceHeader header{.shard = static_cast<uint16_t>(shard),
                            .size = static_cast<uint32_t>(slice.size())};
   std::memcpy(slice.data(), &header, sizeof(header));
 }
 
-void write_checksum(const Buffer& slice) {
+void write_checksum(const base::Buffer& slice) {
   const uint64_t checksum = compute_checksum(slice);
   std::memcpy(slice.data() + offsetof(SliceHeader, checksum), &checksum, sizeof(checksum));
 }
@@ -102,7 +103,7 @@ Result<Block> consume_block(std::span<const std::byte>& bytes) {
   return block;
 }
 
-Result<Slice> decode_slice(const Buffer& payload, size_t offset) {
+Result<Slice> decode_slice(const base::Buffer& payload, size_t offset) {
   const size_t remaining_bytes = payload.size() - offset;
   if (remaining_bytes < sizeof(SliceHeader)) {
     return make_error(ErrorCode::kDataLoss, "header is truncated to {} bytes", remaining_bytes);
@@ -127,7 +128,7 @@ Result<Slice> decode_slice(const Buffer& payload, size_t offset) {
 
 }  // namespace
 
-Result<std::vector<Slice>> decode_slices(const Buffer& payload) {
+Result<std::vector<Slice>> decode_slices(const base::Buffer& payload) {
   constexpr size_t kUsualSliceCount = 32;
   std::vector<Slice> slices;
   slices.reserve(kUsualSliceCount);
@@ -180,7 +181,7 @@ size_t compute_slice_size(std::span<const BlockHeader> headers) {
   return size;
 }
 
-SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, Buffer bytes)
+SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, base::Buffer bytes)
     : bytes_(std::move(bytes)) {
   size_t size = sizeof(SliceHeader);
   for (const BlockHeader& header : headers) {
@@ -210,7 +211,7 @@ void SliceWriter::gather_keys(size_t block_index, std::span<const uint64_t> keys
             [=](size_t index) { return keys[indexes[index]]; });
 }
 
-void SliceWriter::copy_keys(size_t block_index, const Buffer& slice) {
+void SliceWriter::copy_keys(size_t block_index, const base::Buffer& slice) {
   const std::byte* source = slice.data() + sizeof(SliceHeader);
   const auto source_header = load_value<BlockHeader>(source);
   std::byte* block = get_block(block_index);
@@ -225,26 +226,26 @@ std::byte* SliceWriter::get_values(size_t block_index) const {
   return block + sizeof(BlockHeader) + get_key_bytes(load_value<BlockHeader>(block));
 }
 
-Buffer SliceWriter::finish_with_checksum() && {
+base::Buffer SliceWriter::finish_with_checksum() && {
   write_checksum(bytes_);
   return std::move(bytes_);
 }
 
-Buffer merge_slices(ShardId shard, std::span<const Buffer> slices) {
+base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices) {
   size_t size = sizeof(SliceHeader);
-  for (const Buffer& slice : slices) size += slice.size() - sizeof(SliceHeader);
-  Buffer merged(size);
+  for (const base::Buffer& slice : slices) size += slice.size() - sizeof(SliceHeader);
+  base::Buffer merged(size);
   write_slice_header(shard, merged);
   std::byte* output = merged.data() + sizeof(SliceHeader);
-  for (const Buffer& slice : slices) {
+  for (const base::Buffer& slice : slices) {
     output = std::ranges::copy(slice.span().subspan(sizeof(SliceHeader)), output).out;
   }
   write_checksum(merged);
   return merged;
 }
 
-Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
-                    std::span<const uint64_t> keys, std::span<const std::byte> values) {
+base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
+                          std::span<const uint64_t> keys, std::span<const std::byte> values) {
   const BlockHeader header{
       .table = table,
       .key_count = static_cast<uint32_t>(keys.size()),
@@ -258,4 +259,4 @@ Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
   return std::move(writer).finish_with_checksum();
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -22,7 +22,7 @@
 // A key takes key_width bytes. The keys are zero-padded so that an 8-byte load of the last one
 // stays within them. The values are key_count rows of row_bytes, zero-padded.
 
-namespace spotps {
+namespace spotps::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -54,13 +54,13 @@ struct Block : BlockHeader {
 // A decoded slice. It shares ownership of the bytes that its blocks point into.
 struct Slice {
   ShardId shard = 0;
-  Buffer bytes;  // The whole encoded slice, which is itself a valid payload.
+  base::Buffer bytes;  // The whole encoded slice, which is itself a valid payload.
   absl::InlinedVector<Block, 1> blocks;
 };
 
 // Splits payload into slices, and checks that every block lies within its slice. The caller
 // checks the shard, table, operation and row_bytes against the job. Returns kDataLoss if malformed.
-Result<std::vector<Slice>> decode_slices(const Buffer& payload);
+Result<std::vector<Slice>> decode_slices(const base::Buffer& payload);
 
 // Returns kDataLoss unless the slice matches its checksum.
 Status verify_checksum(const Slice& slice);
@@ -75,9 +75,9 @@ size_t compute_slice_size(std::span<const BlockHeader> headers);
 class SliceWriter {
  public:
   // Requires bytes of compute_slice_size(headers), which is below 4 GiB.
-  SliceWriter(ShardId shard, std::span<const BlockHeader> headers, Buffer bytes);
+  SliceWriter(ShardId shard, std::span<const BlockHeader> headers, base::Buffer bytes);
   SliceWriter(ShardId shard, std::span<const BlockHeader> headers)
-      : SliceWriter(shard, headers, Buffer(compute_slice_size(headers))) {}
+      : SliceWriter(shard, headers, base::Buffer(compute_slice_size(headers))) {}
 
   // Requires key_count keys that fit key_width.
   void write_keys(size_t block_index, std::span<const uint64_t> keys);
@@ -87,28 +87,28 @@ class SliceWriter {
                    std::span<const uint32_t> indexes);
 
   // Copies the keys of the first block of slice, which has the same key_count and key_width.
-  void copy_keys(size_t block_index, const Buffer& slice);
+  void copy_keys(size_t block_index, const base::Buffer& slice);
 
   // Returns a buffer of key_count * row_bytes bytes, aligned to 8.
   std::byte* get_values(size_t block_index) const;
 
-  Buffer finish_with_checksum() &&;
-  Buffer finish_without_checksum() && { return std::move(bytes_); }
+  base::Buffer finish_with_checksum() &&;
+  base::Buffer finish_without_checksum() && { return std::move(bytes_); }
 
  private:
   std::byte* get_block(size_t block_index) const {
     return bytes_.data() + block_offsets_[block_index];
   }
 
-  Buffer bytes_;
+  base::Buffer bytes_;
   absl::InlinedVector<size_t, 4> block_offsets_;
 };
 
 // Returns a checksummed slice with the blocks of slices, in order.
-Buffer merge_slices(ShardId shard, std::span<const Buffer> slices);
+base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices);
 
 // Returns a checksummed slice of one block, with row_bytes = values.size() / keys.size().
-Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
-                    std::span<const uint64_t> keys, std::span<const std::byte> values = {});
+base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
+                          std::span<const uint64_t> keys, std::span<const std::byte> values = {});
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -11,7 +11,7 @@
 
 #include "protocol/row_layout.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 constexpr size_t kMaxTableNameLength = 64;
@@ -234,4 +234,4 @@ std::string_view get_value_type_name(pb::ValueType value_type) {
   return value_type == pb::INT64 ? "int64" : "float32";
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

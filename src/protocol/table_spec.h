@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "protocol/table.pb.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 constexpr uint32_t kMaxTableDimension = 65536;
 constexpr uint32_t kMaxAdmissionCount = 255;
@@ -27,4 +27,4 @@ std::string_view get_optimizer_name(pb::OptimizerKind optimizer);
 // Returns float32 or int64.
 std::string_view get_value_type_name(pb::ValueType value_type);
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -11,7 +11,7 @@
 
 #include "base/bfloat16.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 // A pb::ColumnGroup with its position in the row. Offsets count floats.
 struct ColumnGroupParameters {
@@ -47,7 +47,7 @@ struct WireValues {
     if constexpr (sizeof(Element) == sizeof(float)) {
       return element;
     } else {
-      return decode_bfloat16(element);
+      return base::decode_bfloat16(element);
     }
   }
   WireValues skip(size_t count) const { return {bytes + count * sizeof(Element)}; }
@@ -140,4 +140,4 @@ struct FtrlRule {
   }
 };
 
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 // A silent coordinator is skipped for this many timeouts, which covers a failover.
@@ -13,7 +13,7 @@ constexpr int kSkippedTimeoutCount = 3;
 
 }  // namespace
 
-CoordinatorLink::CoordinatorLink(NodeContext& context, Transport& transport,
+CoordinatorLink::CoordinatorLink(NodeContext& context, net::Transport& transport,
                                  std::function<pb::Message()> make_hello)
     : context_(context), transport_(transport), make_hello_(std::move(make_hello)) {
   for (const std::string& address : context.get_options().coordinator_addresses) {
@@ -23,14 +23,14 @@ CoordinatorLink::CoordinatorLink(NodeContext& context, Transport& transport,
 }
 
 void CoordinatorLink::send_message(const pb::Message& message) {
-  if (connection_ != 0) spotps::send_message(transport_, connection_, message);
+  if (connection_ != 0) protocol::send_message(transport_, connection_, message);
 }
 
 void CoordinatorLink::check_timeout() {
   const ServerOptions& options = context_.get_options();
-  const TimePoint now = context_.now();
+  const base::TimePoint now = context_.now();
   // This process's own pause is not the coordinator's silence.
-  const Duration pause = now - std::exchange(check_time_, now) - options.report_interval;
+  const base::Duration pause = now - std::exchange(check_time_, now) - options.report_interval;
   if (pause > options.report_interval) heartbeat_time_ = std::min(now, heartbeat_time_ + pause);
   if (connection_ == 0 || now - heartbeat_time_ <= options.coordinator_timeout) return;
   spdlog::debug("coordinator {} is silent", get_address());
@@ -54,11 +54,12 @@ void CoordinatorLink::try_next_coordinator(const pb::NotLeader& redirect) {
     candidate_index_ = leader - candidates_.begin();
     return schedule_reconnect();
   }
-  const Duration skip_duration = kSkippedTimeoutCount * context_.get_options().coordinator_timeout;
+  const base::Duration skip_duration =
+      kSkippedTimeoutCount * context_.get_options().coordinator_timeout;
   // If all were silent, this ends at the successor of the current one.
   for (size_t step = 0; step <= candidates_.size(); ++step) {
     candidate_index_ = (candidate_index_ + 1) % candidates_.size();
-    const std::optional<TimePoint> timeout_time = candidates_[candidate_index_].timeout_time;
+    const std::optional<base::TimePoint> timeout_time = candidates_[candidate_index_].timeout_time;
     if (!timeout_time || context_.now() - *timeout_time > skip_duration) break;
   }
   schedule_reconnect();
@@ -66,7 +67,7 @@ void CoordinatorLink::try_next_coordinator(const pb::NotLeader& redirect) {
 
 void CoordinatorLink::open_connection() {
   heartbeat_time_ = check_time_ = context_.now();
-  connection_ = transport_.connect(get_address(), PeerRole::kCoordinator);
+  connection_ = transport_.connect(get_address(), net::PeerRole::kCoordinator);
   send_message(make_hello_());
 }
 
@@ -79,4 +80,4 @@ void CoordinatorLink::schedule_reconnect() {
                       [this] { open_connection(); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -8,14 +8,14 @@
 #include "protocol/messaging.h"
 #include "server/node_context.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // A server's connection to the active coordinator. It tries the coordinators in turn, and skips
 // those that were silent recently.
 class CoordinatorLink {
  public:
   // make_hello returns the first message of each connection.
-  CoordinatorLink(NodeContext& context, Transport& transport,
+  CoordinatorLink(NodeContext& context, net::Transport& transport,
                   std::function<pb::Message()> make_hello);
 
   void start() {
@@ -23,7 +23,7 @@ class CoordinatorLink {
     open_connection();
   }
 
-  bool owns_connection(ConnectionId connection) const { return connection == connection_; }
+  bool owns_connection(net::ConnectionId connection) const { return connection == connection_; }
   const std::string& get_address() const { return candidates_[candidate_index_].address; }
 
   // Drops the message while there is no connection.
@@ -44,22 +44,22 @@ class CoordinatorLink {
  private:
   struct Candidate {
     std::string address;
-    std::optional<TimePoint> timeout_time;
+    std::optional<base::TimePoint> timeout_time;
   };
 
   void open_connection();
   void schedule_reconnect();
 
   NodeContext& context_;
-  Transport& transport_;
+  net::Transport& transport_;
   const std::function<pb::Message()> make_hello_;
   std::vector<Candidate> candidates_;
   size_t candidate_index_ = 0;
-  ConnectionId connection_ = 0;
+  net::ConnectionId connection_ = 0;
 
-  TimePoint session_time_;  // The last heartbeat of any connection.
-  TimePoint heartbeat_time_;
-  TimePoint check_time_;
+  base::TimePoint session_time_;  // The last heartbeat of any connection.
+  base::TimePoint heartbeat_time_;
+  base::TimePoint check_time_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -1,9 +1,9 @@
 #include "server/hosted_job.h"
 
-namespace spotps {
+namespace spotps::server {
 
-HostedJob::HostedJob(NodeContext& context, Transport& transport, RetainedLog& log,
-                     ServerId server_id, const std::string& job_directory,
+HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
+                     protocol::ServerId server_id, const std::string& job_directory,
                      std::function<void(Status)> on_log_conflict)
     : context_(context),
       transport_(transport),
@@ -26,7 +26,8 @@ void HostedJob::handle_request(Request request) {
     return;
   }
   const Status status = dispatch_request(request);
-  if (!status.ok()) send_message(transport_, request.connection, make_refusal(message, status));
+  if (!status.ok())
+    protocol::send_message(transport_, request.connection, protocol::make_refusal(message, status));
 }
 
 Status HostedJob::dispatch_request(const Request& request) {
@@ -52,7 +53,7 @@ Status HostedJob::dispatch_request(const Request& request) {
   }
 }
 
-void HostedJob::handle_close(ConnectionId connection) {
+void HostedJob::handle_close(net::ConnectionId connection) {
   catch_up_.handle_close(connection);
   pulls_.handle_close(connection);
   snapshots_.handle_close(connection);
@@ -78,4 +79,4 @@ pb::ServerReport HostedJob::run_maintenance() {
   return report;
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

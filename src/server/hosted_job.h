@@ -8,15 +8,16 @@
 #include "server/services/snapshot_service.h"
 #include "server/services/stage_service.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // Everything that a server runs once its start is in the job's log.
 class HostedJob {
  public:
   // Starts recovering from job_directory. Stages are accepted at once, and pulls replica by
   // replica.
-  HostedJob(NodeContext& context, Transport& transport, RetainedLog& log, ServerId server_id,
-            const std::string& job_directory, std::function<void(Status)> on_log_conflict);
+  HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
+            protocol::ServerId server_id, const std::string& job_directory,
+            std::function<void(Status)> on_log_conflict);
 
   uint64_t get_job_id() const { return job_id_; }
   ReplicaSet& get_replicas() { return replicas_; }
@@ -24,7 +25,7 @@ class HostedJob {
   // Handles any message that is not from the coordinator. Requires that the shard map is at least
   // as new as a stage request's.
   void handle_request(Request request);
-  void handle_close(ConnectionId connection);
+  void handle_close(net::ConnectionId connection);
 
   // Runs the periodic work and returns the heartbeat.
   pb::ServerReport run_maintenance();
@@ -33,7 +34,7 @@ class HostedJob {
   Status dispatch_request(const Request& request);
 
   NodeContext& context_;
-  Transport& transport_;
+  net::Transport& transport_;
   RetainedLog& log_;
   const uint64_t job_id_;
   ReplicaSet replicas_;
@@ -44,4 +45,4 @@ class HostedJob {
   SnapshotService snapshots_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -4,28 +4,28 @@
 #include <memory>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 
-NodeContext::NodeContext(ServerOptions options, Executor& executor, FileSystem& file_system,
-                         std::function<void(Status)> on_exit)
+NodeContext::NodeContext(ServerOptions options, base::Executor& executor,
+                         base::FileSystem& file_system, std::function<void(Status)> on_exit)
     : options_(std::move(options)),
       executor_(executor),
       file_system_(file_system),
       on_exit_(std::move(on_exit)) {}
 
-Task NodeContext::skip_if_stopped(Task task) {
+base::Task NodeContext::skip_if_stopped(base::Task task) {
   return [this, task = std::move(task)]() mutable {
     if (!is_stopped_) task();
   };
 }
 
-void NodeContext::post(Task task) { executor_.post(skip_if_stopped(std::move(task))); }
+void NodeContext::post(base::Task task) { executor_.post(skip_if_stopped(std::move(task))); }
 
-void NodeContext::post_after(Duration delay, Task task) {
+void NodeContext::post_after(base::Duration delay, base::Task task) {
   executor_.post_after(delay, skip_if_stopped(std::move(task)));
 }
 
-void NodeContext::run_in_background(BlockingWork work, Task completion) {
+void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
   if (is_stopped_) return;
   ++background_task_count_;
   const auto status = std::make_shared<Status>();
@@ -46,7 +46,7 @@ void NodeContext::run_in_parallel(size_t task_count, uint64_t total_bytes,
   executor_.run_in_parallel(task_count, thread_count, run_task);
 }
 
-void NodeContext::stop_with_error(Status error, Duration exit_delay) {
+void NodeContext::stop_with_error(Status error, base::Duration exit_delay) {
   if (std::exchange(is_stopped_, true)) return;
   executor_.post_after(exit_delay, [this, error = std::move(error)] { on_exit_(error); });
 }
@@ -65,4 +65,4 @@ void NodeContext::start_cleanup_if_idle() {
                               [this, status] { on_exit_(*status); });
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

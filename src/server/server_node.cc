@@ -8,7 +8,7 @@
 #include "server/coordinator_link.h"
 #include "server/hosted_job.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 std::string get_job_directory_name(uint64_t job_id) { return fmt::format("job-{}", job_id); }
@@ -16,10 +16,10 @@ std::string get_job_directory_name(uint64_t job_id) { return fmt::format("job-{}
 }  // namespace
 
 // Follows the coordinator's log, and hosts the job once this process's start is in it.
-class ServerNode::Implementation final : public TransportHandler {
+class ServerNode::Implementation final : public net::TransportHandler {
  public:
-  Implementation(ServerOptions options, Executor& executor, Transport& transport,
-                 FileSystem& file_system, std::function<void(Status)> on_exit)
+  Implementation(ServerOptions options, base::Executor& executor, net::Transport& transport,
+                 base::FileSystem& file_system, std::function<void(Status)> on_exit)
       : context_(std::move(options), executor, file_system, std::move(on_exit)),
         transport_(transport),
         process_nonce_(executor.generate_random()),
@@ -31,11 +31,11 @@ class ServerNode::Implementation final : public TransportHandler {
     run_maintenance();
   }
 
-  void handle_frame(ConnectionId connection, PeerRole role, Frame frame) override {
+  void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override {
     if (context_.is_stopped()) return;
-    Result<pb::Message> message = decode_message(frame, role);
+    Result<pb::Message> message = protocol::decode_message(frame, role);
     if (!message.ok()) {
-      send_message(transport_, connection, make_refusal({}, message.status()));
+      protocol::send_message(transport_, connection, protocol::make_refusal({}, message.status()));
       transport_.close(connection);
       handle_close(connection, {});
     } else if (link_.owns_connection(connection)) {
@@ -45,7 +45,7 @@ class ServerNode::Implementation final : public TransportHandler {
     }
   }
 
-  void handle_close(ConnectionId connection, const Status& reason) override {
+  void handle_close(net::ConnectionId connection, const Status& reason) override {
     if (context_.is_stopped()) return;
     if (!link_.owns_connection(connection)) {
       std::erase_if(deferred_requests_,
@@ -60,7 +60,7 @@ class ServerNode::Implementation final : public TransportHandler {
 
  private:
   const ServerOptions& get_options() const { return context_.get_options(); }
-  const JobState& get_state() const { return log_.get_state(); }
+  const protocol::JobState& get_state() const { return log_.get_state(); }
 
   std::string get_job_directory() const {
     return fmt::format("{}/{}", get_options().data_directory,
@@ -85,13 +85,13 @@ class ServerNode::Implementation final : public TransportHandler {
   }
 
   // Finds this process in the shard map.
-  std::optional<ServerId> find_own_server_id() const {
+  std::optional<protocol::ServerId> find_own_server_id() const {
     const auto& servers = get_state().get_shard_map().servers();
     const auto found = std::ranges::find_if(servers, [&](const pb::ShardMap::Server& server) {
       return server.process_nonce() == process_nonce_ && server.name() == get_options().name;
     });
     if (found == servers.end()) return std::nullopt;
-    return static_cast<ServerId>(found - servers.begin());
+    return static_cast<protocol::ServerId>(found - servers.begin());
   }
 
   void run_maintenance() {
@@ -126,14 +126,14 @@ class ServerNode::Implementation final : public TransportHandler {
   Status handle_coordinator_message(const pb::Message& message) {
     if (message.has_not_leader()) link_.try_next_coordinator(message.not_leader());
     if (message.has_refusal()) {
-      const Status refusal = convert_refusal(message.refusal());
+      const Status refusal = protocol::convert_refusal(message.refusal());
       return make_error(refusal.code(), "coordinator {} refused this server: {}",
                         link_.get_address(), refusal.message());
     }
     if (!message.has_log_update()) return {};
 
     const pb::LogUpdate& update = message.log_update();
-    const LogIndex previous_index = log_.get_last_index();
+    const protocol::LogIndex previous_index = log_.get_last_index();
     const uint64_t previous_map_version = get_state().get_shard_map().version();
     const bool had_job = job_ != nullptr;
     RETURN_IF_ERROR(apply_log_update(update));
@@ -172,7 +172,7 @@ class ServerNode::Implementation final : public TransportHandler {
   // Ignores a duplicate and recovers from a gap. Anything else is another log than this server's.
   Status handle_unexpected_batch(const std::string& serialized_batch, const Status& error) {
     pb::LogBatch batch;
-    const LogIndex next_index = log_.get_last_index() + 1;
+    const protocol::LogIndex next_index = log_.get_last_index() + 1;
     if (!batch.ParseFromString(serialized_batch) || batch.index() == next_index) {
       return make_error(ErrorCode::kDataLoss,
                         "the log of coordinator {} diverges from this server's: {}",
@@ -184,7 +184,7 @@ class ServerNode::Implementation final : public TransportHandler {
 
   // Starts or ends the hosted job as the log requires.
   Status follow_job_state() {
-    const JobState& state = get_state();
+    const protocol::JobState& state = get_state();
 
     if (job_) {
       RETURN_IF_ERROR(check_identity());
@@ -197,7 +197,7 @@ class ServerNode::Implementation final : public TransportHandler {
     }
     if (state.get_phase() == pb::PHASE_EXPORTED) {
       exit_after_removing(get_job_directory());
-    } else if (const std::optional<ServerId> server_id =
+    } else if (const std::optional<protocol::ServerId> server_id =
                    job_ ? std::nullopt : find_own_server_id()) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
       job_ = std::make_unique<HostedJob>(
@@ -269,7 +269,7 @@ class ServerNode::Implementation final : public TransportHandler {
   }
 
   NodeContext context_;
-  Transport& transport_;
+  net::Transport& transport_;
   const uint64_t process_nonce_;
   RetainedLog log_;
   CoordinatorLink link_;
@@ -279,8 +279,8 @@ class ServerNode::Implementation final : public TransportHandler {
   uint64_t inspected_job_id_ = 0;
 };
 
-ServerNode::ServerNode(ServerOptions options, Executor& executor, Transport& transport,
-                       FileSystem& file_system, std::function<void(Status)> on_exit)
+ServerNode::ServerNode(ServerOptions options, base::Executor& executor, net::Transport& transport,
+                       base::FileSystem& file_system, std::function<void(Status)> on_exit)
     : implementation_(std::make_unique<Implementation>(std::move(options), executor, transport,
                                                        file_system, std::move(on_exit))) {}
 
@@ -288,4 +288,4 @@ ServerNode::~ServerNode() = default;
 
 void ServerNode::start() { implementation_->start(); }
 
-}  // namespace spotps
+}  // namespace spotps::server

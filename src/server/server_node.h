@@ -8,15 +8,15 @@
 #include "net/transport.h"
 #include "server/server_options.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // A parameter server: hosts shard replicas, stages updates and applies the commit log.
 class ServerNode {
  public:
   // on_exit is called once, on the executor: with OK after the job is exported and its files are
   // deleted, else with the error that stopped the node. The node is inert afterwards.
-  ServerNode(ServerOptions options, Executor& executor, Transport& transport,
-             FileSystem& file_system, std::function<void(Status)> on_exit);
+  ServerNode(ServerOptions options, base::Executor& executor, net::Transport& transport,
+             base::FileSystem& file_system, std::function<void(Status)> on_exit);
   ~ServerNode();
 
   // Becomes the transport's handler and connects to the coordinators.
@@ -27,4 +27,4 @@ class ServerNode {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -7,7 +7,7 @@
 
 #include "base/executor.h"
 
-namespace spotps {
+namespace spotps::server {
 
 struct ServerOptions {
   std::string name;     // Identifies the server across restarts.
@@ -16,24 +16,24 @@ struct ServerOptions {
   std::vector<std::string> coordinator_addresses;
   std::string data_directory;
 
-  Duration report_interval = std::chrono::milliseconds(100);
-  Duration reconnect_delay = std::chrono::milliseconds(20);
+  base::Duration report_interval = std::chrono::milliseconds(100);
+  base::Duration reconnect_delay = std::chrono::milliseconds(20);
   // Silence after which the server tries the next coordinator.
-  Duration coordinator_timeout = std::chrono::seconds(1);
+  base::Duration coordinator_timeout = std::chrono::seconds(1);
   // Silence after which a snapshot transfer moves to another holder.
-  Duration transfer_timeout = std::chrono::seconds(2);
+  base::Duration transfer_timeout = std::chrono::seconds(2);
   // Delay between queries to the holders of a shard whose replica is catching up.
-  Duration transfer_retry_delay = std::chrono::milliseconds(50);
+  base::Duration transfer_retry_delay = std::chrono::milliseconds(50);
   // A snapshot that no request has read for this long is released.
-  Duration snapshot_idle_timeout = std::chrono::seconds(10);
+  base::Duration snapshot_idle_timeout = std::chrono::seconds(10);
   // A pull that has waited this long is answered NOT_READY, and a deferred request is dropped.
-  Duration request_timeout = std::chrono::seconds(30);
+  base::Duration request_timeout = std::chrono::seconds(30);
 
   // A replica is checkpointed when its checkpoint is this many batches or this much time behind, or
   // when the WAL exceeds max(checkpoint_wal_bytes, 2 x the size of the server's rows), or less on a
   // small disk.
   uint64_t checkpoint_batch_count = 50'000;
-  Duration checkpoint_interval = std::chrono::seconds(60);
+  base::Duration checkpoint_interval = std::chrono::seconds(60);
   uint64_t checkpoint_wal_bytes = uint64_t{512} << 20;
 
   uint64_t wal_segment_bytes = uint64_t{32} << 20;
@@ -59,4 +59,4 @@ struct ServerOptions {
   uint64_t bytes_per_thread = uint64_t{48} << 10;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

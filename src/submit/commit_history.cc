@@ -4,10 +4,11 @@
 
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::submit {
 
-Status write_commit_history(OperatorClient& client, uint64_t job_id, uint64_t expected_unit_count,
-                            Duration timeout, const std::string& path) {
+Status write_commit_history(client::OperatorClient& client, uint64_t job_id,
+                            uint64_t expected_unit_count, base::Duration timeout,
+                            const std::string& path) {
   std::string text;
   uint64_t unit_count = 0;
   pb::Message request;
@@ -30,7 +31,7 @@ Status write_commit_history(OperatorClient& client, uint64_t job_id, uint64_t ex
     return make_error(ErrorCode::kDataLoss, "the commit history has {} units; expected {}",
                       unit_count, expected_unit_count);
   }
-  return get_posix_file_system().write_file_atomically(path, text);
+  return base::get_posix_file_system().write_file_atomically(path, text);
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

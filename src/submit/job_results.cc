@@ -13,22 +13,22 @@
 #include "submit/shard_export.h"
 #include "submit/validation.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
-constexpr Duration kFinishTimeout = std::chrono::seconds(30);
+constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
 
 class ResultWriter {
  public:
-  ResultWriter(const RunOptions& options, OperatorClient& client, const pb::JobReply& job)
+  ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job)
       : options_(options),
         client_(client),
         job_(job),
         partial_directory_(get_model_directory(options.output_directory) + ".partial") {}
 
   Status write_results(RunMeasurements measurements) {
-    const TimePoint export_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(workload_, parse_workload(job_.spec().workload()));
+    const base::TimePoint export_start_time = std::chrono::steady_clock::now();
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(job_.spec().workload()));
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client_.fetch_status(false, options_.outage_timeout));
     RETURN_IF_ERROR(fail_job_if_invalid(check_has_rows(status)));
@@ -44,8 +44,8 @@ class ResultWriter {
                                          options_.output_directory + "/commits.tsv"));
     measurements.export_seconds = get_seconds_since(export_start_time);
 
-    const TimePoint evaluation_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(const Json validation, evaluate_model());
+    const base::TimePoint evaluation_start_time = std::chrono::steady_clock::now();
+    ASSIGN_OR_RETURN(const protocol::Json validation, evaluate_model());
     measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     return publish_results(make_report(status, metadata, measurements, validation));
@@ -74,7 +74,7 @@ class ResultWriter {
 
   Result<pb::ModelMetadata> write_model(const pb::JobStatus& status) {
     const pb::JobSpec& spec = job_.spec();
-    if (is_predictive(workload_.model().kind()))
+    if (models::is_predictive(workload_.model().kind()))
       index_.emplace(spec.tables(0), job_.shard_map().shards_size());
     const auto tables =
         export_shards(options_, job_, partial_directory_,
@@ -85,12 +85,12 @@ class ResultWriter {
     metadata.set_model(spec.model());
     metadata.set_example_count(spec.initial_example_count() + status.totals().example_count());
     *metadata.mutable_model_settings() = workload_.model();
-    *metadata.mutable_input_schema() = get_model_schema(workload_);
+    *metadata.mutable_input_schema() = models::get_model_schema(workload_);
     *metadata.mutable_job_settings() = spec.settings();
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());
     // Also syncs the directory, and with it the parts' names.
-    RETURN_IF_ERROR(write_model_metadata(partial_directory_, metadata));
+    RETURN_IF_ERROR(models::write_model_metadata(partial_directory_, metadata));
     return metadata;
   }
 
@@ -98,17 +98,17 @@ class ResultWriter {
   // is that of the exported model.
   Status index_part(const pb::ModelPart& part) {
     if (!index_) return {};
-    ASSIGN_OR_RETURN(MappedPart mapped_part,
-                     map_part(partial_directory_, job_.spec().tables(0), part));
+    ASSIGN_OR_RETURN(models::MappedPart mapped_part,
+                     models::map_part(partial_directory_, job_.spec().tables(0), part));
     index_->add_part(part.shard(), std::move(mapped_part));
     return {};
   }
 
-  Result<Json> evaluate_model() {
-    if (!index_) return Json::object();
-    const ModelScorer scorer(workload_.model(), *std::move(index_));
-    RETURN_IF_ERROR(fail_job_if_invalid(check_convergence(job_.spec(), scorer)));
-    if (options_.validation_paths.empty()) return Json::object();
+  Result<protocol::Json> evaluate_model() {
+    if (!index_) return protocol::Json::object();
+    const models::ModelScorer scorer(workload_.model(), *std::move(index_));
+    RETURN_IF_ERROR(fail_job_if_invalid(models::check_convergence(job_.spec(), scorer)));
+    if (options_.validation_paths.empty()) return protocol::Json::object();
     const auto manifest = make_validation_manifest(options_, job_.spec());
     RETURN_IF_ERROR(name_option("--validation", manifest.status()));
     auto validation = validate_model(scorer, *manifest);
@@ -116,12 +116,12 @@ class ResultWriter {
     return validation;
   }
 
-  Status publish_results(const Json& report) {
+  Status publish_results(const protocol::Json& report) {
     const std::string& output_directory = options_.output_directory;
     const std::string model_directory = get_model_directory(output_directory);
     RETURN_IF_ERROR(files_.remove_path(get_validation_scratch_directory(options_)));
-    RETURN_IF_ERROR(
-        files_.write_file_atomically(output_directory + "/report.json", format_json(report)));
+    RETURN_IF_ERROR(files_.write_file_atomically(output_directory + "/report.json",
+                                                 protocol::format_json(report)));
     RETURN_IF_ERROR(files_.rename_path(partial_directory_, model_directory));
     RETURN_IF_ERROR(files_.sync_directory(output_directory));
     const std::string summary =
@@ -130,13 +130,13 @@ class ResultWriter {
     return {};
   }
 
-  FileSystem& files_ = get_posix_file_system();
+  base::FileSystem& files_ = base::get_posix_file_system();
   const RunOptions& options_;
-  OperatorClient& client_;
+  client::OperatorClient& client_;
   const pb::JobReply& job_;
   const std::string partial_directory_;
   pb::Workload workload_;
-  std::optional<TableIndex> index_;  // Of a predictive model's only table.
+  std::optional<models::TableIndex> index_;  // Of a predictive model's only table.
 };
 
 }  // namespace
@@ -145,12 +145,13 @@ std::string get_model_directory(const std::string& output_directory) {
   return output_directory + (output_directory.ends_with('/') ? "model" : "/model");
 }
 
-Status write_job_results(const RunOptions& options, OperatorClient& client, const pb::JobReply& job,
-                         RunMeasurements measurements) {
+Status write_job_results(const RunOptions& options, client::OperatorClient& client,
+                         const pb::JobReply& job, RunMeasurements measurements) {
   return ResultWriter(options, client, job).write_results(measurements);
 }
 
-Status finish_job(OperatorClient& client, uint64_t job_id, const std::string& failure_reason) {
+Status finish_job(client::OperatorClient& client, uint64_t job_id,
+                  const std::string& failure_reason) {
   pb::Message request;
   request.set_job_id(job_id);
   request.mutable_finish_request()->set_failure_reason(failure_reason);
@@ -158,4 +159,4 @@ Status finish_job(OperatorClient& client, uint64_t job_id, const std::string& fa
       .status();
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -5,7 +5,7 @@
 #include "submit/report.h"
 #include "submit/run_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 std::string get_model_directory(const std::string& output_directory);
 
@@ -14,10 +14,11 @@ std::string get_model_directory(const std::string& output_directory);
 //
 // If the job must not be exported, because it diverged or had no rows, it logs the job as failed
 // and returns the reason. After any other error the job stays sealed.
-Status write_job_results(const RunOptions& options, OperatorClient& client, const pb::JobReply& job,
-                         RunMeasurements measurements);
+Status write_job_results(const RunOptions& options, client::OperatorClient& client,
+                         const pb::JobReply& job, RunMeasurements measurements);
 
 // Has "exported" logged, or "failed" if failure_reason is not empty.
-Status finish_job(OperatorClient& client, uint64_t job_id, const std::string& failure_reason);
+Status finish_job(client::OperatorClient& client, uint64_t job_id,
+                  const std::string& failure_reason);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -9,22 +9,23 @@
 #include "models/workload.h"
 #include "submit/warm_start.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // Reads every row, because a bad one would otherwise be found only after the training.
 Status check_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options, spec));
-  return scan_rows<bool>(
-             manifest, [](const ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
+  return data::scan_rows<bool>(
+             manifest, [](const data::ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
       .status();
 }
 
 Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const StoredModel model, StoredModel::open(model_directory));
+  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(model_directory));
   RETURN_IF_ERROR(plan_warm_start(model, spec));
-  ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  return check_same_keys(model.get_metadata().input_schema(), get_model_schema(workload));
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  return models::check_same_keys(model.get_metadata().input_schema(),
+                                 models::get_model_schema(workload));
 }
 
 std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
@@ -39,16 +40,16 @@ std::string get_validation_scratch_directory(const RunOptions& options) {
 }
 
 Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  if (!is_predictive(workload.model().kind())) {
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  if (!models::is_predictive(workload.model().kind())) {
     return make_error(ErrorCode::kInvalidArgument, "--model is {}; expected lr, fm or mf",
                       spec.model());
   }
-  return make_model_manifest(get_model_schema(workload),
-                             {.locations = options.validation_paths,
-                              .label_type = get_label_type(workload.model().kind()),
-                              .max_bad_row_count = spec.max_bad_row_count()},
-                             get_validation_scratch_directory(options));
+  return models::make_model_manifest(models::get_model_schema(workload),
+                                     {.locations = options.validation_paths,
+                                      .label_type = models::get_label_type(workload.model().kind()),
+                                      .max_bad_row_count = spec.max_bad_row_count()},
+                                     get_validation_scratch_directory(options));
 }
 
 Status name_option(std::string_view option, const Status& status) {
@@ -85,4 +86,4 @@ Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& r
                     fmt::join(differences, "; "));
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

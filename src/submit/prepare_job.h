@@ -3,7 +3,7 @@
 #include "data/manifest.pb.h"
 #include "submit/run_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Holds the converted copy of validation input that cannot be split.
 std::string get_validation_scratch_directory(const RunOptions& options);
@@ -14,4 +14,4 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
 // Prefixes an error's message with the option that caused it.
 Status name_option(std::string_view option, const Status& status);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -10,15 +10,15 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr const char* kEraseLine = "\r\033[K";
-constexpr Duration kRedrawInterval = 200ms;
-constexpr Duration kMinLineInterval = 1s;
-constexpr Duration kMaxLineInterval = 30s;
+constexpr base::Duration kRedrawInterval = 200ms;
+constexpr base::Duration kMinLineInterval = 1s;
+constexpr base::Duration kMaxLineInterval = 30s;
 
 size_t get_terminal_width() {
   winsize size{};
@@ -27,11 +27,12 @@ size_t get_terminal_width() {
 
 std::string format_throughput(const pb::JobStatus& status) {
   if (status.totals().example_count() == 0) {
-    return fmt::format("{} units  {}/s", format_count(status.committed_unit_count()),
-                       format_count(status.units_per_second()));
+    return fmt::format("{} units  {}/s", base::format_count(status.committed_unit_count()),
+                       base::format_count(status.units_per_second()));
   }
-  std::string text = fmt::format("{} examples  {}/s", format_count(status.totals().example_count()),
-                                 format_count(status.examples_per_second()));
+  std::string text =
+      fmt::format("{} examples  {}/s", base::format_count(status.totals().example_count()),
+                  base::format_count(status.examples_per_second()));
   if (status.recent_loss() != 0) text += fmt::format("  loss {:.4f}", status.recent_loss());
   return text;
 }
@@ -39,7 +40,7 @@ std::string format_throughput(const pb::JobStatus& status) {
 }  // namespace
 
 std::string format_progress(const pb::JobStatus& status) {
-  const auto percentage = static_cast<int>(100 * estimate_progress_fraction(status));
+  const auto percentage = static_cast<int>(100 * client::estimate_progress_fraction(status));
   std::string text = status.min_clock() < 0 ? "loading the warm-start model"
                                             : fmt::format("{:3}% clock {}/{}", percentage,
                                                           status.min_clock(), status.clock_count());
@@ -47,11 +48,11 @@ std::string format_progress(const pb::JobStatus& status) {
   // The reason replaces the rates, so that it fits a line of 80 columns.
   if (!status.wait_reason().empty()) {
     return fmt::format("{}  {} workers  {}", text, status.worker_count(),
-                       escape_for_terminal(status.wait_reason()));
+                       base::escape_for_terminal(status.wait_reason()));
   }
   text += fmt::format("  {}  {} workers", format_throughput(status), status.worker_count());
-  if (const auto seconds_left = estimate_seconds_left(status)) {
-    text += fmt::format("  {} left", format_seconds(*seconds_left));
+  if (const auto seconds_left = client::estimate_seconds_left(status)) {
+    text += fmt::format("  {} left", base::format_seconds(*seconds_left));
   }
   return text;
 }
@@ -66,17 +67,18 @@ ProgressDisplay::~ProgressDisplay() {
 }
 
 void ProgressDisplay::show_status(const pb::JobStatus& status) {
-  const TimePoint now = std::chrono::steady_clock::now();
+  const base::TimePoint now = std::chrono::steady_clock::now();
   if (now < next_output_time_) return;
-  const Duration elapsed_time = now - start_time_;
+  const base::Duration elapsed_time = now - start_time_;
   const std::string text = format_progress(status);
   const std::string output =
-      is_terminal_ ? kEraseLine + text.substr(0, get_terminal_width() - 1)
-                   : fmt::format("[{:>6}] {}\n", format_seconds(to_seconds(elapsed_time)), text);
+      is_terminal_
+          ? kEraseLine + text.substr(0, get_terminal_width() - 1)
+          : fmt::format("[{:>6}] {}\n", base::format_seconds(base::to_seconds(elapsed_time)), text);
   std::fputs(output.c_str(), stderr);
   next_output_time_ =
       now + (is_terminal_ ? kRedrawInterval
                           : std::clamp(elapsed_time / 10, kMinLineInterval, kMaxLineInterval));
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

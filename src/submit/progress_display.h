@@ -5,7 +5,7 @@
 #include "base/executor.h"
 #include "protocol/status.pb.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Returns, for example,
 //   " 42% clock 21/50  10.5M examples  4.10M/s  loss 0.4612  8 workers  3.5s left".
@@ -23,8 +23,8 @@ class ProgressDisplay {
 
  private:
   const bool is_terminal_;
-  const TimePoint start_time_;
-  TimePoint next_output_time_;
+  const base::TimePoint start_time_;
+  base::TimePoint next_output_time_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -5,12 +5,14 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
-double get_number(const Json& report, const char* name) { return report.at(name).get<double>(); }
+double get_number(const protocol::Json& report, const char* name) {
+  return report.at(name).get<double>();
+}
 
-std::string format_validation(const Json& report) {
+std::string format_validation(const protocol::Json& report) {
   if (report.contains("validation_rmse")) {
     return fmt::format("Validation RMSE {:.5f} (best constant: {:.5f})\n",
                        get_number(report, "validation_rmse"),
@@ -30,8 +32,8 @@ std::string format_validation(const Json& report) {
 
 }  // namespace
 
-Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
-                 const RunMeasurements& measurements, const Json& validation) {
+protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
+                           const RunMeasurements& measurements, const protocol::Json& validation) {
   uint64_t row_count = 0;
   uint64_t parameter_count = 0;
   for (const pb::ModelTable& table : metadata.tables()) {
@@ -40,7 +42,7 @@ Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
   }
   const pb::UnitMetrics& totals = status.totals();
   const uint64_t new_example_count = totals.example_count() - measurements.resumed_example_count;
-  Json report = {
+  protocol::Json report = {
       {"format_version", 1},
       {"job_id", std::to_string(status.job_id())},
       {"model", status.model()},
@@ -57,23 +59,24 @@ Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
       {"warm_start_seconds", measurements.warm_start_seconds},
       {"export_seconds", measurements.export_seconds},
       {"evaluation_seconds", measurements.evaluation_seconds},
-      {"training_loss",
-       totals.example_count() > 0 ? Json(totals.loss_sum() / totals.example_count()) : Json()},
-      {"cost", convert_cost_to_json(status)}};
-  report.update(convert_to_json(status.counters()));
+      {"training_loss", totals.example_count() > 0
+                            ? protocol::Json(totals.loss_sum() / totals.example_count())
+                            : protocol::Json()},
+      {"cost", client::convert_cost_to_json(status)}};
+  report.update(protocol::convert_to_json(status.counters()));
   report["validation_log_loss"] = nullptr;
   report.update(validation);
   return report;
 }
 
-std::string format_report_summary(const Json& report) {
-  const std::string wall_time = format_seconds(get_number(report, "wall_seconds"));
+std::string format_report_summary(const protocol::Json& report) {
+  const std::string wall_time = base::format_seconds(get_number(report, "wall_seconds"));
   std::string text =
       report.at("example_count") == 0
           ? fmt::format("Committed {} units in {}", report.at("unit_count").dump(), wall_time)
           : fmt::format("Trained on {} examples in {} ({} examples/s)",
                         report.at("example_count").dump(), wall_time,
-                        format_count(get_number(report, "examples_per_second")));
+                        base::format_count(get_number(report, "examples_per_second")));
   text += fmt::format("; {} parameters\n", report.at("parameter_count").dump());
   if (report.at("bad_row_count") != 0) {
     text += fmt::format("Skipped {} malformed rows\n", report.at("bad_row_count").dump());
@@ -83,11 +86,11 @@ std::string format_report_summary(const Json& report) {
                       report.at("revocation_count").dump(), report.at("reassignment_count").dump(),
                       get_number(report, "max_reassignment_seconds"),
                       report.at("rejected_push_count").dump());
-  if (const Json& cost = report.at("cost"); !cost.is_null()) {
+  if (const protocol::Json& cost = report.at("cost"); !cost.is_null()) {
     text += fmt::format("Workers cost {:.2f}, against {:.2f} on demand\n", get_number(cost, "spot"),
                         get_number(cost, "on_demand"));
   }
   return text;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

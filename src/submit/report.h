@@ -7,7 +7,7 @@
 #include "protocol/message_json.h"
 #include "protocol/status.pb.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // What one call of run_job measured.
 struct RunMeasurements {
@@ -18,15 +18,15 @@ struct RunMeasurements {
   double evaluation_seconds = 0;
 };
 
-inline double get_seconds_since(TimePoint time) {
-  return to_seconds(std::chrono::steady_clock::now() - time);
+inline double get_seconds_since(base::TimePoint time) {
+  return base::to_seconds(std::chrono::steady_clock::now() - time);
 }
 
 // Returns the contents of report.json. validation is validate_model's result, or an empty object.
-Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
-                 const RunMeasurements& measurements, const Json& validation);
+protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
+                           const RunMeasurements& measurements, const protocol::Json& validation);
 
 // Returns a few lines for the end of the log.
-std::string format_report_summary(const Json& report);
+std::string format_report_summary(const protocol::Json& report);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -12,22 +12,22 @@
 #include "submit/progress_display.h"
 #include "submit/warm_start.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 20ms;
+constexpr base::Duration kPollInterval = 20ms;
 // How long a request waits before the display reports that no coordinator answers.
-constexpr Duration kVisibleTimeout = 5s;
+constexpr base::Duration kVisibleTimeout = 5s;
 
 class JobRunner {
  public:
-  JobRunner(const RunOptions& options, OperatorClient& client)
+  JobRunner(const RunOptions& options, client::OperatorClient& client)
       : options_(options), client_(client) {}
 
   Status run_new_or_unfinished_job(const pb::JobSpec& requested_spec) {
-    RETURN_IF_ERROR(get_posix_file_system().create_directories(options_.output_directory));
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
     RETURN_IF_ERROR(wait_until_sealed(spec));
     ASSIGN_OR_RETURN(const pb::JobReply job,
@@ -47,12 +47,12 @@ class JobRunner {
   // Completes a run that crashed between the model's rename and the log record.
   Status finish_exported_job() {
     const std::string model_directory = get_model_directory(options_.output_directory);
-    const auto metadata = read_model_metadata(model_directory);
+    const auto metadata = models::read_model_metadata(model_directory);
     if (metadata.ok()) {
       const auto job = client_.fetch_job(0, kVisibleTimeout);
       if (job.ok() && job->phase() == pb::PHASE_SEALED &&
           job->spec().job_id() == metadata->job_id()) {
-        RETURN_IF_ERROR(get_posix_file_system().sync_directory(options_.output_directory));
+        RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options_.output_directory));
         return finish_job(client_, metadata->job_id(), "");
       }
     }
@@ -76,7 +76,7 @@ class JobRunner {
     ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
     measurements_.resumed_example_count = status.totals().example_count();
     spdlog::info("resuming job {} with {} of {} units committed", spec.job_id(),
-                 status.committed_unit_count(), get_total_unit_count(status));
+                 status.committed_unit_count(), client::get_total_unit_count(status));
     return spec;
   }
 
@@ -85,7 +85,7 @@ class JobRunner {
     std::stop_source loader_stop_source;
     std::future<Status> loader;
     const absl::Cleanup stop_loader = [&] { loader_stop_source.request_stop(); };
-    const TimePoint start_time = std::chrono::steady_clock::now();
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
     bool is_loader_started = false;
     while (true) {
       ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
@@ -126,9 +126,9 @@ class JobRunner {
   // Repeats request for up to outage_timeout, and logs the reason for the wait.
   Result<pb::Message> call_through_outage(const pb::Message& request,
                                           pb::Message::BodyCase reply_type) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    for (Duration timeout = kVisibleTimeout;; timeout *= 2) {
-      const Duration remaining_time =
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
+    for (base::Duration timeout = kVisibleTimeout;; timeout *= 2) {
+      const base::Duration remaining_time =
           start_time + options_.outage_timeout - std::chrono::steady_clock::now();
       auto reply = client_.call_coordinator(request, reply_type, std::min(timeout, remaining_time));
       if (reply.status().code() != ErrorCode::kUnavailable || remaining_time <= timeout)
@@ -138,7 +138,7 @@ class JobRunner {
   }
 
   const RunOptions& options_;
-  OperatorClient& client_;
+  client::OperatorClient& client_;
   RunMeasurements measurements_;
 };
 
@@ -150,10 +150,11 @@ bool has_exported_model(const std::string& output_directory) {
 }
 
 Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const auto client, OperatorClient::create(options.cluster, options.stop_token));
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
   JobRunner runner(options, *client);
   return has_exported_model(options.output_directory) ? runner.finish_exported_job()
                                                       : runner.run_new_or_unfinished_job(spec);
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

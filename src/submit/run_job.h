@@ -9,19 +9,19 @@
 #include "client/operator_client.h"
 #include "protocol/job.pb.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 struct RunOptions {
-  ClusterAccess cluster;
+  client::ClusterAccess cluster;
   std::string output_directory;
   // Files, directories or globs in the format of the training data.
   std::vector<std::string> validation_paths;
   std::string init_model_directory;
   pb::WorkerPrices prices;
   // The longest time without an active coordinator, or without any holder of a shard at export.
-  Duration outage_timeout = std::chrono::minutes(10);
+  base::Duration outage_timeout = std::chrono::minutes(10);
   // The origin of the report's wall_seconds.
-  TimePoint start_time = std::chrono::steady_clock::now();
+  base::TimePoint start_time = std::chrono::steady_clock::now();
   // A stop makes run_job return kAborted soon. The job stays resumable.
   std::stop_token stop_token;
   // Gets every status that run_job fetches, and one with PHASE_FAILED if run_job fails the job.
@@ -49,4 +49,4 @@ Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& r
 // the same call resumes the job.
 Status run_job(const RunOptions& options, const pb::JobSpec& spec);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -14,7 +14,7 @@
 #include "protocol/shard_map.h"
 #include "table/part_format.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using namespace std::chrono_literals;
@@ -22,11 +22,11 @@ using namespace std::chrono_literals;
 // The threads mostly wait for servers and for fdatasync, so their number does not follow the CPUs.
 constexpr int kThreadCount = 24;
 // The timeout of one chunk doubles with each round over a shard's holders.
-constexpr Duration kFirstChunkTimeout = 3s;
-constexpr Duration kMaxChunkTimeout = 60s;
-constexpr Duration kMinRetryDelay = 5ms;
-constexpr Duration kMaxRetryDelay = 500ms;
-constexpr Duration kWarningInterval = 5s;
+constexpr base::Duration kFirstChunkTimeout = 3s;
+constexpr base::Duration kMaxChunkTimeout = 60s;
+constexpr base::Duration kMinRetryDelay = 5ms;
+constexpr base::Duration kMaxRetryDelay = 500ms;
+constexpr base::Duration kWarningInterval = 5s;
 
 using ShardParts = std::vector<pb::ModelPart>;
 
@@ -41,17 +41,17 @@ class ShardExporter {
       : options_(options), job_(job), directory_(directory), shard_map_(job.shard_map()) {}
 
   // Thread-safe, with one client for each thread.
-  Result<ShardParts> export_shard(OperatorClient& client, ShardId shard) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    for (Duration timeout = kFirstChunkTimeout;;) {
+  Result<ShardParts> export_shard(client::OperatorClient& client, protocol::ShardId shard) {
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
+    for (base::Duration timeout = kFirstChunkTimeout;;) {
       Status error = make_error(ErrorCode::kUnavailable, "it has no holder");
-      const TimePoint round_start_time = std::chrono::steady_clock::now();
+      const base::TimePoint round_start_time = std::chrono::steady_clock::now();
       for (const std::string& address : list_holder_addresses(shard)) {
         auto parts = copy_snapshot(client, address, shard, timeout);
         if (parts.status().code() != ErrorCode::kUnavailable) return parts;
         error = parts.status();
       }
-      const TimePoint now = std::chrono::steady_clock::now();
+      const base::TimePoint now = std::chrono::steady_clock::now();
       error = make_error(error.code(), "cannot export shard {} yet: {}", shard, error.message());
       if (now - start_time > options_.outage_timeout) return error;
       if (now - start_time > kWarningInterval) log_warning(now, error);
@@ -64,10 +64,10 @@ class ShardExporter {
 
  private:
   // A server that has timed out comes last, so that it delays few shards.
-  std::vector<std::string> list_holder_addresses(ShardId shard) {
+  std::vector<std::string> list_holder_addresses(protocol::ShardId shard) {
     const std::lock_guard lock(mutex_);
     std::vector<std::string> addresses;
-    for (const ServerId server_id : list_holders(shard_map_.shards(shard))) {
+    for (const protocol::ServerId server_id : protocol::list_holders(shard_map_.shards(shard))) {
       addresses.push_back(shard_map_.servers(server_id).address());
     }
     std::stable_partition(addresses.begin(), addresses.end(),
@@ -75,7 +75,7 @@ class ShardExporter {
     return addresses;
   }
 
-  Status refresh_shard_map(OperatorClient& client) {
+  Status refresh_shard_map(client::OperatorClient& client) {
     ASSIGN_OR_RETURN(const pb::JobReply job,
                      client.fetch_job(job_.spec().job_id(), options_.outage_timeout));
     if (job.spec().job_id() != job_.spec().job_id() || job.phase() != pb::PHASE_SEALED) {
@@ -88,15 +88,15 @@ class ShardExporter {
     return {};
   }
 
-  void log_warning(TimePoint now, const Status& error) {
+  void log_warning(base::TimePoint now, const Status& error) {
     const std::lock_guard lock(mutex_);
     if (now < next_warning_time_) return;
     next_warning_time_ = now + kWarningInterval;
     spdlog::warn("{}", error.message());
   }
 
-  Result<ShardParts> copy_snapshot(OperatorClient& client, const std::string& address,
-                                   ShardId shard, Duration timeout) {
+  Result<ShardParts> copy_snapshot(client::OperatorClient& client, const std::string& address,
+                                   protocol::ShardId shard, base::Duration timeout) {
     pb::Message request;
     request.set_job_id(job_.spec().job_id());
     pb::SnapshotRequest& position = *request.mutable_snapshot_request();
@@ -104,10 +104,11 @@ class ShardExporter {
     position.set_min_applied_index(job_.sealed_index());
     // Other machines require TLS, and the link to them limits the export.
     position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
-    ShardWriter writer(directory_, job_.spec().tables(), shard);
+    models::ShardWriter writer(directory_, job_.spec().tables(), shard);
     std::vector<uint64_t> byte_counts(job_.spec().tables_size());
     while (true) {
-      ASSIGN_OR_RETURN(const ServerReply reply, fetch_chunk(client, address, request, timeout));
+      ASSIGN_OR_RETURN(const client::ServerReply reply,
+                       fetch_chunk(client, address, request, timeout));
       const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
       if (!reply.payload.empty()) {
         RETURN_IF_ERROR(writer.append_records(chunk.table(), reply.payload.span()));
@@ -122,8 +123,9 @@ class ShardExporter {
     }
   }
 
-  Result<ServerReply> fetch_chunk(OperatorClient& client, const std::string& address,
-                                  const pb::Message& request, Duration timeout) {
+  Result<client::ServerReply> fetch_chunk(client::OperatorClient& client,
+                                          const std::string& address, const pb::Message& request,
+                                          base::Duration timeout) {
     auto reply = client.call_server(address, request, pb::Message::kSnapshotReply, timeout);
     const Status error = reply.status();
     if (error.code() == ErrorCode::kDeadlineExceeded) {
@@ -131,7 +133,7 @@ class ShardExporter {
       silent_servers_.insert(address);
     }
     if (!reply.ok()) {
-      return is_transient(error) ? make_holder_error(address, error.message()) : error;
+      return client::is_transient(error) ? make_holder_error(address, error.message()) : error;
     }
     const pb::SnapshotReply& chunk = reply->message.snapshot_reply();
     const pb::SnapshotRequest& position = request.snapshot_request();
@@ -144,25 +146,26 @@ class ShardExporter {
       return make_holder_error(address, "its rows come from a log that etcd no longer holds");
     }
     if (!decompress_payload(*reply) ||
-        hash_bytes(reply->payload.span()) != chunk.payload_checksum()) {
+        base::hash_bytes(reply->payload.span()) != chunk.payload_checksum()) {
       return make_holder_error(address, "a chunk has a wrong checksum");
     }
     return reply;
   }
 
   // Returns false if the payload is malformed.
-  bool decompress_payload(ServerReply& reply) const {
+  bool decompress_payload(client::ServerReply& reply) const {
     const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
     if (!chunk.is_compressed()) return true;
     if (std::cmp_greater_equal(chunk.table(), job_.spec().tables_size())) return false;
-    const auto records = decompress_records(
-        reply.payload.view(), get_table_record_bytes(chunk.table()), kMaxFramePayloadBytes);
-    reply.payload = records.value_or(Buffer());
+    const auto records = base::decompress_records(
+        reply.payload.view(), get_table_record_bytes(chunk.table()), net::kMaxFramePayloadBytes);
+    reply.payload = records.value_or(base::Buffer());
     return records.has_value();
   }
 
   size_t get_table_record_bytes(uint32_t table) const {
-    return get_record_bytes(make_row_layout(job_.spec().tables(static_cast<int>(table))));
+    return table::get_record_bytes(
+        protocol::make_row_layout(job_.spec().tables(static_cast<int>(table))));
   }
 
   bool is_complete(const pb::SnapshotReply& last_chunk,
@@ -182,7 +185,7 @@ class ShardExporter {
   std::mutex mutex_;
   pb::ShardMap shard_map_;
   std::set<std::string> silent_servers_;
-  TimePoint next_warning_time_;
+  base::TimePoint next_warning_time_;
 };
 
 void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
@@ -207,12 +210,14 @@ Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
   std::stop_source stop_source;
   const std::stop_callback forward_stop(options.stop_token, [&] { stop_source.request_stop(); });
   Status first_error;
-  std::vector<std::unique_ptr<OperatorClient>> clients(kThreadCount);
+  std::vector<std::unique_ptr<client::OperatorClient>> clients(kThreadCount);
   for (auto& client : clients) {
-    ASSIGN_OR_RETURN(client, OperatorClient::create(options.cluster, stop_source.get_token()));
+    ASSIGN_OR_RETURN(client,
+                     client::OperatorClient::create(options.cluster, stop_source.get_token()));
   }
   ShardExporter exporter(options, job, directory);
-  const auto export_and_report = [&](OperatorClient& client, ShardId shard) -> Result<ShardParts> {
+  const auto export_and_report = [&](client::OperatorClient& client,
+                                     protocol::ShardId shard) -> Result<ShardParts> {
     ASSIGN_OR_RETURN(ShardParts parts, exporter.export_shard(client, shard));
     for (const pb::ModelPart& part : parts) {
       if (part.row_count() > 0) RETURN_IF_ERROR(on_part(part));
@@ -220,21 +225,21 @@ Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
     return parts;
   };
   const Status status =
-      run_ordered_tasks(job.shard_map().shards_size(), kThreadCount,
-                        [&](uint64_t shard, int thread_index) -> Result<Completion> {
-                          auto parts = export_and_report(*clients[thread_index], shard);
-                          if (!parts.ok()) {
-                            if (stop_source.request_stop()) first_error = parts.status();
-                            return parts.status();
-                          }
-                          return Completion([&tables, parts = *std::move(parts)] {
-                            add_parts(parts, tables);
-                            return Status();
-                          });
-                        });
+      base::run_ordered_tasks(job.shard_map().shards_size(), kThreadCount,
+                              [&](uint64_t shard, int thread_index) -> Result<base::Completion> {
+                                auto parts = export_and_report(*clients[thread_index], shard);
+                                if (!parts.ok()) {
+                                  if (stop_source.request_stop()) first_error = parts.status();
+                                  return parts.status();
+                                }
+                                return base::Completion([&tables, parts = *std::move(parts)] {
+                                  add_parts(parts, tables);
+                                  return Status();
+                                });
+                              });
   RETURN_IF_ERROR(first_error);
   RETURN_IF_ERROR(status);
   return tables;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

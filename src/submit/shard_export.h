@@ -7,7 +7,7 @@
 #include "models/store/model.pb.h"
 #include "submit/run_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Called on several threads at once, for each part with rows as soon as it is durable.
 using PartCallback = absl::FunctionRef<Status(const pb::ModelPart&)>;
@@ -23,4 +23,4 @@ Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const std::string& directory,
                                                   PartCallback on_part);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -5,7 +5,7 @@
 
 #include "data/parallel_scan.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // Bins divide the logits in [-kMaxLogit, kMaxLogit] evenly. The AUC counts two examples of one bin
@@ -44,16 +44,16 @@ QualityMetrics::QualityMetrics(pb::ModelKind kind)
 void QualityMetrics::add_example(float prediction, float label) {
   const Bin example{.count = 1, .label_sum = label, .prediction_sum = prediction};
   total_.add_bin(example);
-  loss_sum_ += compute_loss(kind_, prediction, label);
+  loss_sum_ += models::compute_loss(kind_, prediction, label);
   squared_label_sum_ += example.label_sum * example.label_sum;
   if (!bins_.empty()) bins_[get_bin_index(prediction)].add_bin(example);
 }
 
-Json QualityMetrics::convert_to_json() const {
+protocol::Json QualityMetrics::convert_to_json() const {
   const double mean_label = total_.label_sum / total_.count;
-  Json json = {{"validation_example_count", static_cast<uint64_t>(total_.count)},
-               {"validation_mean_label", mean_label},
-               {"validation_mean_prediction", total_.prediction_sum / total_.count}};
+  protocol::Json json = {{"validation_example_count", static_cast<uint64_t>(total_.count)},
+                         {"validation_mean_label", mean_label},
+                         {"validation_mean_prediction", total_.prediction_sum / total_.count}};
   if (kind_ == pb::MODEL_MF) {
     const double variance = squared_label_sum_ / total_.count - mean_label * mean_label;
     json["validation_rmse"] = std::sqrt(loss_sum_ / total_.count);
@@ -63,14 +63,15 @@ Json QualityMetrics::convert_to_json() const {
   json["validation_log_loss"] = loss_sum_ / total_.count;
   json["validation_base_log_loss"] = compute_entropy(mean_label);
   json["validation_auc"] = compute_auc();
-  json["validation_calibration"] =
-      total_.label_sum > 0 ? Json(total_.prediction_sum / total_.label_sum) : Json();
+  json["validation_calibration"] = total_.label_sum > 0
+                                       ? protocol::Json(total_.prediction_sum / total_.label_sum)
+                                       : protocol::Json();
   json["validation_calibration_deciles"] = make_calibration_table();
   return json;
 }
 
 // Returns null if all labels are equal.
-Json QualityMetrics::compute_auc() const {
+protocol::Json QualityMetrics::compute_auc() const {
   double lower_negative_count = 0;
   double ordered_pair_count = 0;
   for (const Bin& bin : bins_) {
@@ -79,11 +80,11 @@ Json QualityMetrics::compute_auc() const {
     lower_negative_count += negative_count;
   }
   const double pair_count = total_.label_sum * lower_negative_count;
-  return pair_count > 0 ? Json(ordered_pair_count / pair_count) : Json();
+  return pair_count > 0 ? protocol::Json(ordered_pair_count / pair_count) : protocol::Json();
 }
 
-Json QualityMetrics::make_calibration_table() const {
-  Json table = Json::array();
+protocol::Json QualityMetrics::make_calibration_table() const {
+  protocol::Json table = protocol::Json::array();
   Bin group;
   double cumulative_count = 0;
   for (const Bin& bin : bins_) {
@@ -101,9 +102,10 @@ Json QualityMetrics::make_calibration_table() const {
   return table;
 }
 
-Result<Json> validate_model(const ModelScorer& scorer, const pb::Manifest& manifest) {
+Result<protocol::Json> validate_model(const models::ModelScorer& scorer,
+                                      const pb::Manifest& manifest) {
   QualityMetrics metrics(scorer.get_kind());
-  const auto score_batch = [&](const ExampleBatch& batch, ScoredChunk& chunk) {
+  const auto score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
     scorer.predict_batch(batch, chunk.predictions);
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
   };
@@ -113,10 +115,10 @@ Result<Json> validate_model(const ModelScorer& scorer, const pb::Manifest& manif
     }
     return Status();
   };
-  ASSIGN_OR_RETURN(const RowCounts counts,
-                   scan_rows<ScoredChunk>(manifest, score_batch, add_chunk));
+  ASSIGN_OR_RETURN(const data::RowCounts counts,
+                   data::scan_rows<ScoredChunk>(manifest, score_batch, add_chunk));
   if (counts.row_count == 0) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
   return metrics.convert_to_json();
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -5,7 +5,7 @@
 #include "models/store/model_scorer.h"
 #include "protocol/message_json.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Accumulates the quality of predictions in constant memory.
 class QualityMetrics {
@@ -15,7 +15,7 @@ class QualityMetrics {
   void add_example(float prediction, float label);
 
   // Returns the validation_* fields of report.json. Requires at least one example.
-  Json convert_to_json() const;
+  protocol::Json convert_to_json() const;
 
  private:
   // The examples in a narrow interval of predictions.
@@ -27,8 +27,8 @@ class QualityMetrics {
     void add_bin(const Bin& other);
   };
 
-  Json compute_auc() const;
-  Json make_calibration_table() const;
+  protocol::Json compute_auc() const;
+  protocol::Json make_calibration_table() const;
 
   pb::ModelKind kind_;
   Bin total_;
@@ -38,6 +38,7 @@ class QualityMetrics {
 };
 
 // Scores every row of manifest and returns the validation_* fields of report.json.
-Result<Json> validate_model(const ModelScorer& scorer, const pb::Manifest& manifest);
+Result<protocol::Json> validate_model(const models::ModelScorer& scorer,
+                                      const pb::Manifest& manifest);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -11,7 +11,7 @@
 #include "submit/planning/plan_job.h"
 #include "table/part_format.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // A resumed job needs the same load units, so the fingerprint includes their size and version.
@@ -30,20 +30,21 @@ Result<TableId> find_job_table(const pb::JobSpec& spec, const std::string& name)
 
 // Identifies the model's contents, wherever it is stored.
 uint64_t compute_fingerprint(const pb::ModelMetadata& metadata) {
-  uint64_t fingerprint = mix64(mix64(metadata.job_id() ^ kLoadUnitBytes) ^ kLoadUnitVersion);
+  uint64_t fingerprint =
+      base::mix64(base::mix64(metadata.job_id() ^ kLoadUnitBytes) ^ kLoadUnitVersion);
   for (const pb::ModelTable& table : metadata.tables()) {
     for (const pb::ModelPart& part : table.parts())
-      fingerprint = mix64(fingerprint ^ part.checksum());
+      fingerprint = base::mix64(fingerprint ^ part.checksum());
   }
   return fingerprint;
 }
 
 // A part holds one shard, so units in the order of the parts would occupy two servers at a time.
-std::vector<RecordBlock> make_load_units(const StoredModel& model) {
-  std::vector<RecordBlock> blocks = cut_record_blocks(model, kLoadUnitBytes);
+std::vector<models::RecordBlock> make_load_units(const models::StoredModel& model) {
+  std::vector<models::RecordBlock> blocks = models::cut_record_blocks(model, kLoadUnitBytes);
   // Not std::shuffle: a resumed job needs the same order from every standard library.
   for (size_t index = 1; index < blocks.size(); ++index) {
-    std::swap(blocks[index], blocks[mix64(index) % (index + 1)]);
+    std::swap(blocks[index], blocks[base::mix64(index) % (index + 1)]);
   }
   return blocks;
 }
@@ -51,7 +52,8 @@ std::vector<RecordBlock> make_load_units(const StoredModel& model) {
 // Runs load units on one thread and reuses its buffers.
 class Loader {
  public:
-  Loader(const StoredModel& model, const std::vector<RecordBlock>& blocks, const pb::JobSpec& spec)
+  Loader(const models::StoredModel& model, const std::vector<models::RecordBlock>& blocks,
+         const pb::JobSpec& spec)
       : model_(model), blocks_(blocks), spec_(spec) {}
 
   Status run_units(const WorkerOptions& options) {
@@ -71,27 +73,27 @@ class Loader {
   }
 
  private:
-  Status assign_block(const RecordBlock& block, Unit& unit) {
+  Status assign_block(const models::RecordBlock& block, Unit& unit) {
     const pb::TableSpec& previous_spec = model_.get_metadata().tables(block.table_index).spec();
     ASSIGN_OR_RETURN(const TableId table, find_job_table(spec_, previous_spec.name()));
-    const RowLayout previous_layout = make_row_layout(previous_spec);
-    const RowLayout layout = make_row_layout(spec_.tables(table));
-    const size_t record_bytes = get_record_bytes(previous_layout);
+    const protocol::RowLayout previous_layout = protocol::make_row_layout(previous_spec);
+    const protocol::RowLayout layout = protocol::make_row_layout(spec_.tables(table));
+    const size_t record_bytes = table::get_record_bytes(previous_layout);
     keys_.resize(block.row_count);
     rows_.resize(block.row_count * layout.row_bytes);
     size_t row_index = 0;
     for (const auto records : block.ranges) {
       for (size_t offset = 0; offset < records.size(); offset += record_bytes, ++row_index) {
-        keys_[row_index] = load_unaligned<uint64_t>(&records[offset]);
-        convert_row_for_next_run(previous_layout, &records[offset + kKeyBytes], layout,
-                                 &rows_[row_index * layout.row_bytes]);
+        keys_[row_index] = table::load_unaligned<uint64_t>(&records[offset]);
+        protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
+                                           layout, &rows_[row_index * layout.row_bytes]);
       }
     }
     return unit.assign(table, keys_, rows_);
   }
 
-  const StoredModel& model_;
-  const std::vector<RecordBlock>& blocks_;
+  const models::StoredModel& model_;
+  const std::vector<models::RecordBlock>& blocks_;
   const pb::JobSpec& spec_;
   std::vector<uint64_t> keys_;
   std::vector<std::byte> rows_;
@@ -99,7 +101,7 @@ class Loader {
 
 }  // namespace
 
-Status plan_warm_start(const StoredModel& model, pb::JobSpec& spec) {
+Status plan_warm_start(const models::StoredModel& model, pb::JobSpec& spec) {
   const pb::ModelMetadata& metadata = model.get_metadata();
   if (metadata.model() != spec.model()) {
     return make_error(ErrorCode::kInvalidArgument, "its model is {}, but --model is {}",
@@ -107,7 +109,7 @@ Status plan_warm_start(const StoredModel& model, pb::JobSpec& spec) {
   }
   for (const pb::ModelTable& table : metadata.tables()) {
     ASSIGN_OR_RETURN(const TableId table_id, find_job_table(spec, table.spec().name()));
-    RETURN_IF_ERROR(check_warm_start_compatible(table.spec(), spec.tables(table_id)));
+    RETURN_IF_ERROR(protocol::check_warm_start_compatible(table.spec(), spec.tables(table_id)));
   }
   spec.set_load_unit_count(make_load_units(model).size());
   adapt_to_warm_start(metadata.example_count(), spec);
@@ -118,11 +120,12 @@ Status plan_warm_start(const StoredModel& model, pb::JobSpec& spec) {
 
 Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec,
                        const std::stop_token& stop_token) {
-  ASSIGN_OR_RETURN(const StoredModel model, StoredModel::open(options.init_model_directory));
+  ASSIGN_OR_RETURN(const models::StoredModel model,
+                   models::StoredModel::open(options.init_model_directory));
   pb::JobSpec replanned_spec = spec;
   RETURN_IF_ERROR(plan_warm_start(model, replanned_spec));
   RETURN_IF_ERROR(check_same_settings(spec, replanned_spec));
-  const std::vector<RecordBlock> blocks = make_load_units(model);
+  const std::vector<models::RecordBlock> blocks = make_load_units(model);
   const int loader_count = std::min<size_t>({blocks.size(), kMaxLoaderCount});
   const WorkerOptions shared_options = {
       .coordinators = fmt::to_string(fmt::join(options.cluster.coordinators, ",")),
@@ -136,11 +139,11 @@ Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec,
       .check_interrupt = [&] {
         return stop_token.stop_requested() ? Status(ErrorCode::kAborted, "interrupted") : Status();
       }};
-  return run_parallel_tasks(loader_count, loader_count, [&](uint64_t index) {
+  return base::run_parallel_tasks(loader_count, loader_count, [&](uint64_t index) {
     WorkerOptions loader_options = shared_options;
     loader_options.name = fmt::format("loader-{}", index);
     return Loader(model, blocks, spec).run_units(loader_options);
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 constexpr size_t kSlabBytes = size_t{8} << 20;
@@ -24,13 +24,13 @@ void MemoryPool::Releaser::operator()(std::byte* extent) const {
 
 MemoryPool::MemoryPool(size_t extent_bytes) : extent_bytes_(extent_bytes) {
   SPOTPS_CHECK(std::has_single_bit(extent_bytes) && extent_bytes >= 1024 &&
-               extent_bytes <= kHugePageBytes);
+               extent_bytes <= base::kHugePageBytes);
 }
 
 MemoryPool::Extent MemoryPool::allocate_extent() {
   std::unique_lock lock(mutex_);
   if (free_extents_.empty()) {
-    register_slab(AlignedBuffer(used_bytes_ < kSmallPoolBytes ? extent_bytes_ : kSlabBytes));
+    register_slab(base::AlignedBuffer(used_bytes_ < kSmallPoolBytes ? extent_bytes_ : kSlabBytes));
   }
   Extent extent(free_extents_.back(), {this});
   free_extents_.pop_back();
@@ -49,17 +49,17 @@ size_t MemoryPool::count_missing_slabs() const {
 }
 
 void MemoryPool::add_slab() {
-  AlignedBuffer slab(kSlabBytes);
-  for (size_t offset = 0; offset < kSlabBytes; offset += kPageBytes) slab.data()[offset] = {};
+  base::AlignedBuffer slab(kSlabBytes);
+  for (size_t offset = 0; offset < kSlabBytes; offset += base::kPageBytes) slab.data()[offset] = {};
   const std::scoped_lock lock(mutex_);
   register_slab(std::move(slab));
 }
 
-void MemoryPool::register_slab(AlignedBuffer slab) {
+void MemoryPool::register_slab(base::AlignedBuffer slab) {
   for (size_t end = slab.size(); end >= extent_bytes_; end -= extent_bytes_) {
     free_extents_.push_back(slab.data() + end - extent_bytes_);
   }
   slabs_.push_back(std::move(slab));
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

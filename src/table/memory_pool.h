@@ -7,7 +7,7 @@
 
 #include "base/aligned_buffer.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // Hands out equal-sized extents of huge-page memory, and reuses the released ones. The first touch
 // of a page can take milliseconds, so the owner keeps a reserve by calling add_slab in the
@@ -35,13 +35,13 @@ class MemoryPool {
   void add_slab();
 
  private:
-  void register_slab(AlignedBuffer slab);
+  void register_slab(base::AlignedBuffer slab);
 
   const size_t extent_bytes_;
   mutable std::mutex mutex_;
-  std::vector<AlignedBuffer> slabs_;
+  std::vector<base::AlignedBuffer> slabs_;
   std::vector<std::byte*> free_extents_;
   size_t used_bytes_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::table

@@ -6,14 +6,16 @@
 
 #include "protocol/row_layout.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // A part is a NumPy .npy file of records. A record is an 8-byte key and then the stored row, as in
 // a snapshot; records are packed, so they may be unaligned.
 constexpr size_t kKeyBytes = sizeof(uint64_t);
 constexpr size_t kPartHeaderBytes = 256;
 
-inline size_t get_record_bytes(const RowLayout& layout) { return kKeyBytes + layout.row_bytes; }
+inline size_t get_record_bytes(const protocol::RowLayout& layout) {
+  return kKeyBytes + layout.row_bytes;
+}
 
 template <typename T>
 T load_unaligned(const std::byte* address) {
@@ -25,4 +27,4 @@ T load_unaligned(const std::byte* address) {
 // Returns the kPartHeaderBytes that precede row_count records of the table.
 std::string make_part_header(const pb::TableSpec& spec, uint64_t row_count);
 
-}  // namespace spotps
+}  // namespace spotps::table

@@ -9,7 +9,7 @@
 #include "base/vectorize.h"
 #include "protocol/update_rules.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 constexpr size_t kUsualFactorCount = 16;
@@ -40,7 +40,7 @@ std::array<float, kCount> load_columns(Values values) {
 
 class IntegerKernel final : public RowKernel {
  public:
-  explicit IntegerKernel(const pb::TableSpec& spec) : RowKernel(make_row_layout(spec)) {}
+  explicit IntegerKernel(const pb::TableSpec& spec) : RowKernel(protocol::make_row_layout(spec)) {}
 
   bool has_zero_initial_rows() const override { return true; }
 
@@ -61,14 +61,14 @@ class IntegerKernel final : public RowKernel {
 
   void apply_updates(std::span<std::byte* const> rows, const std::byte* wire_values,
                      float /*staleness_fraction*/) const override {
-    const RowLayout layout = get_layout();
+    const protocol::RowLayout layout = get_layout();
     for (std::byte* row : rows) {
       for (size_t column = 0; column < layout.dimension; ++column) {
         uint64_t update = 0;
         std::memcpy(&update, wire_values + column * sizeof(update), sizeof(update));
         reinterpret_cast<uint64_t*>(row)[column] += update;
       }
-      write_row_metadata(layout, {}, row);
+      protocol::write_row_metadata(layout, {}, row);
       wire_values += layout.push_bytes;
     }
   }
@@ -79,9 +79,9 @@ class IntegerKernel final : public RowKernel {
   bool is_row_finite(const std::byte* /*row*/) const override { return true; }
 };
 
-std::vector<ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
+std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
   if (spec.column_groups().empty()) return {{.column_count = spec.dimension()}};
-  std::vector<ColumnGroupParameters> groups;
+  std::vector<protocol::ColumnGroupParameters> groups;
   uint32_t first_column = 0;
   uint32_t state_offset = spec.dimension();
   for (const pb::ColumnGroup& group : spec.column_groups()) {
@@ -89,7 +89,7 @@ std::vector<ColumnGroupParameters> make_group_parameters(const pb::TableSpec& sp
                       group.learning_rate(), group.initial_accumulator(), group.damping(),
                       group.l1(), group.l2(), group.initial_stddev()});
     first_column += group.column_count();
-    state_offset += count_state_values(spec.optimizer(), group);
+    state_offset += protocol::count_state_values(spec.optimizer(), group);
   }
   return groups;
 }
@@ -111,9 +111,9 @@ SPOTPS_VECTORIZED bool are_elements_finite(std::span<const std::byte> bytes) {
 // does not depend on the values, so the square roots and divisions form a loop of their own, which
 // vectorizes even though a row may occur repeatedly.
 template <size_t kCount, typename Element, typename Stride>
-SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(ColumnGroupParameters group,
+SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(protocol::ColumnGroupParameters group,
                                                               std::span<std::byte* const> rows,
-                                                              WireValues<Element> updates,
+                                                              protocol::WireValues<Element> updates,
                                                               Stride stride,
                                                               float staleness_fraction) {
   std::array<float, kAdagradBatchSize> steps;
@@ -123,10 +123,11 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(ColumnGroupParamet
   };
   for (size_t index = 0; index < rows.size(); ++index) {
     steps[index] = get_row(index)[group.state_offset] +=
-        compute_mean_square(load_gradients(index), kCount);
+        protocol::compute_mean_square(load_gradients(index), kCount);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    steps[index] = AdagradRule::compute_step_size(group, steps[index], staleness_fraction);
+    steps[index] =
+        protocol::AdagradRule::compute_step_size(group, steps[index], staleness_fraction);
     if constexpr (kCount == 1) steps[index] *= load_gradients(index)[0];
   }
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -134,13 +135,14 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(ColumnGroupParamet
     if constexpr (kCount == 1) {
       *values -= steps[index];
     } else {
-      SgdRule::apply({.learning_rate = steps[index]}, {.values = values, .column_count = kCount},
-                     load_gradients(index), staleness_fraction);
+      protocol::SgdRule::apply({.learning_rate = steps[index]},
+                               {.values = values, .column_count = kCount}, load_gradients(index),
+                               staleness_fraction);
     }
   }
 }
 
-bool has_batched_kernel(const ColumnGroupParameters& group) {
+bool has_batched_kernel(const protocol::ColumnGroupParameters& group) {
   return group.column_count == 1 ||
          (group.shares_accumulator && group.column_count == kUsualFactorCount);
 }
@@ -150,7 +152,7 @@ template <typename Element, typename Rule>
 class FloatKernel final : public RowKernel {
  public:
   FloatKernel(const pb::TableSpec& spec, uint64_t table_seed)
-      : RowKernel(make_row_layout(spec)),
+      : RowKernel(protocol::make_row_layout(spec)),
         groups_(make_group_parameters(spec)),
         table_seed_(table_seed),
         intercept_key_(spec.intercept().key()),
@@ -168,7 +170,7 @@ class FloatKernel final : public RowKernel {
 
   void initialize_row(uint64_t key, std::byte* row) const override {
     std::memset(row, 0, get_layout().row_bytes);
-    write_row_metadata(get_layout(), {.missing_occurrence_count = admission_count_}, row);
+    protocol::write_row_metadata(get_layout(), {.missing_occurrence_count = admission_count_}, row);
     auto* const values = reinterpret_cast<float*>(row);
     generate_initial_values(key, [&](const auto& group, size_t index, float value) {
       values[group.first_column + index] = value;
@@ -185,10 +187,10 @@ class FloatKernel final : public RowKernel {
 
   void apply_updates(std::span<std::byte* const> rows, const std::byte* wire_values,
                      float staleness_fraction) const override {
-    const RowLayout layout = get_layout();
-    WireValues<Element> updates{wire_values};
+    const protocol::RowLayout layout = get_layout();
+    protocol::WireValues<Element> updates{wire_values};
     staleness_fraction = std::max(staleness_fraction, min_staleness_fraction_);
-    if (std::is_same_v<Rule, AdagradRule> && !layout.has_metadata &&
+    if (std::is_same_v<Rule, protocol::AdagradRule> && !layout.has_metadata &&
         layout.push_dimension == layout.dimension &&
         std::ranges::all_of(groups_, has_batched_kernel)) {
       return apply_adagrad_batches(rows, updates, staleness_fraction);
@@ -213,7 +215,7 @@ class FloatKernel final : public RowKernel {
     if constexpr (sizeof(Element) == sizeof(float)) {
       element = value;
     } else {
-      element = encode_bfloat16(value);
+      element = base::encode_bfloat16(value);
     }
     std::memcpy(wire_values + index * sizeof(Element), &element, sizeof(Element));
   }
@@ -262,37 +264,39 @@ class FloatKernel final : public RowKernel {
       return consume(groups_[0], 0, intercept_value_);
     }
     if (!has_random_values_) return;
-    uint64_t hash_input = mix64(table_seed_ ^ key);
-    for (const ColumnGroupParameters& group : groups_) {
+    uint64_t hash_input = base::mix64(table_seed_ ^ key);
+    for (const protocol::ColumnGroupParameters& group : groups_) {
       if (group.initial_stddev == 0) continue;
       const float scale = group.initial_stddev * kUnitScale;
       uint64_t bits = 0;
       for (size_t index = 0; index < group.column_count; ++index, bits >>= 16) {
-        if (index % kValuesPerHash == 0) bits = mix64(hash_input++);
+        if (index % kValuesPerHash == 0) bits = base::mix64(hash_input++);
         consume(group, index, (static_cast<int16_t>(bits) + 0.5F) * scale);
       }
     }
   }
 
   // Updates the row's metadata and returns whether its key is admitted.
-  bool record_occurrences(std::byte* row, WireValues<Element> updates) const {
-    const RowLayout& layout = get_layout();
+  bool record_occurrences(std::byte* row, protocol::WireValues<Element> updates) const {
+    const protocol::RowLayout& layout = get_layout();
     uint16_t missing_count = 0;
     if (admission_count_ > 0) {
-      const float previous_count = read_row_metadata(layout, row).missing_occurrence_count;
+      const float previous_count =
+          protocol::read_row_metadata(layout, row).missing_occurrence_count;
       missing_count = static_cast<uint16_t>(
           previous_count - std::clamp(updates[layout.push_dimension - 1], 0.0F, previous_count));
     }
-    write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
+    protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
     return missing_count == 0;
   }
 
-  void apply_adagrad_batches(std::span<std::byte* const> rows, WireValues<Element> updates,
+  void apply_adagrad_batches(std::span<std::byte* const> rows,
+                             protocol::WireValues<Element> updates,
                              float staleness_fraction) const {
     const size_t stride = get_layout().push_dimension;
     while (!rows.empty()) {
       const auto batch = rows.first(std::min(rows.size(), kAdagradBatchSize));
-      for (const ColumnGroupParameters& group : groups_) {
+      for (const protocol::ColumnGroupParameters& group : groups_) {
         if (stride == 1) {
           apply_batched_adagrad<1>(group, batch, updates, ColumnCount<1>(), staleness_fraction);
         } else if (group.column_count == 1) {
@@ -307,9 +311,9 @@ class FloatKernel final : public RowKernel {
     }
   }
 
-  void apply_scalar_updates(std::span<std::byte* const> rows, WireValues<Element> updates,
+  void apply_scalar_updates(std::span<std::byte* const> rows, protocol::WireValues<Element> updates,
                             float staleness_fraction) const {
-    const ColumnGroupParameters group = groups_[0];
+    const protocol::ColumnGroupParameters group = groups_[0];
     for (size_t index = 0; index < rows.size(); ++index) {
       auto* const row = reinterpret_cast<float*>(rows[index]);
       Rule::apply(group, {row, row + 1, row + 2, 1}, updates.skip(index), staleness_fraction);
@@ -317,9 +321,9 @@ class FloatKernel final : public RowKernel {
   }
 
   SPOTPS_VECTORIZED [[gnu::flatten]] void apply_wide_updates(std::span<std::byte* const> rows,
-                                                             WireValues<Element> updates,
+                                                             protocol::WireValues<Element> updates,
                                                              float staleness_fraction) const {
-    const RowLayout layout = get_layout();
+    const protocol::RowLayout layout = get_layout();
     for (std::byte* row : rows) {
       if (!layout.has_metadata || record_occurrences(row, updates)) {
         apply_row_update(reinterpret_cast<float*>(row), updates, staleness_fraction);
@@ -328,7 +332,8 @@ class FloatKernel final : public RowKernel {
     }
   }
 
-  void apply_row_update(float* row, WireValues<Element> updates, float staleness_fraction) const {
+  void apply_row_update(float* row, protocol::WireValues<Element> updates,
+                        float staleness_fraction) const {
     const size_t dimension = get_layout().dimension;
     size_t next_column = dimension;
     const float rate_multiplier = has_rate_multiplier_ ? updates[next_column++] : 1;
@@ -337,14 +342,14 @@ class FloatKernel final : public RowKernel {
       staleness_fraction *=
           std::clamp(updates[next_column] / accumulator, 1.0F, max_staleness_multiplier_);
     }
-    for (ColumnGroupParameters group : groups_) {
-      if (has_rate_multiplier_) group = apply_rate_multiplier(group, rate_multiplier);
+    for (protocol::ColumnGroupParameters group : groups_) {
+      if (has_rate_multiplier_) group = protocol::apply_rate_multiplier(group, rate_multiplier);
       apply_group(group, row, updates.skip(group.first_column), staleness_fraction);
     }
   }
 
-  static void apply_group(const ColumnGroupParameters& group, float* row,
-                          WireValues<Element> updates, float staleness_fraction) {
+  static void apply_group(const protocol::ColumnGroupParameters& group, float* row,
+                          protocol::WireValues<Element> updates, float staleness_fraction) {
     float* const values = row + group.first_column;
     float* const accumulators = row + group.state_offset;
     float* const l1_terms = accumulators + (group.shares_accumulator ? 1 : group.column_count);
@@ -370,7 +375,7 @@ class FloatKernel final : public RowKernel {
     });
   }
 
-  std::vector<ColumnGroupParameters> groups_;
+  std::vector<protocol::ColumnGroupParameters> groups_;
   uint64_t table_seed_;
   uint64_t intercept_key_;
   float intercept_value_;
@@ -392,18 +397,18 @@ std::unique_ptr<RowKernel> make_float_kernel(const pb::TableSpec& spec, uint64_t
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
                                            uint32_t table_index) {
   if (spec.value_type() == pb::INT64) return std::make_unique<IntegerKernel>(spec);
-  const uint64_t table_seed = mix64(mix64(seed) + table_index);
+  const uint64_t table_seed = base::mix64(base::mix64(seed) + table_index);
   switch (spec.optimizer()) {
     case pb::OPTIMIZER_SGD:
-      return make_float_kernel<SgdRule>(spec, table_seed);
+      return make_float_kernel<protocol::SgdRule>(spec, table_seed);
     case pb::OPTIMIZER_ADAGRAD:
     case pb::OPTIMIZER_DAMPED_ADAGRAD:
-      return make_float_kernel<AdagradRule>(spec, table_seed);
+      return make_float_kernel<protocol::AdagradRule>(spec, table_seed);
     case pb::OPTIMIZER_FTRL:
-      return make_float_kernel<FtrlRule>(spec, table_seed);
+      return make_float_kernel<protocol::FtrlRule>(spec, table_seed);
     default:
-      return make_float_kernel<AddRule>(spec, table_seed);
+      return make_float_kernel<protocol::AddRule>(spec, table_seed);
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

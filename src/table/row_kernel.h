@@ -7,7 +7,7 @@
 
 #include "protocol/row_layout.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // The arithmetic on one table's rows. Immutable and thread-safe. Results have the same bits on
 // every instruction set and for every division of a slice into batches.
@@ -18,7 +18,7 @@ class RowKernel {
  public:
   virtual ~RowKernel() = default;
 
-  const RowLayout& get_layout() const { return layout_; }
+  const protocol::RowLayout& get_layout() const { return layout_; }
 
   // True if every initial row is all zero bytes, so that initialize_row need not be called on
   // zeroed memory.
@@ -44,14 +44,14 @@ class RowKernel {
   virtual bool is_row_finite(const std::byte* row) const = 0;
 
  protected:
-  explicit RowKernel(const RowLayout& layout) : layout_(layout) {}
+  explicit RowKernel(const protocol::RowLayout& layout) : layout_(layout) {}
 
  private:
-  RowLayout layout_;
+  protocol::RowLayout layout_;
 };
 
 // Requires validate_table_spec(spec). table_index is its index in JobSpec.tables.
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
                                            uint32_t table_index);
 
-}  // namespace spotps
+}  // namespace spotps::table

@@ -14,7 +14,7 @@
 #include <emmintrin.h>
 #endif
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 constexpr uint32_t kCoordinateBits = 32;
@@ -35,7 +35,7 @@ SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint64_t salt, 
                                  uint32_t bucket_mask, uint32_t* __restrict prefixes,
                                  uint32_t* __restrict bucket_indexes) {
   for (size_t index = 0; index < keys.size(); ++index) {
-    const uint64_t hash = mix64(keys[index] ^ salt);
+    const uint64_t hash = base::mix64(keys[index] ^ salt);
     prefixes[index] = get_coordinate(hash) >> shift;
     bucket_indexes[index] = hash & bucket_mask;
   }
@@ -106,7 +106,7 @@ void for_each_flagged(const uint8_t* flags, size_t count, Visit visit) {
     const size_t flag_count = std::min<size_t>(64, count - first_index);
     uint64_t bits = 0;
     for (size_t offset = 0; offset < flag_count; offset += 8) {
-      bits |= pack_flags(flags + first_index + offset) << offset;
+      bits |= base::pack_flags(flags + first_index + offset) << offset;
     }
     for (; bits != 0; bits &= bits - 1) visit(first_index + std::countr_zero(bits));
   }
@@ -157,7 +157,7 @@ void RowTable::find_payloads(std::span<const uint64_t> keys, Batch& batch,
       [&](size_t index) {
         const Bucket* bucket =
             directory[batch.directory_indexes[index]] + batch.bucket_indexes[index];
-        prefetch_line(bucket);
+        base::prefetch_line(bucket);
         buckets[index] = reinterpret_cast<uintptr_t>(bucket);
       },
       [&](size_t index) {
@@ -189,7 +189,7 @@ void RowTable::probe_next_buckets(std::span<const uint64_t> keys, uint32_t windo
   for (const uint16_t index : unresolved) {
     const Bucket* const buckets = directory_buckets_[batch.directory_indexes[index]];
     for (uint32_t step = 1; step <= window; ++step) {
-      prefetch_line(buckets + ((batch.bucket_indexes[index] + step) & bucket_mask_));
+      base::prefetch_line(buckets + ((batch.bucket_indexes[index] + step) & bucket_mask_));
     }
   }
   for (const uint16_t index : unresolved) {
@@ -395,4 +395,4 @@ void RowTable::register_segment(uint32_t segment_index) {
   if (segment.row_count >= split_row_count_) full_segments_.push_back(segment_index);
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

@@ -10,7 +10,7 @@
 #include "table/memory_pool.h"
 #include "table/row_kernel.h"
 
-namespace spotps {
+namespace spotps::table {
 
 class TableSnapshot;
 
@@ -71,11 +71,11 @@ class RowTable {
 
   // Prefetches the first used_bytes of a wide row, up to a few cache lines.
   static void prefetch_row(const std::byte* row, uint32_t used_bytes) {
-    const uint32_t last_offset = std::min<uint32_t>(used_bytes, 4 * kCacheLineBytes) - 1;
-    for (uint32_t offset = 0; offset < last_offset; offset += kCacheLineBytes) {
-      prefetch_line(row + offset);
+    const uint32_t last_offset = std::min<uint32_t>(used_bytes, 4 * base::kCacheLineBytes) - 1;
+    for (uint32_t offset = 0; offset < last_offset; offset += base::kCacheLineBytes) {
+      base::prefetch_line(row + offset);
     }
-    prefetch_line(row + last_offset);
+    base::prefetch_line(row + last_offset);
   }
 
   // Numbers the slots across segments.
@@ -125,4 +125,4 @@ class RowTable {
   std::vector<TableSnapshot*> snapshots_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::table

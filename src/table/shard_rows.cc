@@ -6,7 +6,7 @@
 
 #include "base/prefetch.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 constexpr size_t kKeyBytes = sizeof(uint64_t);
@@ -44,7 +44,9 @@ void for_each_batch(const RowTable& table, const Source& source, ProcessBatch pr
 }
 
 // A slice was received a while ago, and is too short for the hardware prefetcher to get going.
-void prefetch_slice(const Slice& slice) { prefetch_bytes(slice.bytes.span(), /*max_bytes=*/8192); }
+void prefetch_slice(const protocol::Slice& slice) {
+  base::prefetch_bytes(slice.bytes.span(), /*max_bytes=*/8192);
+}
 
 // Overwrites the row of key i of source with the bytes at values + i * stride.
 template <typename Source>
@@ -59,7 +61,7 @@ void assign_rows(RowTable& table, const Source& source, const std::byte* values,
   });
 }
 
-void update_rows(RowTable& table, const Block& block, float staleness_fraction) {
+void update_rows(RowTable& table, const protocol::Block& block, float staleness_fraction) {
   BatchArray<std::byte*> rows;
   const auto update_batch = [&](size_t first_index, auto keys) {
     table.find_or_insert_rows(keys, rows.data());
@@ -79,10 +81,10 @@ ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool
   }
 }
 
-void ShardRows::read_slice(const Slice& slice, std::byte* output) const {
+void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) const {
   prefetch_slice(slice);
   BatchArray<const std::byte*> rows;
-  for (const Block& block : slice.blocks) {
+  for (const protocol::Block& block : slice.blocks) {
     const RowTable& table = tables_[block.table];
     const auto read_batch = [&](size_t /*first_index*/, auto keys) {
       table.find_rows(keys, rows.data());
@@ -93,11 +95,11 @@ void ShardRows::read_slice(const Slice& slice, std::byte* output) const {
   }
 }
 
-void ShardRows::apply_slice(const Slice& slice, float staleness_fraction) {
+void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fraction) {
   prefetch_slice(slice);
-  for (const Block& block : slice.blocks) {
+  for (const protocol::Block& block : slice.blocks) {
     RowTable& table = tables_[block.table];
-    if (block.operation == Operation::kUpdate) {
+    if (block.operation == protocol::Operation::kUpdate) {
       update_rows(table, block, staleness_fraction);
     } else {
       assign_rows(table, block, block.values, block.row_bytes);
@@ -166,7 +168,7 @@ uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) const {
   const size_t stride = get_packed_row_bytes(rows_->tables_[chunk.table]);
   uint64_t digest = 0;
   for (size_t offset = 0; offset < chunk.packed_rows.size(); offset += stride) {
-    digest += hash_bytes(chunk.packed_rows.span().subspan(offset, stride), chunk.table);
+    digest += base::hash_bytes(chunk.packed_rows.span().subspan(offset, stride), chunk.table);
   }
   return digest;
 }
@@ -177,4 +179,4 @@ void ShardSnapshot::drop_finished_tables() {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

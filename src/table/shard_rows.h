@@ -8,7 +8,7 @@
 #include "table/table_schema.h"
 #include "table/table_snapshot.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // One shard's rows in all tables of the job. Not thread-safe.
 class ShardRows {
@@ -16,10 +16,10 @@ class ShardRows {
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
 
   // Writes the wire values of a validated pull. Calls can run concurrently with each other.
-  void read_slice(const Slice& slice, std::byte* output) const;
+  void read_slice(const protocol::Slice& slice, std::byte* output) const;
 
   // Applies a validated update.
-  void apply_slice(const Slice& slice, float staleness_fraction);
+  void apply_slice(const protocol::Slice& slice, float staleness_fraction);
 
   // Inserts packed (key, row) pairs. Returns kDataLoss if table or the size is invalid.
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
@@ -41,7 +41,7 @@ class ShardSnapshot {
  public:
   struct Chunk {
     uint32_t table = 0;
-    Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
+    base::Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
     bool is_last = false;
     size_t packed_row_bytes = 0;
   };
@@ -64,4 +64,4 @@ class ShardSnapshot {
   std::deque<TableSnapshot> unfinished_tables_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::table

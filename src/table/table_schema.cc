@@ -5,19 +5,19 @@
 
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 constexpr size_t kValidationBatchSize = 256;
 
-SPOTPS_VECTORIZED bool are_keys_in_shard(std::span<const uint64_t> keys, ShardId shard,
+SPOTPS_VECTORIZED bool are_keys_in_shard(std::span<const uint64_t> keys, protocol::ShardId shard,
                                          uint32_t shard_count) {
-  ShardId different_bits = 0;
-  for (const uint64_t key : keys) different_bits |= get_shard(key, shard_count) ^ shard;
+  protocol::ShardId different_bits = 0;
+  for (const uint64_t key : keys) different_bits |= protocol::get_shard(key, shard_count) ^ shard;
   return different_bits == 0;
 }
 
-bool are_rows_finite(const RowKernel& kernel, const Block& block) {
+bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
   for (size_t index = 0; index < block.key_count; ++index) {
     if (!kernel.is_row_finite(block.values + index * block.row_bytes)) return false;
   }
@@ -33,11 +33,11 @@ TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_coun
   }
 }
 
-Result<uint64_t> TableSchema::validate_read(const Slice& slice) const {
+Result<uint64_t> TableSchema::validate_read(const protocol::Slice& slice) const {
   uint64_t reply_bytes = 0;
-  for (const Block& block : slice.blocks) {
+  for (const protocol::Block& block : slice.blocks) {
     RETURN_IF_ERROR(validate_table(block));
-    if (block.operation != Operation::kRead) {
+    if (block.operation != protocol::Operation::kRead) {
       return make_error(ErrorCode::kInvalidArgument, "a pull of table {} contains a write block",
                         table_names_[block.table]);
     }
@@ -46,21 +46,22 @@ Result<uint64_t> TableSchema::validate_read(const Slice& slice) const {
   return reply_bytes;
 }
 
-Status TableSchema::validate_update(const Slice& slice) const {
-  RETURN_IF_ERROR(verify_checksum(slice));
-  for (const Block& block : slice.blocks) {
+Status TableSchema::validate_update(const protocol::Slice& slice) const {
+  RETURN_IF_ERROR(protocol::verify_checksum(slice));
+  for (const protocol::Block& block : slice.blocks) {
     RETURN_IF_ERROR(validate_table(block));
     RETURN_IF_ERROR(validate_block_values(block));
   }
   return validate_keys(slice);
 }
 
-Status TableSchema::validate_keys(const Slice& slice) const {
-  for (const Block& block : slice.blocks) RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
+Status TableSchema::validate_keys(const protocol::Slice& slice) const {
+  for (const protocol::Block& block : slice.blocks)
+    RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
   return {};
 }
 
-Status TableSchema::validate_table(const Block& block) const {
+Status TableSchema::validate_table(const protocol::Block& block) const {
   if (block.table >= get_table_count()) {
     return make_error(ErrorCode::kInvalidArgument, "table index is {}; the job has {} tables",
                       block.table, get_table_count());
@@ -68,29 +69,30 @@ Status TableSchema::validate_table(const Block& block) const {
   return {};
 }
 
-Status TableSchema::validate_block_keys(const Block& block, ShardId shard) const {
+Status TableSchema::validate_block_keys(const protocol::Block& block,
+                                        protocol::ShardId shard) const {
   std::array<uint64_t, kValidationBatchSize> buffer;
   for (size_t first_index = 0; first_index < block.key_count; first_index += buffer.size()) {
     const std::span<const uint64_t> keys = block.unpack_keys(first_index, buffer);
     if (are_keys_in_shard(keys, shard, shard_count_)) continue;
     const uint64_t foreign_key = *std::ranges::find_if(
-        keys, [&](uint64_t key) { return get_shard(key, shard_count_) != shard; });
+        keys, [&](uint64_t key) { return protocol::get_shard(key, shard_count_) != shard; });
     return make_error(ErrorCode::kInvalidArgument, "key {} belongs to shard {}, not to shard {}",
-                      foreign_key, get_shard(foreign_key, shard_count_), shard);
+                      foreign_key, protocol::get_shard(foreign_key, shard_count_), shard);
   }
   return {};
 }
 
-Status TableSchema::validate_block_values(const Block& block) const {
+Status TableSchema::validate_block_values(const protocol::Block& block) const {
   const RowKernel& kernel = get_kernel(block.table);
   const std::string& name = table_names_[block.table];
-  if (block.operation == Operation::kRead) {
+  if (block.operation == protocol::Operation::kRead) {
     return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains a read block",
                       name);
   }
   if (block.key_count == 0) return {};
-  const bool is_update = block.operation == Operation::kUpdate;
-  const RowLayout& layout = kernel.get_layout();
+  const bool is_update = block.operation == protocol::Operation::kUpdate;
+  const protocol::RowLayout& layout = kernel.get_layout();
   const uint32_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
   if (block.row_bytes != expected_row_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}", name,
@@ -103,4 +105,4 @@ Status TableSchema::validate_block_values(const Block& block) const {
                     name);
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

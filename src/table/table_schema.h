@@ -7,7 +7,7 @@
 #include "protocol/slice.h"
 #include "table/row_kernel.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // A job's tables, and the checks of requests against them. Immutable and thread-safe.
 class TableSchema {
@@ -19,22 +19,22 @@ class TableSchema {
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
 
   // Returns the size of the reply to a slice of a pull, or kInvalidArgument.
-  Result<uint64_t> validate_read(const Slice& slice) const;
+  Result<uint64_t> validate_read(const protocol::Slice& slice) const;
 
   // Checks that each key belongs to the slice's shard. validate_read leaves this to its caller.
-  Status validate_keys(const Slice& slice) const;
+  Status validate_keys(const protocol::Slice& slice) const;
 
   // Checks a staged slice's checksum, tables, row sizes, keys and values.
-  Status validate_update(const Slice& slice) const;
+  Status validate_update(const protocol::Slice& slice) const;
 
  private:
-  Status validate_table(const Block& block) const;
-  Status validate_block_keys(const Block& block, ShardId shard) const;
-  Status validate_block_values(const Block& block) const;
+  Status validate_table(const protocol::Block& block) const;
+  Status validate_block_keys(const protocol::Block& block, protocol::ShardId shard) const;
+  Status validate_block_values(const protocol::Block& block) const;
 
   uint32_t shard_count_;
   std::vector<std::string> table_names_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::table

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <utility>
 
-namespace spotps {
+namespace spotps::table {
 
 TableSnapshot::TableSnapshot(RowTable& table, size_t chunk_bytes)
     : table_(table),
@@ -24,12 +24,12 @@ TableSnapshot::TableSnapshot(RowTable& table, size_t chunk_bytes)
 
 TableSnapshot::~TableSnapshot() { std::erase(table_.snapshots_, this); }
 
-Buffer TableSnapshot::read_chunk() {
+base::Buffer TableSnapshot::read_chunk() {
   while (full_chunks_.empty()) {
     SPOTPS_CHECK(next_word_index_ < word_count_);
     copy_word(next_word_index_++);
   }
-  Buffer chunk = std::move(full_chunks_.back());
+  base::Buffer chunk = std::move(full_chunks_.back());
   full_chunks_.pop_back();
   return chunk;
 }
@@ -37,7 +37,7 @@ Buffer TableSnapshot::read_chunk() {
 void TableSnapshot::copy_row(uint64_t key, const std::byte* row) {
   if (open_chunk_offset_ == 0) {
     SPOTPS_CHECK(uncopied_row_count_ > 0);
-    open_chunk_ = Buffer(std::min(chunk_row_count_, uncopied_row_count_) * packed_row_bytes_);
+    open_chunk_ = base::Buffer(std::min(chunk_row_count_, uncopied_row_count_) * packed_row_bytes_);
   }
   std::byte* const output = open_chunk_.data() + open_chunk_offset_;
   std::memcpy(output, &key, sizeof(key));
@@ -96,4 +96,4 @@ void TableSnapshot::copy_segment(uint32_t segment_index) {
   for (size_t index = segment_index * segment_word_count_; index < end; ++index) copy_word(index);
 }
 
-}  // namespace spotps
+}  // namespace spotps::table

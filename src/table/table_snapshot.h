@@ -7,7 +7,7 @@
 #include "base/buffer.h"
 #include "table/row_table.h"
 
-namespace spotps {
+namespace spotps::table {
 
 // The rows of a table as they were at construction, read chunk by chunk while the table changes.
 // Each row is copied once: when the scan reaches it, or just before its first modification.
@@ -22,7 +22,7 @@ class TableSnapshot {
   bool is_finished() const { return uncopied_row_count_ == 0 && full_chunks_.empty(); }
 
   // Returns packed (key, row) pairs in no particular order. Requires !is_finished().
-  Buffer read_chunk();
+  base::Buffer read_chunk();
 
  private:
   friend class RowTable;
@@ -36,7 +36,7 @@ class TableSnapshot {
   }
 
   void prefetch_slot(uint64_t slot) const {
-    prefetch_line(&get_visited_word(std::min(slot / kWordSlotCount, word_count_ - 1)));
+    base::prefetch_line(&get_visited_word(std::min(slot / kWordSlotCount, word_count_ - 1)));
   }
 
   // Marks a slot, numbered across segments, as visited. Returns whether it was unvisited.
@@ -64,9 +64,9 @@ class TableSnapshot {
   std::vector<MemoryPool::Extent> visited_extents_;
   size_t next_word_index_ = 0;
 
-  Buffer open_chunk_;
+  base::Buffer open_chunk_;
   size_t open_chunk_offset_ = 0;
-  std::vector<Buffer> full_chunks_;
+  std::vector<base::Buffer> full_chunks_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::table

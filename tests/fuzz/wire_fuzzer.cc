@@ -38,8 +38,8 @@ class InputReader {
     return value;
   }
 
-  Buffer read_buffer() {
-    Buffer buffer(read_integer());
+  base::Buffer read_buffer() {
+    base::Buffer buffer(read_integer());
     read_into(buffer.data(), buffer.size());
     return buffer;
   }
@@ -48,11 +48,11 @@ class InputReader {
   std::string_view bytes_;
 };
 
-class FuzzedServer : public ServerFixture {
+class FuzzedServer : public server::ServerFixture {
  public:
   explicit FuzzedServer(std::string_view bytes) : input_(bytes) {
     spec_.clear_tables();
-    for (const char* table : kTables) *spec_.add_tables() = *parse_table_spec(table);
+    for (const char* table : kTables) *spec_.add_tables() = *protocol::parse_table_spec(table);
     spec_.mutable_tables(2)->set_admission_count(2);
     spec_.mutable_tables(3)->set_has_rate_multiplier(true);
   }
@@ -75,8 +75,8 @@ class FuzzedServer : public ServerFixture {
       case 0:
         return send_stream_chunk();
       case 1: {
-        const Buffer header = input_.read_buffer();
-        return deliver_frame(kWorkerConnection, PeerRole::kWorker,
+        const base::Buffer header = input_.read_buffer();
+        return deliver_frame(kWorkerConnection, net::PeerRole::kWorker,
                              {header.view(), input_.read_buffer()});
       }
       case 2:
@@ -92,10 +92,10 @@ class FuzzedServer : public ServerFixture {
     const std::span<std::byte> space = decoder_->get_free_space();
     const size_t size = std::min<size_t>(input_.read_integer(), space.size());
     input_.read_into(space.data(), size);
-    const Status status = decoder_->consume(size, [this](Frame frame) {
-      deliver_frame(kWorkerConnection, PeerRole::kWorker, std::move(frame));
+    const Status status = decoder_->consume(size, [this](net::Frame frame) {
+      deliver_frame(kWorkerConnection, net::PeerRole::kWorker, std::move(frame));
     });
-    if (!status.ok()) decoder_ = std::make_unique<FrameDecoder>();
+    if (!status.ok()) decoder_ = std::make_unique<net::FrameDecoder>();
   }
 
   void send_fuzzed_pull() {
@@ -106,7 +106,7 @@ class FuzzedServer : public ServerFixture {
   }
 
   void send_fuzzed_stage() {
-    const AttemptId attempt_id = make_attempt();
+    const protocol::AttemptId attempt_id = make_attempt();
     const bool commits = input_.read_integer() != 1;
     pb::Message message;
     message.mutable_stage_request()->set_attempt_id(attempt_id);
@@ -119,12 +119,12 @@ class FuzzedServer : public ServerFixture {
   }
 
   // Mostly a slice with a valid checksum, which mutation alone would never produce.
-  Buffer read_payload() {
+  base::Buffer read_payload() {
     const uint8_t block_count = input_.read_integer() % 5;
     if (block_count == 4) return input_.read_buffer();
-    std::vector<BlockHeader> headers(block_count);
-    for (BlockHeader& header : headers) header = read_block_header();
-    SliceWriter writer(input_.read_integer() / 128, headers);
+    std::vector<protocol::BlockHeader> headers(block_count);
+    for (protocol::BlockHeader& header : headers) header = read_block_header();
+    protocol::SliceWriter writer(input_.read_integer() / 128, headers);
     for (size_t index = 0; index < headers.size(); ++index) {
       std::vector<uint64_t> keys(headers[index].key_count);
       for (uint64_t& key : keys) input_.read_into(&key, headers[index].key_width);
@@ -135,15 +135,16 @@ class FuzzedServer : public ServerFixture {
     return std::move(writer).finish_with_checksum();
   }
 
-  BlockHeader read_block_header() {
-    BlockHeader header;
+  protocol::BlockHeader read_block_header() {
+    protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    header.operation = static_cast<Operation>(input_.read_integer() % 3);
+    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 3);
     header.key_width = 1 + input_.read_integer() % 8;
     header.row_bytes = input_.read_integer();
     if (header.row_bytes < 200 && header.table < kTables.size()) {
-      const RowLayout layout = make_row_layout(spec_.tables(static_cast<int>(header.table)));
+      const protocol::RowLayout layout =
+          protocol::make_row_layout(spec_.tables(static_cast<int>(header.table)));
       header.row_bytes = std::array{0U, layout.push_bytes,
                                     layout.row_bytes}[static_cast<size_t>(header.operation)];
     }
@@ -156,8 +157,9 @@ class FuzzedServer : public ServerFixture {
     message.mutable_pull_request()->set_min_log_index(state_.get_log_index());
     std::string rows;
     for (uint32_t table = 0; table < kTables.size(); ++table) {
-      const uint64_t request_id = deliver_message(kWorkerConnection, message,
-                                                  encode_slice(0, table, Operation::kRead, keys));
+      const uint64_t request_id =
+          deliver_message(kWorkerConnection, message,
+                          protocol::encode_slice(0, table, protocol::Operation::kRead, keys));
       replies_.erase(request_id);  // A raw frame may have used this ID.
       run_for({});
       SPOTPS_CHECK(replies_.contains(request_id) && !replies_[request_id].payload.empty());
@@ -167,7 +169,7 @@ class FuzzedServer : public ServerFixture {
   }
 
   InputReader input_;
-  std::unique_ptr<FrameDecoder> decoder_ = std::make_unique<FrameDecoder>();
+  std::unique_ptr<net::FrameDecoder> decoder_ = std::make_unique<net::FrameDecoder>();
   std::set<uint64_t> keys_ = {kKey};
 };
 

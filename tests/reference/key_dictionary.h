@@ -63,7 +63,7 @@ class KeyDictionary {
   };
 
   size_t get_home_slot(uint64_t key) const {
-    return static_cast<__uint128_t>(mix64(key)) * slot_count_ >> 64;
+    return static_cast<__uint128_t>(base::mix64(key)) * slot_count_ >> 64;
   }
 
   uint32_t find_or_insert_key(uint64_t key) {

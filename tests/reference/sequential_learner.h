@@ -104,7 +104,7 @@ class SequentialLearner {
     if (row[kFactorAccumulator] != 0) return;
     row[kFactorAccumulator] = settings_.factor_initial_accumulator;
     for (size_t index = 0; index < factor_count_; ++index) {
-      const float uniform = (mix64(mix64(key) + index) >> 40) * 0x1p-24F;
+      const float uniform = (base::mix64(base::mix64(key) + index) >> 40) * 0x1p-24F;
       row[kFactors + index] = (uniform - 0.5F) * std::sqrt(12.0F) * settings_.factor_initial_stddev;
     }
   }

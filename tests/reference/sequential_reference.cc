@@ -71,9 +71,10 @@ class Experiment {
 
  private:
   Result<pb::Manifest> open_input(const std::string& location) const {
-    return make_manifest({.locations = {location},
-                          .label_type = has_squared_loss_ ? pb::LABEL_REAL : pb::LABEL_BINARY},
-                         options_.scratch_directory);
+    return data::make_manifest(
+        {.locations = {location},
+         .label_type = has_squared_loss_ ? pb::LABEL_REAL : pb::LABEL_BINARY},
+        options_.scratch_directory);
   }
 
   Status create_learners(double mean_label) {
@@ -87,7 +88,7 @@ class Experiment {
     return {};
   }
 
-  void append_batch(const ExampleBatch& batch, Examples& examples) {
+  void append_batch(const data::ExampleBatch& batch, Examples& examples) {
     const size_t first_feature = examples.keys.size();
     examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
     for (size_t row = 1; row <= batch.get_row_count(); ++row) {
@@ -116,8 +117,9 @@ class Experiment {
         }));
       }
     };
-    const Result<RowCounts> counts = scan_rows<Examples>(
-        manifest, [&](const ExampleBatch& batch, Examples& chunk) { append_batch(batch, chunk); },
+    const Result<data::RowCounts> counts = data::scan_rows<Examples>(
+        manifest,
+        [&](const data::ExampleBatch& batch, Examples& chunk) { append_batch(batch, chunk); },
         [&](Examples& chunk) {
           next_chunks.push_back(std::move(chunk));
           if (next_chunks.size() == kChunksPerStep) start_step();
@@ -184,7 +186,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-keys", options.max_key_count, "Upper bound on the distinct keys");
   app.add_option("--readers", options.reader_count, "Threads that read the input");
   app.add_option("--scratch-directory", options.scratch_directory, "For compressed input");
-  spotps::set_command_action(app, [&] { return spotps::reference::Experiment(options).run(); });
+  spotps::cli::set_command_action(app,
+                                  [&] { return spotps::reference::Experiment(options).run(); });
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

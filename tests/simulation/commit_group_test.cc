@@ -7,7 +7,7 @@
 namespace spotps::simulation {
 namespace {
 
-ClusterShape make_shape(uint32_t worker_count, Duration max_group_interval) {
+ClusterShape make_shape(uint32_t worker_count, base::Duration max_group_interval) {
   return {.worker_count = worker_count,
           .partition_count = 2 * worker_count,
           .clock_count = 10,
@@ -16,14 +16,14 @@ ClusterShape make_shape(uint32_t worker_count, Duration max_group_interval) {
 }
 
 struct JobCost {
-  LogIndex batch_count;
-  Duration duration;
+  protocol::LogIndex batch_count;
+  base::Duration duration;
 };
 
 JobCost measure_job(const ClusterShape& shape) {
   Scenario scenario(shape);
-  const TimePoint start_time = scenario.simulator.now();
-  const JobState& state = scenario.cluster.get_job_state();
+  const base::TimePoint start_time = scenario.simulator.now();
+  const protocol::JobState& state = scenario.cluster.get_job_state();
   scenario.wait_until([&] { return state.get_phase() == pb::PHASE_SEALED; });
   return {state.get_log_index(), scenario.simulator.now() - start_time};
 }
@@ -39,14 +39,15 @@ TEST(CommitGroupTest, FewUnitsInFlightNeverWait) {
 
 TEST(CommitGroupTest, AnIncompleteGroupIsWrittenAfterTheInterval) {
   Scenario scenario(make_shape(32, 30ms));
-  const Grant grant = scenario.wait_for_push();
+  const client::Grant grant = scenario.wait_for_push();
   scenario.set_action(PacketAction::kDrop, [grant](const Packet& packet) {
     return packet.message.has_commit_request() &&
            packet.message.commit_request().attempt_id() != grant.attempt_id;
   });
-  const TimePoint start_time = scenario.simulator.now();
+  const base::TimePoint start_time = scenario.simulator.now();
   scenario.wait_for_commit(grant.unit);
-  EXPECT_LT(scenario.simulator.now() - start_time, LogOptions().heartbeat_interval / 2);
+  EXPECT_LT(scenario.simulator.now() - start_time,
+            coordinator::LogOptions().heartbeat_interval / 2);
 }
 
 }  // namespace

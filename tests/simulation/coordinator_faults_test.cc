@@ -24,7 +24,7 @@ class CoordinatorFaultsTest : public testing::Test {
   explicit CoordinatorFaultsTest(ClusterShape shape = make_long_job_shape())
       : scenario(std::move(shape)) {}
 
-  const JobState& get_state() const { return cluster.get_job_state(); }
+  const protocol::JobState& get_state() const { return cluster.get_job_state(); }
   uint64_t get_term() const { return get_state().get_term().term(); }
   uint64_t get_map_version() const { return get_state().get_shard_map().version(); }
   pb::JobStatus get_status() {
@@ -36,9 +36,9 @@ class CoordinatorFaultsTest : public testing::Test {
   }
 
   // Returns the time until a clock is complete that no worker may have started yet.
-  Duration measure_recovery() {
-    const TimePoint start_time = simulator.now();
-    const Clock clock = get_state().get_min_clock() + cluster.shape.staleness_bound + 2;
+  base::Duration measure_recovery() {
+    const base::TimePoint start_time = simulator.now();
+    const protocol::Clock clock = get_state().get_min_clock() + cluster.shape.staleness_bound + 2;
     scenario.wait_until([&] { return get_state().get_min_clock() >= clock; });
     return simulator.now() - start_time;
   }
@@ -88,8 +88,8 @@ TEST_F(CoordinatorFaultsTest, APausedLeaderEvictsNoServer) {
 }
 
 TEST_F(CoordinatorFaultsTest, PausesOfAnyLengthEndNoWorkerSession) {
-  for (const Duration pause_duration : {1000ms, 3900ms, 4100ms, 4400ms, 9000ms, 120'000ms}) {
-    SCOPED_TRACE(to_seconds(pause_duration));
+  for (const base::Duration pause_duration : {1000ms, 3900ms, 4100ms, 4400ms, 9000ms, 120'000ms}) {
+    SCOPED_TRACE(base::to_seconds(pause_duration));
     for (Host& coordinator : cluster.coordinators) coordinator.process->set_paused(true);
     simulator.run_for(pause_duration);
     for (Host& coordinator : cluster.coordinators) coordinator.process->set_paused(false);
@@ -277,7 +277,7 @@ TEST_F(LargeFleetFaultsTest, ASilentMachineGetsNoGraceAfterAFailover) {
 }
 
 TEST_F(LargeFleetFaultsTest, ANewTermDoesNotDelayTheEvictionOfAServerThatWorkersCannotReach) {
-  simulator.run_for(PlacementOptions().connection_period);
+  simulator.run_for(coordinator::PlacementOptions().connection_period);
   cut_links(leader, cluster.workers);
   cut_links(server, cluster.workers);
   EXPECT_LT(measure_recovery(), 6500ms);

@@ -17,20 +17,20 @@ using testing::HasSubstr;
 constexpr const char* kCoordinatorAddress = "coordinator:1";
 
 // One connection to the coordinator. It acts as a server without data, a worker or a submitter.
-class ScriptedPeer final : public TransportHandler {
+class ScriptedPeer final : public net::TransportHandler {
  public:
   ScriptedPeer(Simulator& simulator, SimulatedNetwork& network, const std::string& address)
       : simulator_(simulator),
         process_(simulator, address),
-        transport_(network.add_process(process_, PeerRole::kUnrestricted)) {
+        transport_(network.add_process(process_, net::PeerRole::kUnrestricted)) {
     transport_.set_handler(this);
   }
 
   void send(const pb::Message& message) {
     if (connection_ == 0) {
-      connection_ = transport_.connect(kCoordinatorAddress, PeerRole::kCoordinator);
+      connection_ = transport_.connect(kCoordinatorAddress, net::PeerRole::kCoordinator);
     }
-    send_message(transport_, connection_, message);
+    protocol::send_message(transport_, connection_, message);
   }
 
   pb::Message call(pb::Message request) {
@@ -69,20 +69,21 @@ class ScriptedPeer final : public TransportHandler {
 
   void stop() { process_.kill(); }
 
-  void handle_frame(ConnectionId /*connection*/, PeerRole role, Frame frame) override {
-    const pb::Message message = *decode_message(frame, role);
+  void handle_frame(net::ConnectionId /*connection*/, net::PeerRole role,
+                    net::Frame frame) override {
+    const pb::Message message = *protocol::decode_message(frame, role);
     if (message.request_id() != 0) reply_ = message;
     const pb::LogUpdate& update = message.log_update();
-    if (update.has_snapshot()) state = *JobState::restore(update.snapshot());
+    if (update.has_snapshot()) state = *protocol::JobState::restore(update.snapshot());
     for (const std::string& batch : update.batches()) EXPECT_TRUE(state.apply_batch(batch).ok());
     for (const auto& grant : message.worker_update().grants()) grants.push_back(grant);
   }
 
-  void handle_close(ConnectionId connection, const Status& /*reason*/) override {
+  void handle_close(net::ConnectionId connection, const Status& /*reason*/) override {
     if (connection == connection_) connection_ = 0;
   }
 
-  JobState state;
+  protocol::JobState state;
   std::deque<pb::WorkerUpdate::Grant> grants;
   bool is_overloaded = false;
 
@@ -108,9 +109,9 @@ class ScriptedPeer final : public TransportHandler {
 
   Simulator& simulator_;
   SimulatedProcess process_;
-  Transport& transport_;
+  net::Transport& transport_;
   const uint64_t nonce_ = simulator_.generate_random();
-  ConnectionId connection_ = 0;
+  net::ConnectionId connection_ = 0;
   uint64_t request_id_ = 0;
   pb::Message reply_;
 };
@@ -124,7 +125,7 @@ class CoordinatorProtocolTest : public testing::Test {
     spec.set_clock_count(300);
     spec.set_shard_count(2);
     spec.set_server_count(2);
-    *spec.add_tables() = *parse_table_spec("sums:int64:1:add");
+    *spec.add_tables() = *protocol::parse_table_spec("sums:int64:1:add");
     restart_coordinator();
   }
 
@@ -133,14 +134,14 @@ class CoordinatorProtocolTest : public testing::Test {
       processes.back().kill();
       network.disconnect_process(kCoordinatorAddress, /*is_silent=*/false);
     }
-    CoordinatorOptions options{.address = kCoordinatorAddress,
-                               .coordinator_addresses = {kCoordinatorAddress}};
+    coordinator::CoordinatorOptions options{.address = kCoordinatorAddress,
+                                            .coordinator_addresses = {kCoordinatorAddress}};
     options.log.min_truncated_batch_count = 8;
     options.log.history_page_unit_count = 50;
     SimulatedProcess& process = processes.emplace_back(simulator, kCoordinatorAddress);
     exit_status.reset();
     nodes
-        .emplace_back(options, process, network.add_process(process, PeerRole::kCoordinator),
+        .emplace_back(options, process, network.add_process(process, net::PeerRole::kCoordinator),
                       store.add_client(process),
                       [this](Status status) { exit_status = std::move(status); })
         .start();
@@ -187,20 +188,21 @@ class CoordinatorProtocolTest : public testing::Test {
     return worker.call(request).commit_reply().outcome();
   }
 
-  std::vector<KeyValue> read_store(const std::string& prefix) {
-    std::optional<std::vector<KeyValue>> entries;
+  std::vector<etcd::KeyValue> read_store(const std::string& prefix) {
+    std::optional<std::vector<etcd::KeyValue>> entries;
     store.add_client(processes.back())
-        .read_range({prefix, prefix + "~"}, 100000,
-                    [&](Result<std::vector<KeyValue>> result) { entries = *std::move(result); });
+        .read_range(
+            {prefix, prefix + "~"}, 100000,
+            [&](Result<std::vector<etcd::KeyValue>> result) { entries = *std::move(result); });
     wait_until([&] { return entries.has_value(); });
-    return entries.value_or(std::vector<KeyValue>());
+    return entries.value_or(std::vector<etcd::KeyValue>());
   }
 
   Simulator simulator{1};
   SimulatedNetwork network{simulator};
   SimulatedStore store{simulator};
   std::deque<SimulatedProcess> processes;
-  std::deque<CoordinatorNode> nodes;
+  std::deque<coordinator::CoordinatorNode> nodes;
   std::deque<ScriptedPeer> peers;
   ScriptedPeer& submitter = add_peer();
   ScriptedPeer& server = add_peer();
@@ -214,9 +216,9 @@ TEST_F(CoordinatorProtocolTest, RefusesAnInvalidSpecAndNamesTheValue) {
   spec.set_server_count(1);
   EXPECT_THAT(submit_job().refusal().reason(), HasSubstr("server_count is 1"));
   spec = valid_spec;
-  spec.set_workload(std::string(kMaxJobSpecBytes, 'x'));
+  spec.set_workload(std::string(coordinator::kMaxJobSpecBytes, 'x'));
   EXPECT_THAT(submit_job().refusal().reason(), HasSubstr("expected at most 786432"));
-  spec.mutable_workload()->resize(kMaxJobSpecBytes - 1000);
+  spec.mutable_workload()->resize(coordinator::kMaxJobSpecBytes - 1000);
   EXPECT_EQ(submit_job().job_reply().phase(), pb::PHASE_RUNNING);
   simulator.run_for(100ms);
   EXPECT_EQ(get_status().wait_reason(), "waiting for servers: 0 of 2 have started");
@@ -235,7 +237,7 @@ TEST_F(CoordinatorProtocolTest, ACommitNeedsTheCurrentMapAndKeepsItsAnswerAcross
   EXPECT_EQ(commit(request), pb::CommitReply::COMMITTED);
   EXPECT_EQ(commit(open_request), pb::CommitReply::REJECTED);
   EXPECT_EQ(commit(open_request), pb::CommitReply::REJECTED);
-  request.mutable_commit_request()->set_attempt_id(make_attempt_id(3, 1));
+  request.mutable_commit_request()->set_attempt_id(protocol::make_attempt_id(3, 1));
   EXPECT_TRUE(worker.call(request).has_not_leader());
   simulator.run_for(2s);
   EXPECT_EQ(get_status().committed_unit_count(), 1);
@@ -323,7 +325,7 @@ TEST_F(CoordinatorProtocolTest, AServerWithALongerLogStopsTheJob) {
 
 TEST_F(CoordinatorProtocolTest, TruncationBoundsTheStoreAndKeepsTheHistory) {
   start_job();
-  std::vector<AttemptId> expected_ids;
+  std::vector<protocol::AttemptId> expected_ids;
   while (get_status().phase() == pb::PHASE_RUNNING) {
     const pb::Message request = make_commit_request();
     ASSERT_EQ(commit(request), pb::CommitReply::COMMITTED);
@@ -332,11 +334,12 @@ TEST_F(CoordinatorProtocolTest, TruncationBoundsTheStoreAndKeepsTheHistory) {
   simulator.run_for(2s);
   EXPECT_LT(read_store("spotps/log/").size(), 8);
   size_t history_bytes = 0;
-  for (const KeyValue& page : read_store("spotps/history/")) history_bytes += page.value.size();
+  for (const etcd::KeyValue& page : read_store("spotps/history/"))
+    history_bytes += page.value.size();
   EXPECT_LT(history_bytes, 4 * expected_ids.size());
 
   restart_coordinator();
-  std::vector<AttemptId> attempt_ids;
+  std::vector<protocol::AttemptId> attempt_ids;
   pb::Message request;
   do {
     request.mutable_history_request();

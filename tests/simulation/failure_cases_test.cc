@@ -18,7 +18,7 @@ ClusterShape make_single_shard_shape(uint32_t server_count) {
 
 TEST(FailureCaseTest, NoShardAppliesAPartlyStagedAttempt) {
   Scenario scenario;
-  const Grant grant = scenario.wait_for_push();
+  const client::Grant grant = scenario.wait_for_push();
   scenario.set_action(PacketAction::kDrop, [&](const Packet& packet) {
     return packet.message.stage_request().attempt_id() == grant.attempt_id &&
            packet.receiver != scenario.cluster.servers.front().name;
@@ -26,12 +26,12 @@ TEST(FailureCaseTest, NoShardAppliesAPartlyStagedAttempt) {
   scenario.simulator.run_for(20ms);
   scenario.cluster.crash_host(scenario.worker, /*is_power_loss=*/false);
   scenario.wait_for_commit(grant.unit);
-  EXPECT_EQ(scenario.get_logged_outcome(grant), AttemptOutcome::kAborted);
+  EXPECT_EQ(scenario.get_logged_outcome(grant), protocol::AttemptOutcome::kAborted);
 }
 
 TEST(FailureCaseTest, ALateCommitOfAPausedWorkerIsRejected) {
   Scenario scenario;
-  const Grant grant = scenario.hold_commit_request();
+  const client::Grant grant = scenario.hold_commit_request();
   scenario.worker.process->set_paused(true);
   scenario.wait_for_commit(grant.unit);
   scenario.cluster.heal_all_faults();
@@ -40,19 +40,19 @@ TEST(FailureCaseTest, ALateCommitOfAPausedWorkerIsRejected) {
 
 TEST(FailureCaseTest, ACommitDeliveredAfterItsWorkerExitedHasNoEffect) {
   Scenario scenario;
-  const Grant grant = scenario.hold_commit_request();
+  const client::Grant grant = scenario.hold_commit_request();
   scenario.cluster.crash_host(scenario.worker, /*is_power_loss=*/false);
   scenario.wait_for_commit(grant.unit);
   scenario.cluster.network.set_filter(nullptr);
   scenario.simulator.run_for(1s);
-  EXPECT_EQ(scenario.get_logged_outcome(grant), AttemptOutcome::kAborted);
+  EXPECT_EQ(scenario.get_logged_outcome(grant), protocol::AttemptOutcome::kAborted);
 }
 
 TEST(FailureCaseTest, ARetryAfterALostReplyIsCommitted) {
   for (const bool has_failover : {false, true}) {
     SCOPED_TRACE(has_failover ? "with failover" : "without failover");
     Scenario scenario({.clock_count = 60});
-    const Grant grant = scenario.wait_for_push();
+    const client::Grant grant = scenario.wait_for_push();
     const auto is_reply = [&](const Packet& packet) {
       return packet.message.commit_reply().attempt_id() == grant.attempt_id;
     };
@@ -71,7 +71,7 @@ TEST(FailureCaseTest, AStageAcknowledgementDoesNotOutliveItsDisk) {
   Scenario scenario(make_single_shard_shape(2));
   Host& first = scenario.get_replica(0);
   Host& second = scenario.get_replica(1);
-  const Grant grant = scenario.hold_commit_request();
+  const client::Grant grant = scenario.hold_commit_request();
   // The worker does not learn the new map, so it commits on the strength of the lost stage.
   scenario.cluster.network.cut_link(scenario.cluster.find_active_coordinator()->name,
                                     scenario.worker.name);
@@ -130,7 +130,7 @@ TEST(FailureCaseTest, AnUndecidedSliceSurvivesCheckpointsAndARestart) {
   shape.server_options.checkpoint_wal_bytes = 16384;
   shape.server_options.wal_segment_bytes = 8192;
   Scenario scenario(shape);
-  const Grant grant = scenario.hold_commit_request();
+  const client::Grant grant = scenario.hold_commit_request();
   scenario.simulator.run_for(900ms);
   scenario.set_action(PacketAction::kHold,
                       [](const Packet& packet) { return packet.message.has_log_update(); });
@@ -154,20 +154,20 @@ TEST(FailureCaseTest, OrphansBeyondTheStagingBudgetAreFreed) {
 }
 
 TEST(FailureCaseTest, ATransactionAppliesAfterItsTimeout) {
-  for (const Duration delay : {700ms, 2000ms, 6000ms}) {
-    SCOPED_TRACE(to_seconds(delay));
+  for (const base::Duration delay : {700ms, 2000ms, 6000ms}) {
+    SCOPED_TRACE(base::to_seconds(delay));
     Scenario scenario({.clock_count = 150});
-    const Grant grant = scenario.hold_commit_request();
-    const TimePoint apply_time = scenario.simulator.now() + delay;
-    scenario.cluster.store.get_forced_delay = [&](const Transaction&) {
-      return std::max(apply_time - scenario.simulator.now(), Duration::zero());
+    const client::Grant grant = scenario.hold_commit_request();
+    const base::TimePoint apply_time = scenario.simulator.now() + delay;
+    scenario.cluster.store.get_forced_delay = [&](const etcd::Transaction&) {
+      return std::max(apply_time - scenario.simulator.now(), base::Duration::zero());
     };
     scenario.cluster.network.set_filter(nullptr);
     const PushOutcome outcome = scenario.wait_for_outcome(grant);
     EXPECT_GE(scenario.simulator.now(), apply_time);
     scenario.wait_for_commit(grant.unit);
     EXPECT_EQ(outcome == PushOutcome::kSaved,
-              scenario.get_logged_outcome(grant) == AttemptOutcome::kCommitted);
+              scenario.get_logged_outcome(grant) == protocol::AttemptOutcome::kCommitted);
     scenario.cluster.store.get_forced_delay = nullptr;
   }
 }

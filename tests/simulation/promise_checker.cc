@@ -6,7 +6,7 @@
 namespace spotps::simulation {
 namespace {
 
-std::string describe_unit(UnitId unit) {
+std::string describe_unit(protocol::UnitId unit) {
   return fmt::format("unit (partition {}, clock {})", unit.partition, unit.clock);
 }
 
@@ -14,27 +14,29 @@ std::string describe_unit(UnitId unit) {
 
 PromiseChecker::PromiseChecker(Simulator& simulator, const pb::JobSpec& spec)
     : simulator_(simulator), staleness_bound_(spec.staleness_bound()) {
-  for (Clock clock = kLoadClock; clock < spec.clock_count(); ++clock) {
-    const uint32_t count = clock == kLoadClock ? spec.load_unit_count() : spec.partition_count();
+  for (protocol::Clock clock = protocol::kLoadClock; clock < spec.clock_count(); ++clock) {
+    const uint32_t count =
+        clock == protocol::kLoadClock ? spec.load_unit_count() : spec.partition_count();
     for (uint32_t partition = 0; partition < count; ++partition)
       units_.push_back({clock, partition});
   }
   while (marker_keys_.size() < units_.size() * kMarkersPerUnit) {
-    marker_keys_.push_back(mix64(spec.seed() + marker_keys_.size()));
+    marker_keys_.push_back(base::mix64(spec.seed() + marker_keys_.size()));
   }
 }
 
-std::span<const uint64_t> PromiseChecker::get_marker_keys(UnitId unit) const {
+std::span<const uint64_t> PromiseChecker::get_marker_keys(protocol::UnitId unit) const {
   const size_t index = std::ranges::lower_bound(units_, unit) - units_.begin();
   return std::span(marker_keys_).subspan(index * kMarkersPerUnit, kMarkersPerUnit);
 }
 
-void PromiseChecker::check_read(const Grant& reader, const std::set<UnitId>& saved_units,
+void PromiseChecker::check_read(const client::Grant& reader,
+                                const std::set<protocol::UnitId>& saved_units,
                                 std::span<const int64_t> values) {
-  const Clock last_required_clock =
-      std::max(reader.unit.clock - Clock{staleness_bound_} - 1, kLoadClock);
+  const protocol::Clock last_required_clock =
+      std::max(reader.unit.clock - protocol::Clock{staleness_bound_} - 1, protocol::kLoadClock);
   for (size_t index = 0; index < marker_keys_.size(); ++index) {
-    const UnitId unit = units_[index / kMarkersPerUnit];
+    const protocol::UnitId unit = units_[index / kMarkersPerUnit];
     if (values[2 * index] != 0 || values[2 * index + 1] != 0) {
       check_marker(unit, values[2 * index], values[2 * index + 1], "a read");
     } else if (unit.clock <= last_required_clock || saved_units.contains(unit)) {
@@ -45,7 +47,7 @@ void PromiseChecker::check_read(const Grant& reader, const std::set<UnitId>& sav
   }
 }
 
-void PromiseChecker::record_outcome(const Grant& grant, PushOutcome outcome) {
+void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outcome) {
   outcomes_[grant.attempt_id] = outcome;
   if (outcome == PushOutcome::kSaved || get_winner(grant.unit) == grant.attempt_id) {
     check_marker(grant.unit, 1, grant.attempt_id, "an acknowledgement");
@@ -67,13 +69,13 @@ void PromiseChecker::check_model(const Model& model) {
 }
 
 void PromiseChecker::check_history(const CommitHistory& history) {
-  std::vector<UnitId> listed_units;
+  std::vector<protocol::UnitId> listed_units;
   for (const auto& [unit, attempt_id] : history) {
     check_marker(unit, 1, attempt_id, "the history");
     listed_units.push_back(unit);
   }
   std::ranges::sort(listed_units);
-  if (!std::equal(std::ranges::lower_bound(units_, UnitId{0, 0}), units_.end(),
+  if (!std::equal(std::ranges::lower_bound(units_, protocol::UnitId{0, 0}), units_.end(),
                   listed_units.begin(), listed_units.end())) {
     simulator_.report_violation("P2: the history does not list each unit once");
   }
@@ -84,12 +86,12 @@ void PromiseChecker::forget_attempts() {
   outcomes_.clear();
 }
 
-std::optional<PushOutcome> PromiseChecker::get_outcome(AttemptId attempt_id) const {
+std::optional<PushOutcome> PromiseChecker::get_outcome(protocol::AttemptId attempt_id) const {
   const auto entry = outcomes_.find(attempt_id);
   return entry == outcomes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<AttemptId> PromiseChecker::get_winner(UnitId unit) const {
+std::optional<protocol::AttemptId> PromiseChecker::get_winner(protocol::UnitId unit) const {
   const auto entry = winners_.find(unit);
   return entry == winners_.end() ? std::nullopt : std::optional(entry->second);
 }
@@ -98,9 +100,9 @@ size_t PromiseChecker::count_outcomes(PushOutcome outcome) const {
   return std::ranges::count(outcomes_, outcome, &decltype(outcomes_)::value_type::second);
 }
 
-void PromiseChecker::check_marker(UnitId unit, int64_t count, AttemptId attempt_id,
-                                  std::string_view source) {
-  const AttemptId winner = winners_.try_emplace(unit, attempt_id).first->second;
+void PromiseChecker::check_marker(protocol::UnitId unit, int64_t count,
+                                  protocol::AttemptId attempt_id, std::string_view source) {
+  const protocol::AttemptId winner = winners_.try_emplace(unit, attempt_id).first->second;
   const bool is_rejected = get_outcome(attempt_id) == PushOutcome::kRejected;
   if (count == 1 && winner == attempt_id && !is_rejected) return;
   simulator_.report_violation(fmt::format(

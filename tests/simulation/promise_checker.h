@@ -18,7 +18,7 @@ constexpr size_t kMarkersPerUnit = 3;
 // The stored rows of each table, by key.
 using Model = std::array<std::map<uint64_t, std::string>, 2>;
 
-using CommitHistory = std::vector<std::pair<UnitId, AttemptId>>;
+using CommitHistory = std::vector<std::pair<protocol::UnitId, protocol::AttemptId>>;
 
 // Checks P1, P2, P3 and P5 of docs/guarantees.md against what the clients saw, and reports
 // violations to the simulator.
@@ -28,29 +28,31 @@ class PromiseChecker {
 
   // Every unit's marker keys, in unit order.
   const std::vector<uint64_t>& get_marker_keys() const { return marker_keys_; }
-  std::span<const uint64_t> get_marker_keys(UnitId unit) const;
+  std::span<const uint64_t> get_marker_keys(protocol::UnitId unit) const;
 
   // values has the rows of get_marker_keys(). saved_units are the reader's own, before its read.
-  void check_read(const Grant& reader, const std::set<UnitId>& saved_units,
+  void check_read(const client::Grant& reader, const std::set<protocol::UnitId>& saved_units,
                   std::span<const int64_t> values);
-  void record_outcome(const Grant& grant, PushOutcome outcome);
+  void record_outcome(const client::Grant& grant, PushOutcome outcome);
   void check_model(const Model& model);
   void check_history(const CommitHistory& history);
   void forget_attempts();
 
-  std::optional<PushOutcome> get_outcome(AttemptId attempt_id) const;
-  std::optional<AttemptId> get_winner(UnitId unit) const;
+  std::optional<PushOutcome> get_outcome(protocol::AttemptId attempt_id) const;
+  std::optional<protocol::AttemptId> get_winner(protocol::UnitId unit) const;
   size_t count_outcomes(PushOutcome outcome) const;
 
  private:
-  void check_marker(UnitId unit, int64_t count, AttemptId attempt_id, std::string_view source);
+  void check_marker(protocol::UnitId unit, int64_t count, protocol::AttemptId attempt_id,
+                    std::string_view source);
 
   Simulator& simulator_;
   const uint32_t staleness_bound_;
-  std::vector<UnitId> units_;
+  std::vector<protocol::UnitId> units_;
   std::vector<uint64_t> marker_keys_;
-  std::map<UnitId, AttemptId> winners_;  // The attempt that was first seen to be applied.
-  std::map<AttemptId, PushOutcome> outcomes_;
+  std::map<protocol::UnitId, protocol::AttemptId>
+      winners_;  // The attempt that was first seen to be applied.
+  std::map<protocol::AttemptId, PushOutcome> outcomes_;
 };
 
 }  // namespace spotps::simulation

@@ -5,7 +5,7 @@
 namespace spotps::simulation {
 namespace {
 
-constexpr Duration kReassignmentTimeout = 10s;
+constexpr base::Duration kReassignmentTimeout = 10s;
 constexpr std::array kTriggerTypes = {pb::Message::kStageRequest,  pb::Message::kStageReply,
                                       pb::Message::kCommitRequest, pb::Message::kCommitReply,
                                       pb::Message::kSnapshotReply, pb::Message::kServerHello};
@@ -26,11 +26,12 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
     trigger_.reset();
     simulator_.schedule(simulator_.draw_duration(1us, 5ms), [this] { inject_fault(); });
   };
-  cluster_.on_attempt_event = [this](Host& host, const Grant& grant, AttemptEvent event) {
-    if (event == AttemptEvent::kGranted) {
+  cluster_.on_attempt_event = [this](Host& host, const client::Grant& grant,
+                                     client::AttemptEvent event) {
+    if (event == client::AttemptEvent::kGranted) {
       held_attempts_[grant.attempt_id] = {&host, grant.unit};
       last_grants_[grant.unit] = std::max(last_grants_[grant.unit], grant.attempt_id);
-    } else if (event >= AttemptEvent::kRevoked) {
+    } else if (event >= client::AttemptEvent::kRevoked) {
       held_attempts_.erase(grant.attempt_id);
     }
   };
@@ -82,7 +83,7 @@ void RandomFaults::inject_fault() {
   schedule_next_fault();
 }
 
-void RandomFaults::schedule_undo(Task undo) {
+void RandomFaults::schedule_undo(base::Task undo) {
   simulator_.schedule(simulator_.draw_duration(max_fault_duration_ / 200, max_fault_duration_),
                       [this, undo = std::move(undo)]() mutable {
                         if (!has_stopped_) undo();
@@ -118,7 +119,7 @@ void RandomFaults::crash_machine() {
 
 void RandomFaults::crash_all_machines() {
   for (Host* host : cluster_.list_hosts()) {
-    if (host->role != PeerRole::kWorker) crash_and_restart(*host, /*is_power_loss=*/true);
+    if (host->role != net::PeerRole::kWorker) crash_and_restart(*host, /*is_power_loss=*/true);
   }
 }
 
@@ -213,7 +214,7 @@ void RandomFaults::isolate_host(Host& host) {
   const bool excludes_coordinators = simulator_.draw_boolean(0.3);
   std::vector<std::pair<std::string, std::string>> links;
   for (const Host* peer : cluster_.list_hosts()) {
-    if (excludes_coordinators && peer->role == PeerRole::kCoordinator) continue;
+    if (excludes_coordinators && peer->role == net::PeerRole::kCoordinator) continue;
     if ((directions & 1) != 0) links.emplace_back(host.name, peer->name);
     if ((directions & 2) != 0) links.emplace_back(peer->name, host.name);
   }
@@ -230,7 +231,7 @@ void RandomFaults::expect_reassignment(Host& worker) {
     if (holding.first != &worker) continue;
     simulator_.schedule(
         kReassignmentTimeout, [this, attempt_id = attempt_id, unit = holding.second] {
-          const JobState& state = cluster_.get_job_state();
+          const protocol::JobState& state = cluster_.get_job_state();
           if (last_grants_[unit] > attempt_id || state.is_committed(unit)) return;
           simulator_.report_violation(fmt::format("P4: attempt {} was not reassigned", attempt_id));
         });

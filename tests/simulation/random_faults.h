@@ -22,7 +22,7 @@ class RandomFaults {
   void draw_background_faults();
   void schedule_next_fault();
   void inject_fault();
-  void schedule_undo(Task undo);
+  void schedule_undo(base::Task undo);
   void schedule_restart(Host& host);
   Host& draw_host(std::deque<Host>& hosts);
   Host& draw_any_host();
@@ -49,13 +49,13 @@ class RandomFaults {
   const bool is_workers_only_;
   std::vector<Injection> injections_;
   uint64_t remaining_fault_count_;
-  const Duration max_gap_;
-  const Duration max_fault_duration_;
+  const base::Duration max_gap_;
+  const base::Duration max_fault_duration_;
   // If set, the next fault is injected when a message of this type is sent.
   std::optional<pb::Message::BodyCase> trigger_;
   std::map<std::string, SimulatedDisk::Entries> disk_backups_;
-  std::map<AttemptId, std::pair<Host*, UnitId>> held_attempts_;
-  std::map<UnitId, AttemptId> last_grants_;
+  std::map<protocol::AttemptId, std::pair<Host*, protocol::UnitId>> held_attempts_;
+  std::map<protocol::UnitId, protocol::AttemptId> last_grants_;
   const Host* last_lost_server_ = nullptr;  // Null once redundancy is restored.
   bool has_stopped_ = false;
   uint64_t fault_count_ = 0;

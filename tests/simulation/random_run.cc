@@ -10,7 +10,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   const auto draw_power_of_two = [&simulator](int low_exponent, int high_exponent) {
     return uint64_t{1} << simulator.draw_integer(low_exponent, high_exponent);
   };
-  ServerOptions& server = shape.server_options;
+  server::ServerOptions& server = shape.server_options;
   server.checkpoint_batch_count = draw_power_of_two(1, 8);
   server.checkpoint_wal_bytes = draw_power_of_two(15, 20);
   server.wal_segment_bytes = draw_power_of_two(13, 15);
@@ -20,7 +20,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   server.table_segment_bytes = 1024;
   server.apply_quantum_bytes = draw_power_of_two(6, 14);
   server.max_transfer_count = simulator.draw_integer(1, 4);
-  LogOptions& log = shape.coordinator_options.log;
+  coordinator::LogOptions& log = shape.coordinator_options.log;
   log.min_truncated_batch_count = draw_power_of_two(0, 6);
   log.history_page_unit_count = draw_power_of_two(1, 6);
   log.group_fraction *= draw_power_of_two(0, 3);
@@ -34,7 +34,8 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only) {
   shape.worker_count = simulator.draw_integer(is_workers_only ? 2 : 1, 4);
   shape.shard_count = simulator.draw_integer(1, 6);
   shape.partition_count = simulator.draw_integer(1, 6);
-  shape.clock_count = static_cast<Clock>(simulator.draw_integer(20, 80) / shape.partition_count);
+  shape.clock_count =
+      static_cast<protocol::Clock>(simulator.draw_integer(20, 80) / shape.partition_count);
   shape.staleness_bound = simulator.draw_integer(0, 3);
   shape.load_unit_count = !is_workers_only && simulator.draw_boolean(0.2) ? 3 : 0;
   shape.compute_time = simulator.draw_duration(30ms, is_workers_only ? 400ms : 800ms);
@@ -47,7 +48,7 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only) {
 RunResult run_random_job(uint64_t seed, bool is_tracing) {
   Simulator simulator(seed);
   simulator.is_tracing = is_tracing;
-  const TimePoint start_time = simulator.now();
+  const base::TimePoint start_time = simulator.now();
   const bool is_workers_only = simulator.draw_boolean(0.1);
   SimulatedCluster cluster(simulator, draw_shape(simulator, is_workers_only));
   RandomFaults faults(cluster, is_workers_only);
@@ -62,7 +63,7 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
           .rejected_push_count = cluster.checker.count_outcomes(PushOutcome::kRejected),
           .term_count = cluster.get_job_state().get_term().term(),
           .map_version_count = cluster.get_job_state().get_shard_map().version(),
-          .simulated_seconds = to_seconds(simulator.now() - start_time)};
+          .simulated_seconds = base::to_seconds(simulator.now() - start_time)};
 }
 
 }  // namespace spotps::simulation

@@ -38,14 +38,15 @@ class Scenario {
   }
 
   // Returns once worker has computed an attempt, before any of its stages arrives.
-  Grant wait_for_push() {
-    std::optional<Grant> pushed;
-    cluster.on_attempt_event = [&](Host& host, const Grant& grant, AttemptEvent event) {
-      if (&host == &worker && event == AttemptEvent::kPushStarted) pushed = grant;
+  client::Grant wait_for_push() {
+    std::optional<client::Grant> pushed;
+    cluster.on_attempt_event = [&](Host& host, const client::Grant& grant,
+                                   client::AttemptEvent event) {
+      if (&host == &worker && event == client::AttemptEvent::kPushStarted) pushed = grant;
     };
     wait_until([&] { return pushed.has_value(); });
     cluster.on_attempt_event = nullptr;
-    return pushed.value_or(Grant{});
+    return pushed.value_or(client::Grant{});
   }
 
   void wait_for_packet(const PacketPredicate& is_expected) {
@@ -56,8 +57,8 @@ class Scenario {
   }
 
   // Returns once worker has staged an attempt everywhere. Its commit request is held.
-  Grant hold_commit_request() {
-    const Grant grant = wait_for_push();
+  client::Grant hold_commit_request() {
+    const client::Grant grant = wait_for_push();
     const auto is_request = [grant](const Packet& packet) {
       return packet.message.commit_request().attempt_id() == grant.attempt_id;
     };
@@ -66,16 +67,16 @@ class Scenario {
     return grant;
   }
 
-  PushOutcome wait_for_outcome(const Grant& grant) {
+  PushOutcome wait_for_outcome(const client::Grant& grant) {
     wait_until([&] { return cluster.checker.get_outcome(grant.attempt_id).has_value(); });
     return cluster.checker.get_outcome(grant.attempt_id).value_or(PushOutcome::kUnknown);
   }
 
-  void wait_for_commit(UnitId unit) {
+  void wait_for_commit(protocol::UnitId unit) {
     wait_until([&] { return cluster.get_job_state().is_committed(unit); });
   }
 
-  AttemptOutcome get_logged_outcome(const Grant& grant) const {
+  protocol::AttemptOutcome get_logged_outcome(const client::Grant& grant) const {
     return cluster.get_job_state().get_attempt_outcome(grant.attempt_id);
   }
 

@@ -9,7 +9,7 @@ namespace spotps::simulation {
 namespace {
 
 // How long the job may take once faults have stopped.
-constexpr Duration kLivenessTimeout = 180s;
+constexpr base::Duration kLivenessTimeout = 180s;
 
 std::vector<std::string> list_coordinator_addresses() {
   return {"coordinator0:1", "coordinator1:1", "coordinator2:1"};
@@ -26,8 +26,8 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
   spec.set_load_unit_count(shape.load_unit_count);
   spec.set_shard_count(shape.shard_count);
   spec.set_server_count(shape.server_count);
-  *spec.add_tables() = *parse_table_spec("markers:int64:2:add");
-  *spec.add_tables() = *parse_table_spec("weights:float32:1:damped-adagrad");
+  *spec.add_tables() = *protocol::parse_table_spec("markers:int64:2:add");
+  *spec.add_tables() = *protocol::parse_table_spec("weights:float32:1:damped-adagrad");
   return spec;
 }
 
@@ -42,12 +42,12 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
       checker(simulator, spec),
       submitter(simulator, network, list_coordinator_addresses()) {
   for (const std::string& address : list_coordinator_addresses()) {
-    coordinators.push_back({.name = address, .role = PeerRole::kCoordinator});
+    coordinators.push_back({.name = address, .role = net::PeerRole::kCoordinator});
   }
   for (uint32_t index = 0; index < shape.server_count; ++index) {
     servers.push_back(
         {.name = fmt::format("server{}:1", index),
-         .role = PeerRole::kServer,
+         .role = net::PeerRole::kServer,
          .disk = std::make_unique<SimulatedDisk>(simulator, shape.disk_capacity_bytes)});
   }
   for (uint32_t index = 0; index < shape.worker_count; ++index) {
@@ -99,9 +99,9 @@ void SimulatedCluster::start_host(Host& host) {
   if (host.process != nullptr) return;
   simulator.trace("start " + host.name);
   host.process = &processes_.emplace_back(simulator, host.name);
-  MeteredTransport& transport = network.add_process(*host.process, host.role);
-  if (host.role == PeerRole::kCoordinator) return start_coordinator(host, transport);
-  if (host.role == PeerRole::kServer) return start_server(host, transport);
+  net::MeteredTransport& transport = network.add_process(*host.process, host.role);
+  if (host.role == net::PeerRole::kCoordinator) return start_coordinator(host, transport);
+  if (host.role == net::PeerRole::kServer) return start_server(host, transport);
   start_worker(host, transport);
 }
 
@@ -157,7 +157,7 @@ void SimulatedCluster::heal_all_faults() {
 bool SimulatedCluster::is_redundancy_restored() const {
   const pb::ShardMap& map = job_state_.get_shard_map();
   return !map.shards().empty() && std::ranges::all_of(map.shards(), [&](const auto& shard) {
-    return is_fully_synced(shard) &&
+    return protocol::is_fully_synced(shard) &&
            std::ranges::all_of(shard.replicas(), [&](const auto& replica) {
              const auto& server = map.servers(replica.server_id());
              const Host& host = *std::ranges::find(servers, server.name(), &Host::name);
@@ -174,7 +174,7 @@ Host* SimulatedCluster::find_active_coordinator() {
   return nullptr;
 }
 
-Host& SimulatedCluster::get_server(ServerId server_id) {
+Host& SimulatedCluster::get_server(protocol::ServerId server_id) {
   return *std::ranges::find(servers, job_state_.get_shard_map().servers(server_id).name(),
                             &Host::name);
 }
@@ -187,11 +187,11 @@ std::vector<Host*> SimulatedCluster::list_hosts() {
   return hosts;
 }
 
-void SimulatedCluster::start_coordinator(Host& host, MeteredTransport& transport) {
-  CoordinatorOptions options = shape.coordinator_options;
+void SimulatedCluster::start_coordinator(Host& host, net::MeteredTransport& transport) {
+  coordinator::CoordinatorOptions options = shape.coordinator_options;
   options.address = host.name;
   options.coordinator_addresses = list_coordinator_addresses();
-  auto node = std::make_shared<CoordinatorNode>(
+  auto node = std::make_shared<coordinator::CoordinatorNode>(
       options, *host.process, transport, store.add_client(*host.process),
       [this, &host](const Status& status) { handle_exit(host, status); });
   host.node = node;
@@ -199,29 +199,29 @@ void SimulatedCluster::start_coordinator(Host& host, MeteredTransport& transport
   node->start();
 }
 
-void SimulatedCluster::start_server(Host& host, Transport& transport) {
-  ServerOptions options = shape.server_options;
+void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
+  server::ServerOptions options = shape.server_options;
   options.name = options.address = options.machine = host.name;
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   host.disk->cancel_crash();
   SPOTPS_CHECK(host.disk->create_directories(options.data_directory).ok());
-  auto node = std::make_shared<ServerNode>(
+  auto node = std::make_shared<server::ServerNode>(
       options, *host.process, transport, *host.disk,
       [this, &host](const Status& status) { handle_exit(host, status); });
   host.node = node;
   node->start();
 }
 
-void SimulatedCluster::start_worker(Host& host, Transport& transport) {
+void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
   auto node = std::make_shared<SimulatedWorker>(
-      WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
-                           .name = host.name,
-                           .is_loader = host.is_loader},
+      client::WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
+                                   .name = host.name,
+                                   .is_loader = host.is_loader},
       *host.process, transport, simulator, checker, shape.compute_time);
   host.node = node;
   host.worker = node.get();
-  node->on_attempt_event = [this, &host](const Grant& grant, AttemptEvent event) {
+  node->on_attempt_event = [this, &host](const client::Grant& grant, client::AttemptEvent event) {
     if (on_attempt_event) on_attempt_event(host, grant, event);
   };
   node->start([this, &host](const Status& status) { handle_exit(host, status); });
@@ -235,7 +235,7 @@ void SimulatedCluster::handle_exit(Host& host, const Status& status) {
   }
   crash_host(host, /*is_power_loss=*/false);
   // A supervisor replaces a drained worker.
-  if (host.role == PeerRole::kWorker && !host.is_loader) {
+  if (host.role == net::PeerRole::kWorker && !host.is_loader) {
     simulator.schedule(1s, [this, &host] {
       if (job_state_.get_phase() <= pb::PHASE_RUNNING) start_host(host);
     });
@@ -250,7 +250,7 @@ void SimulatedCluster::observe_packet(const Packet& packet) {
   }
   const pb::LogUpdate& update = packet.message.log_update();
   if (update.snapshot().log_index() > job_state_.get_log_index()) {
-    job_state_ = *JobState::restore(update.snapshot());
+    job_state_ = *protocol::JobState::restore(update.snapshot());
   }
   for (const std::string& batch : update.batches()) observe_batch(batch);
   if (on_packet) on_packet(packet);
@@ -259,7 +259,7 @@ void SimulatedCluster::observe_packet(const Packet& packet) {
 void SimulatedCluster::observe_batch(const std::string& serialized_batch) {
   pb::LogBatch batch;
   SPOTPS_CHECK(batch.ParseFromString(serialized_batch));
-  const uint64_t hash = hash_bytes(serialized_batch);
+  const uint64_t hash = base::hash_bytes(serialized_batch);
   if (batch_hashes_.try_emplace(batch.index(), hash).first->second != hash) {
     return simulator.report_violation(fmt::format("batch {} has two versions", batch.index()));
   }

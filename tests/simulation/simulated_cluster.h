@@ -15,25 +15,25 @@ struct ClusterShape {
   uint32_t worker_count = 3;
   uint32_t shard_count = 4;
   uint32_t partition_count = 4;
-  Clock clock_count = 8;
+  protocol::Clock clock_count = 8;
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
-  Duration compute_time = 100ms;
+  base::Duration compute_time = 100ms;
   uint64_t disk_capacity_bytes = uint64_t{1} << 40;
   // The cluster sets names and addresses.
-  ServerOptions server_options;
-  CoordinatorOptions coordinator_options;
+  server::ServerOptions server_options;
+  coordinator::CoordinatorOptions coordinator_options;
 };
 
 // A process and, for a server, its disk. It persists across restarts.
 struct Host {
   std::string name;
-  PeerRole role = PeerRole::kWorker;
+  net::PeerRole role = net::PeerRole::kWorker;
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
   SimulatedProcess* process = nullptr;  // Null while it is not running.
   SimulatedWorker* worker = nullptr;
-  CoordinatorNode* coordinator = nullptr;
+  coordinator::CoordinatorNode* coordinator = nullptr;
   std::shared_ptr<void> node;
   uint64_t process_nonce = 0;  // Of a running server that has sent its hello.
   // The nonces of the server processes that started after the last disk loss.
@@ -75,11 +75,11 @@ class SimulatedCluster {
   bool is_redundancy_restored() const;
 
   Host* find_active_coordinator();
-  Host& get_server(ServerId server_id);
+  Host& get_server(protocol::ServerId server_id);
   std::vector<Host*> list_hosts();
 
   // The fold of the batches that coordinators have sent so far.
-  const JobState& get_job_state() const { return job_state_; }
+  const protocol::JobState& get_job_state() const { return job_state_; }
 
   Simulator& simulator;
   const ClusterShape shape;
@@ -95,19 +95,19 @@ class SimulatedCluster {
   // If set, it gets each process's error, which is then no violation.
   std::function<void(Host&, const Status&)> on_failure;
   std::function<void(const Packet&)> on_packet;
-  std::function<void(Host&, const Grant&, AttemptEvent)> on_attempt_event;
+  std::function<void(Host&, const client::Grant&, client::AttemptEvent)> on_attempt_event;
 
  private:
-  void start_coordinator(Host& host, MeteredTransport& transport);
-  void start_server(Host& host, Transport& transport);
-  void start_worker(Host& host, Transport& transport);
+  void start_coordinator(Host& host, net::MeteredTransport& transport);
+  void start_server(Host& host, net::Transport& transport);
+  void start_worker(Host& host, net::Transport& transport);
   void handle_exit(Host& host, const Status& status);
   void observe_packet(const Packet& packet);
   void observe_batch(const std::string& serialized_batch);
 
   std::deque<SimulatedProcess> processes_;
-  JobState job_state_;
-  std::map<LogIndex, uint64_t> batch_hashes_;
+  protocol::JobState job_state_;
+  std::map<protocol::LogIndex, uint64_t> batch_hashes_;
   std::optional<Model> exported_model_;
 };
 

@@ -15,7 +15,7 @@ Status make_not_found_error(const std::string& path) {
   return make_error(ErrorCode::kNotFound, "{} does not exist", path);
 }
 
-class SimulatedFile final : public File {
+class SimulatedFile final : public base::File {
  public:
   SimulatedFile(SimulatedDisk& disk, std::shared_ptr<SimulatedDisk::Inode> inode)
       : disk_(disk), inode_(std::move(inode)) {}
@@ -53,8 +53,9 @@ class SimulatedFile final : public File {
 
 }  // namespace
 
-Result<std::unique_ptr<File>> SimulatedDisk::open_file(const std::string& path, OpenMode mode) {
-  if (mode == OpenMode::kCreate) {
+Result<std::unique_ptr<base::File>> SimulatedDisk::open_file(const std::string& path,
+                                                             base::OpenMode mode) {
+  if (mode == base::OpenMode::kCreate) {
     RETURN_IF_ERROR(begin_modification());
     if (!entries_.contains(get_parent(path))) return make_not_found_error(get_parent(path));
     if (!entries_.contains(path)) {
@@ -107,8 +108,8 @@ Status SimulatedDisk::remove_path(const std::string& path) {
   return {};
 }
 
-Result<DiskSpace> SimulatedDisk::measure_disk_space(const std::string& directory) {
-  DiskSpace space{.free_bytes = capacity_bytes_};
+Result<base::DiskSpace> SimulatedDisk::measure_disk_space(const std::string& directory) {
+  base::DiskSpace space{.free_bytes = capacity_bytes_};
   for (const auto& [path, inode] : entries_) {
     if (!inode) continue;
     space.free_bytes -= std::min<uint64_t>(space.free_bytes, inode->contents.size());
@@ -157,7 +158,7 @@ void SimulatedDisk::replace_entries(Entries entries) {
   unsynced_changes_.clear();
 }
 
-void SimulatedDisk::schedule_crash(uint64_t operation_count, Task crash) {
+void SimulatedDisk::schedule_crash(uint64_t operation_count, base::Task crash) {
   operations_until_crash_ = operation_count;
   crash_ = std::move(crash);
 }

@@ -9,7 +9,7 @@
 namespace spotps::simulation {
 
 // A file system in memory that tells synced from unsynced data and directory entries.
-class SimulatedDisk final : public FileSystem {
+class SimulatedDisk final : public base::FileSystem {
  public:
   struct Inode {
     std::string contents;
@@ -22,13 +22,14 @@ class SimulatedDisk final : public FileSystem {
   SimulatedDisk(Simulator& simulator, uint64_t capacity_bytes)
       : simulator_(simulator), capacity_bytes_(capacity_bytes) {}
 
-  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Result<std::unique_ptr<base::File>> open_file(const std::string& path,
+                                                base::OpenMode mode) override;
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& source, const std::string& target) override;
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
-  Result<DiskSpace> measure_disk_space(const std::string& directory) override;
+  Result<base::DiskSpace> measure_disk_space(const std::string& directory) override;
 
   // Keeps a random part of the unsynced sectors, and a prefix of each directory's unsynced changes.
   void lose_power();
@@ -39,7 +40,7 @@ class SimulatedDisk final : public FileSystem {
 
   // Calls crash in place of the operation_count-th next modification. That one and all later ones
   // fail until cancel_crash.
-  void schedule_crash(uint64_t operation_count, Task crash);
+  void schedule_crash(uint64_t operation_count, base::Task crash);
   void cancel_crash();
 
   // Fails if a scheduled crash is due.
@@ -63,7 +64,7 @@ class SimulatedDisk final : public FileSystem {
   Entries synced_entries_;
   std::vector<DirectoryChange> unsynced_changes_;
   std::optional<uint64_t> operations_until_crash_;
-  Task crash_;
+  base::Task crash_;
 };
 
 }  // namespace spotps::simulation

@@ -5,12 +5,12 @@
 namespace spotps::simulation {
 namespace {
 
-constexpr Duration kKeepaliveTimeout = 30s;
+constexpr base::Duration kKeepaliveTimeout = 30s;
 
-Buffer concatenate_buffers(const std::vector<Buffer>& parts) {
+base::Buffer concatenate_buffers(const std::vector<base::Buffer>& parts) {
   std::string bytes;
-  for (const Buffer& part : parts) bytes += part.view();
-  return bytes.empty() ? Buffer() : Buffer::copy_from(bytes);
+  for (const base::Buffer& part : parts) bytes += part.view();
+  return bytes.empty() ? base::Buffer() : base::Buffer::copy_from(bytes);
 }
 
 std::string describe_message(const pb::Message& message) {
@@ -23,8 +23,8 @@ std::string describe_message(const pb::Message& message) {
 
 }  // namespace
 
-ConnectionId SimulatedNetwork::Endpoint::connect(const std::string& address, PeerRole) {
-  const ConnectionId id = network.sockets_.size() + 2;
+net::ConnectionId SimulatedNetwork::Endpoint::connect(const std::string& address, net::PeerRole) {
+  const net::ConnectionId id = network.sockets_.size() + 2;
   const auto entry = network.endpoints_by_address_.find(address);
   Endpoint* peer = entry == network.endpoints_by_address_.end() ? nullptr : entry->second;
   network.sockets_.push_back({.owner = this, .address = process.get_name(), .is_known = true});
@@ -34,14 +34,14 @@ ConnectionId SimulatedNetwork::Endpoint::connect(const std::string& address, Pee
     peer->open_connections.insert(id ^ 1);
   } else {
     const bool is_silent = network.silent_addresses_.contains(address);
-    network.simulator_.schedule(is_silent ? kConnectTimeout : 0s,
+    network.simulator_.schedule(is_silent ? net::kConnectTimeout : 0s,
                                 [this, id] { network.transmit(id, {.is_close = true}); });
   }
   return id;
 }
 
-void SimulatedNetwork::Endpoint::send(ConnectionId connection, std::string header,
-                                      std::vector<Buffer> parts) {
+void SimulatedNetwork::Endpoint::send(net::ConnectionId connection, std::string header,
+                                      std::vector<base::Buffer> parts) {
   if (!process.is_alive() || !open_connections.contains(connection)) return;
   auto message = std::make_shared<pb::Message>();
   SPOTPS_CHECK(message->ParseFromString(header));
@@ -59,13 +59,14 @@ void SimulatedNetwork::Endpoint::send(ConnectionId connection, std::string heade
   network.transmit(connection ^ 1, std::move(segment));
 }
 
-void SimulatedNetwork::Endpoint::close(ConnectionId connection) {
+void SimulatedNetwork::Endpoint::close(net::ConnectionId connection) {
   if (!process.is_alive() || !open_connections.contains(connection)) return;
   network.close_socket(connection);
   network.transmit(connection ^ 1, {.is_close = true});
 }
 
-MeteredTransport& SimulatedNetwork::add_process(SimulatedProcess& process, PeerRole role) {
+net::MeteredTransport& SimulatedNetwork::add_process(SimulatedProcess& process,
+                                                     net::PeerRole role) {
   Endpoint& endpoint = endpoints_.emplace_back(*this, process, role);
   endpoints_by_address_[process.get_name()] = &endpoint;
   silent_addresses_.erase(process.get_name());
@@ -75,7 +76,7 @@ MeteredTransport& SimulatedNetwork::add_process(SimulatedProcess& process, PeerR
 void SimulatedNetwork::disconnect_process(const std::string& name, bool is_silent) {
   Endpoint* endpoint = endpoints_by_address_.extract(name).mapped();
   if (is_silent) silent_addresses_.insert(name);
-  for (const ConnectionId id : std::exchange(endpoint->open_connections, {})) {
+  for (const net::ConnectionId id : std::exchange(endpoint->open_connections, {})) {
     close_socket(id);
     simulator_.schedule(is_silent ? kKeepaliveTimeout : 0s,
                         [this, id] { transmit(id ^ 1, {.is_close = true}); });
@@ -101,16 +102,17 @@ void SimulatedNetwork::set_filter(std::function<PacketAction(const Packet&)> fil
   deliver_held();
 }
 
-void SimulatedNetwork::close_socket(ConnectionId id) {
+void SimulatedNetwork::close_socket(net::ConnectionId id) {
   Socket& socket = get_socket(id);
   socket.is_open = false;
   socket.owner->open_connections.erase(id);
 }
 
-void SimulatedNetwork::transmit(ConnectionId receiver_id, Segment segment) {
+void SimulatedNetwork::transmit(net::ConnectionId receiver_id, Segment segment) {
   Socket& socket = get_socket(receiver_id);
-  Duration delay = simulator_.draw_boolean(faults.long_delay) ? simulator_.draw_duration(5ms, 3s)
-                                                              : simulator_.draw_duration(50us, 1ms);
+  base::Duration delay = simulator_.draw_boolean(faults.long_delay)
+                             ? simulator_.draw_duration(5ms, 3s)
+                             : simulator_.draw_duration(50us, 1ms);
   if (!segment.is_close && simulator_.draw_boolean(faults.reordering)) {
     delay += simulator_.draw_duration(1ms, 1s);
   } else {
@@ -123,7 +125,7 @@ void SimulatedNetwork::transmit(ConnectionId receiver_id, Segment segment) {
   });
 }
 
-void SimulatedNetwork::deliver_arrived(ConnectionId id) {
+void SimulatedNetwork::deliver_arrived(net::ConnectionId id) {
   Socket& socket = get_socket(id);
   const std::string& sender = get_socket(id ^ 1).address;
   while (!socket.arrived.empty()) {
@@ -149,7 +151,7 @@ void SimulatedNetwork::deliver_arrived(ConnectionId id) {
   }
 }
 
-void SimulatedNetwork::deliver_segment(ConnectionId id, const Segment& segment) {
+void SimulatedNetwork::deliver_segment(net::ConnectionId id, const Segment& segment) {
   Socket& socket = get_socket(id);
   const Socket& peer = get_socket(id ^ 1);
   if (!socket.is_open) return;
@@ -168,7 +170,7 @@ void SimulatedNetwork::deliver_segment(ConnectionId id, const Segment& segment) 
 }
 
 void SimulatedNetwork::deliver_held() {
-  for (const ConnectionId id : std::exchange(sockets_with_held_segments_, {})) {
+  for (const net::ConnectionId id : std::exchange(sockets_with_held_segments_, {})) {
     simulator_.schedule(simulator_.draw_duration(50us, 20ms), [this, id] { deliver_arrived(id); });
   }
 }

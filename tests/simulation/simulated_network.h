@@ -32,7 +32,7 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
 
   // Gives process the address of its name, until disconnect_process.
-  MeteredTransport& add_process(SimulatedProcess& process, PeerRole role);
+  net::MeteredTransport& add_process(SimulatedProcess& process, net::PeerRole role);
 
   // Closes the connections of a dead process. If is_silent, its peers learn that only from the
   // keepalive timeout, or when they send to a successor at the same address.
@@ -56,7 +56,7 @@ class SimulatedNetwork {
     bool is_close = false;
     std::string header;
     std::shared_ptr<const pb::Message> message;
-    Buffer payload;
+    base::Buffer payload;
   };
   // One end of a connection. The ends of a connection have the IDs 2n and 2n + 1.
   struct Socket {
@@ -64,31 +64,32 @@ class SimulatedNetwork {
     std::string address;
     bool is_open = true;
     bool is_known = false;  // To the owner's handler.
-    TimePoint last_arrival_time;
+    base::TimePoint last_arrival_time;
     std::deque<Segment> arrived;
   };
-  struct Endpoint final : MeteredTransport {
-    Endpoint(SimulatedNetwork& network, SimulatedProcess& process, PeerRole role)
+  struct Endpoint final : net::MeteredTransport {
+    Endpoint(SimulatedNetwork& network, SimulatedProcess& process, net::PeerRole role)
         : network(network), process(process), role(role) {}
 
-    void set_handler(TransportHandler* new_handler) override { handler = new_handler; }
-    ConnectionId connect(const std::string& address, PeerRole expected_role) override;
-    void send(ConnectionId connection, std::string header, std::vector<Buffer> parts) override;
-    void close(ConnectionId connection) override;
-    size_t get_queued_bytes(ConnectionId) const override { return 0; }
+    void set_handler(net::TransportHandler* new_handler) override { handler = new_handler; }
+    net::ConnectionId connect(const std::string& address, net::PeerRole expected_role) override;
+    void send(net::ConnectionId connection, std::string header,
+              std::vector<base::Buffer> parts) override;
+    void close(net::ConnectionId connection) override;
+    size_t get_queued_bytes(net::ConnectionId) const override { return 0; }
 
     SimulatedNetwork& network;
     SimulatedProcess& process;
-    PeerRole role;
-    TransportHandler* handler = nullptr;
-    std::set<ConnectionId> open_connections;
+    net::PeerRole role;
+    net::TransportHandler* handler = nullptr;
+    std::set<net::ConnectionId> open_connections;
   };
 
-  Socket& get_socket(ConnectionId id) { return sockets_[id - 2]; }
-  void close_socket(ConnectionId id);
-  void transmit(ConnectionId receiver_id, Segment segment);
-  void deliver_arrived(ConnectionId id);
-  void deliver_segment(ConnectionId id, const Segment& segment);
+  Socket& get_socket(net::ConnectionId id) { return sockets_[id - 2]; }
+  void close_socket(net::ConnectionId id);
+  void transmit(net::ConnectionId receiver_id, Segment segment);
+  void deliver_arrived(net::ConnectionId id);
+  void deliver_segment(net::ConnectionId id, const Segment& segment);
   void deliver_held();
 
   Simulator& simulator_;
@@ -96,7 +97,7 @@ class SimulatedNetwork {
   std::map<std::string, Endpoint*> endpoints_by_address_;
   std::set<std::string> silent_addresses_;
   std::deque<Socket> sockets_;
-  std::set<ConnectionId> sockets_with_held_segments_;
+  std::set<net::ConnectionId> sockets_with_held_segments_;
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::function<PacketAction(const Packet&)> filter_;
 };

@@ -11,7 +11,7 @@ SimulatedOperator::SimulatedOperator(Simulator& simulator, SimulatedNetwork& net
                                      std::vector<std::string> coordinator_addresses)
     : simulator_(simulator),
       process_(simulator, "operator"),
-      transport_(network.add_process(process_, PeerRole::kOperator)),
+      transport_(network.add_process(process_, net::PeerRole::kOperator)),
       coordinator_addresses_(std::move(coordinator_addresses)) {
   transport_.set_handler(this);
 }
@@ -38,8 +38,9 @@ std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {
 std::optional<Model> SimulatedOperator::export_model(std::optional<int> replica_index) {
   std::optional<pb::JobReply> job = get_job();
   Model model;
-  for (ShardId shard = 0; job && shard < job->spec().shard_count();) {
-    const std::vector<ServerId> holders = list_holders(job->shard_map().shards(shard));
+  for (protocol::ShardId shard = 0; job && shard < job->spec().shard_count();) {
+    const std::vector<protocol::ServerId> holders =
+        protocol::list_holders(job->shard_map().shards(shard));
     const size_t index = replica_index.value_or(simulator_.draw_integer(0, holders.size() - 1));
     if (std::optional<Model> rows = read_shard(*job, shard, holders[index])) {
       for (size_t table = 0; table < model.size(); ++table) model[table].merge((*rows)[table]);
@@ -78,24 +79,24 @@ bool SimulatedOperator::drain_server(const std::string& name) {
   return call_coordinator(request).has_value();
 }
 
-void SimulatedOperator::handle_frame(ConnectionId, PeerRole role, Frame frame) {
-  Result<pb::Message> message = decode_message(frame, role);
+void SimulatedOperator::handle_frame(net::ConnectionId, net::PeerRole role, net::Frame frame) {
+  Result<pb::Message> message = protocol::decode_message(frame, role);
   if (message->request_id() == request_id_) reply_ = {*std::move(message), frame.payload};
 }
 
-void SimulatedOperator::handle_close(ConnectionId connection, const Status&) {
+void SimulatedOperator::handle_close(net::ConnectionId connection, const Status&) {
   std::erase_if(connections_, [=](const auto& entry) { return entry.second == connection; });
 }
 
 std::optional<SimulatedOperator::Reply> SimulatedOperator::call_once(const std::string& address,
                                                                      pb::Message request) {
   if (!connections_.contains(address)) {
-    connections_[address] = transport_.connect(address, PeerRole::kUnrestricted);
+    connections_[address] = transport_.connect(address, net::PeerRole::kUnrestricted);
   }
   request.set_job_id(job_id_);
   request.set_request_id(++request_id_);
   reply_.reset();
-  send_message(transport_, connections_[address], request);
+  protocol::send_message(transport_, connections_[address], request);
   if (!simulator_.run_until([&] { return reply_ || !connections_.contains(address); }, 2s)) {
     if (auto entry = connections_.extract(address)) transport_.close(entry.mapped());
   }
@@ -121,8 +122,8 @@ std::optional<pb::JobReply> SimulatedOperator::get_job() {
   return reply ? std::optional(reply->job_reply()) : std::nullopt;
 }
 
-std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, ShardId shard,
-                                                   ServerId server_id) {
+std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, protocol::ShardId shard,
+                                                   protocol::ServerId server_id) {
   pb::Message message;
   pb::SnapshotRequest& request = *message.mutable_snapshot_request();
   request.set_shard(shard);
@@ -132,7 +133,7 @@ std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, Shar
     const auto reply = call_once(job.shard_map().servers(server_id).address(), message);
     if (!reply || !reply->message.snapshot_reply().available()) return std::nullopt;
     const pb::SnapshotReply& chunk = reply->message.snapshot_reply();
-    const size_t row_bytes = make_row_layout(job.spec().tables(chunk.table())).row_bytes;
+    const size_t row_bytes = protocol::make_row_layout(job.spec().tables(chunk.table())).row_bytes;
     for (std::string_view bytes = reply->payload.view(); !bytes.empty();
          bytes.remove_prefix(sizeof(uint64_t) + row_bytes)) {
       uint64_t key = 0;

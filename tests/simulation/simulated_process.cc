@@ -4,12 +4,12 @@
 
 namespace spotps::simulation {
 
-void SimulatedProcess::post_after(Duration delay, Task task) {
+void SimulatedProcess::post_after(base::Duration delay, base::Task task) {
   simulator_.schedule(delay,
                       [this, task = std::move(task)]() mutable { dispatch(std::move(task)); });
 }
 
-void SimulatedProcess::run_in_background(Task work, Task completion) {
+void SimulatedProcess::run_in_background(base::Task work, base::Task completion) {
   post_after(simulator_.draw_duration(50us, max_background_delay),
              [this, work = std::move(work), completion = std::move(completion)]() mutable {
                if (is_background_blocked_) {
@@ -21,7 +21,7 @@ void SimulatedProcess::run_in_background(Task work, Task completion) {
              });
 }
 
-void SimulatedProcess::dispatch(Task task) {
+void SimulatedProcess::dispatch(base::Task task) {
   if (!is_alive_) return;
   ready_tasks_.push_back(std::move(task));
   run_ready_tasks();
@@ -29,7 +29,7 @@ void SimulatedProcess::dispatch(Task task) {
 
 void SimulatedProcess::set_paused(bool is_paused) {
   is_paused_ = is_paused;
-  if (!is_paused) simulator_.schedule(Duration::zero(), [this] { run_ready_tasks(); });
+  if (!is_paused) simulator_.schedule(base::Duration::zero(), [this] { run_ready_tasks(); });
 }
 
 void SimulatedProcess::set_background_blocked(bool is_blocked) {
@@ -47,7 +47,7 @@ void SimulatedProcess::kill() {
 
 void SimulatedProcess::run_ready_tasks() {
   while (!is_paused_ && !ready_tasks_.empty()) {
-    Task task = std::move(ready_tasks_.front());
+    base::Task task = std::move(ready_tasks_.front());
     ready_tasks_.pop_front();
     task();
   }

@@ -8,19 +8,19 @@
 namespace spotps::simulation {
 
 // The executor of one process, from its start to its death. It must outlive the simulator's run.
-class SimulatedProcess final : public Executor {
+class SimulatedProcess final : public base::Executor {
  public:
   SimulatedProcess(Simulator& simulator, std::string name)
       : simulator_(simulator), name_(std::move(name)) {}
 
-  TimePoint now() const override { return simulator_.now(); }
+  base::TimePoint now() const override { return simulator_.now(); }
   uint64_t generate_random() override { return simulator_.generate_random(); }
-  void post(Task task) override { post_after(Duration::zero(), std::move(task)); }
-  void post_after(Duration delay, Task task) override;
-  void run_in_background(Task work, Task completion) override;
+  void post(base::Task task) override { post_after(base::Duration::zero(), std::move(task)); }
+  void post_after(base::Duration delay, base::Task task) override;
+  void run_in_background(base::Task work, base::Task completion) override;
 
   // Runs task now, or when the process resumes, or never if it is dead.
-  void dispatch(Task task);
+  void dispatch(base::Task task);
 
   // SIGSTOP and SIGCONT.
   void set_paused(bool is_paused);
@@ -34,7 +34,7 @@ class SimulatedProcess final : public Executor {
 
   const std::string& get_name() const { return name_; }
 
-  Duration max_background_delay = 5ms;
+  base::Duration max_background_delay = 5ms;
 
  private:
   void run_ready_tasks();
@@ -44,8 +44,8 @@ class SimulatedProcess final : public Executor {
   bool is_alive_ = true;
   bool is_paused_ = false;
   bool is_background_blocked_ = false;
-  std::deque<Task> ready_tasks_;
-  std::vector<std::pair<Task, Task>> blocked_work_;
+  std::deque<base::Task> ready_tasks_;
+  std::vector<std::pair<base::Task, base::Task>> blocked_work_;
 };
 
 }  // namespace spotps::simulation

@@ -3,16 +3,17 @@
 namespace spotps::simulation {
 namespace {
 
-constexpr Duration kRequestTimeout = 500ms;
+constexpr base::Duration kRequestTimeout = 500ms;
 
 }  // namespace
 
-KeyValueStore& SimulatedStore::add_client(SimulatedProcess& process) {
+etcd::KeyValueStore& SimulatedStore::add_client(SimulatedProcess& process) {
   return clients_.emplace_back(*this, process);
 }
 
 template <typename Value>
-void SimulatedStore::Client::execute(absl::AnyInvocable<Value()> operation, Duration forced_delay,
+void SimulatedStore::Client::execute(absl::AnyInvocable<Value()> operation,
+                                     base::Duration forced_delay,
                                      absl::AnyInvocable<void(Result<Value>)> done) {
   if (!process.is_alive()) return;
   Simulator& simulator = store.simulator_;
@@ -37,17 +38,19 @@ void SimulatedStore::Client::execute(absl::AnyInvocable<Value()> operation, Dura
 }
 
 void SimulatedStore::Client::execute_transaction(
-    Transaction transaction, absl::AnyInvocable<void(Result<TransactionResult>)> done) {
-  const Duration forced_delay = store.get_forced_delay ? store.get_forced_delay(transaction) : 0s;
-  execute<TransactionResult>(
+    etcd::Transaction transaction, absl::AnyInvocable<void(Result<etcd::TransactionResult>)> done) {
+  const base::Duration forced_delay =
+      store.get_forced_delay ? store.get_forced_delay(transaction) : 0s;
+  execute<etcd::TransactionResult>(
       [this, transaction = std::move(transaction)] { return store.apply_transaction(transaction); },
       forced_delay, std::move(done));
 }
 
 void SimulatedStore::Client::read_range(
-    KeyRange range, size_t limit, absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) {
+    etcd::KeyRange range, size_t limit,
+    absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) {
   auto read = [this, range = std::move(range), limit] {
-    std::vector<KeyValue> entries;
+    std::vector<etcd::KeyValue> entries;
     for (auto entry = store.values_.lower_bound(range.begin);
          entry != store.values_.end() && entry->first < range.end && entries.size() < limit;
          ++entry) {
@@ -55,19 +58,19 @@ void SimulatedStore::Client::read_range(
     }
     return entries;
   };
-  execute<std::vector<KeyValue>>(std::move(read), 0s, std::move(done));
+  execute<std::vector<etcd::KeyValue>>(std::move(read), 0s, std::move(done));
 }
 
-TransactionResult SimulatedStore::apply_transaction(const Transaction& transaction) {
+etcd::TransactionResult SimulatedStore::apply_transaction(const etcd::Transaction& transaction) {
   SPOTPS_CHECK(transaction.puts.size() + transaction.deletions.size() <= 128);
   const auto entry = values_.find(transaction.condition.key);
   const std::string current_value = entry == values_.end() ? "" : entry->second;
   if (current_value != transaction.condition.value) return {false, current_value};
-  for (const KeyRange& range : transaction.deletions) {
+  for (const etcd::KeyRange& range : transaction.deletions) {
     if (range.begin >= range.end) continue;
     values_.erase(values_.lower_bound(range.begin), values_.lower_bound(range.end));
   }
-  for (const KeyValue& put : transaction.puts) values_[put.key] = put.value;
+  for (const etcd::KeyValue& put : transaction.puts) values_[put.key] = put.value;
   return {true, ""};
 }
 

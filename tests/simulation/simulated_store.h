@@ -12,7 +12,7 @@ class SimulatedStore {
  public:
   explicit SimulatedStore(Simulator& simulator) : simulator_(simulator) {}
 
-  KeyValueStore& add_client(SimulatedProcess& process);
+  etcd::KeyValueStore& add_client(SimulatedProcess& process);
 
   using Values = std::map<std::string, std::string>;
   const Values& get_values() const { return values_; }
@@ -21,33 +21,34 @@ class SimulatedStore {
   // A request times out with this probability. A transaction that does so applies at once, within
   // max_late_delay, or never.
   double timeout_probability = 0;
-  Duration max_late_delay = 10s;
+  base::Duration max_late_delay = 10s;
 
   // Returns whether the named process cannot reach the store.
   std::function<bool(const std::string&)> is_unreachable = [](const std::string&) { return false; };
 
   // Returns a delay for a transaction that is to time out and then apply, or zero.
-  std::function<Duration(const Transaction&)> get_forced_delay;
+  std::function<base::Duration(const etcd::Transaction&)> get_forced_delay;
 
  private:
-  struct Client final : KeyValueStore {
+  struct Client final : etcd::KeyValueStore {
     Client(SimulatedStore& store, SimulatedProcess& process) : store(store), process(process) {}
 
-    void execute_transaction(Transaction transaction,
-                             absl::AnyInvocable<void(Result<TransactionResult>)> done) override;
-    void read_range(KeyRange range, size_t limit,
-                    absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) override;
+    void execute_transaction(
+        etcd::Transaction transaction,
+        absl::AnyInvocable<void(Result<etcd::TransactionResult>)> done) override;
+    void read_range(etcd::KeyRange range, size_t limit,
+                    absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) override;
     void compact() override {}
 
     template <typename Value>
-    void execute(absl::AnyInvocable<Value()> operation, Duration forced_delay,
+    void execute(absl::AnyInvocable<Value()> operation, base::Duration forced_delay,
                  absl::AnyInvocable<void(Result<Value>)> done);
 
     SimulatedStore& store;
     SimulatedProcess& process;
   };
 
-  TransactionResult apply_transaction(const Transaction& transaction);
+  etcd::TransactionResult apply_transaction(const etcd::Transaction& transaction);
 
   Simulator& simulator_;
   Values values_;

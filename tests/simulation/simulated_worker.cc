@@ -4,9 +4,9 @@
 
 namespace spotps::simulation {
 
-SimulatedWorker::SimulatedWorker(WorkerSessionOptions options, Executor& executor,
-                                 Transport& transport, Simulator& simulator,
-                                 PromiseChecker& checker, Duration compute_time)
+SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Executor& executor,
+                                 net::Transport& transport, Simulator& simulator,
+                                 PromiseChecker& checker, base::Duration compute_time)
     : session_(std::move(options), executor, transport),
       executor_(executor),
       simulator_(simulator),
@@ -17,25 +17,26 @@ void SimulatedWorker::start(std::function<void(const Status&)> on_exit) {
   session_.start(
       {.on_granted = [this] { start_next_attempt(); },
        .on_ended = std::move(on_exit),
-       .on_attempt_event = [this](const Grant& grant,
-                                  AttemptEvent event) { on_attempt_event(grant, event); }});
+       .on_attempt_event = [this](const client::Grant& grant,
+                                  client::AttemptEvent event) { on_attempt_event(grant, event); }});
 }
 
 void SimulatedWorker::start_next_attempt() {
   if (is_busy_) return;
-  const std::optional<Grant> grant = session_.start_next_attempt();
+  const std::optional<client::Grant> grant = session_.start_next_attempt();
   if (!grant) return;
   is_busy_ = true;
   if (!layout_) layout_.emplace(session_.get_spec());
-  if (grant->unit.clock == kLoadClock) return finish_computing(*grant);
+  if (grant->unit.clock == protocol::kLoadClock) return finish_computing(*grant);
   pull_markers(*grant);
 }
 
-void SimulatedWorker::pull_markers(const Grant& grant) {
-  const PullPlan plan = *PullPlan::create(*layout_, kMarkerTable, checker_.get_marker_keys());
+void SimulatedWorker::pull_markers(const client::Grant& grant) {
+  const client::PullPlan plan =
+      *client::PullPlan::create(*layout_, kMarkerTable, checker_.get_marker_keys());
   session_.pull(
       grant.attempt_id, plan.encode_reads(),
-      [this, grant, plan, saved_units = saved_units_](const Result<PulledValues>& pulled) {
+      [this, grant, plan, saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
             simulator_.report_violation("a pull failed: " + pulled.status().message());
@@ -52,7 +53,7 @@ void SimulatedWorker::pull_markers(const Grant& grant) {
       });
 }
 
-void SimulatedWorker::finish_computing(const Grant& grant) {
+void SimulatedWorker::finish_computing(const client::Grant& grant) {
   if (is_compute_hung)
     return executor_.post_after(100ms, [this, grant] { finish_computing(grant); });
   session_.push(
@@ -68,19 +69,19 @@ void SimulatedWorker::finish_computing(const Grant& grant) {
   start_next_attempt();
 }
 
-std::vector<Buffer> SimulatedWorker::encode_update(const Grant& grant) const {
-  UpdateBatch batch(*layout_);
+std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& grant) const {
+  client::UpdateBatch batch(*layout_);
   std::vector<int64_t> markers;
   for (size_t index = 0; index < kMarkersPerUnit; ++index) {
     markers.insert(markers.end(), {1, static_cast<int64_t>(grant.attempt_id)});
   }
   const std::span<const uint64_t> marker_keys = checker_.get_marker_keys(grant.unit);
-  if (grant.unit.clock == kLoadClock) {
+  if (grant.unit.clock == protocol::kLoadClock) {
     SPOTPS_CHECK(
         batch.add_assignments(kMarkerTable, marker_keys, std::as_bytes(std::span(markers))).ok());
   } else {
     SPOTPS_CHECK(batch.add_updates<int64_t>(kMarkerTable, marker_keys, markers).ok());
-    const uint64_t hash = mix64(grant.attempt_id);
+    const uint64_t hash = base::mix64(grant.attempt_id);
     const std::array<uint64_t, 2> keys = {hash % 4, ~uint64_t{0} - hash / 4 % 4};
     const std::array<float, 2> gradients = {static_cast<float>(hash % 1000) / 300, -0.7F};
     SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys, gradients).ok());

@@ -8,29 +8,30 @@ namespace spotps::simulation {
 // Runs the simulated job on the production WorkerSession: pull all markers, compute, push.
 class SimulatedWorker {
  public:
-  SimulatedWorker(WorkerSessionOptions options, Executor& executor, Transport& transport,
-                  Simulator& simulator, PromiseChecker& checker, Duration compute_time);
+  SimulatedWorker(client::WorkerSessionOptions options, base::Executor& executor,
+                  net::Transport& transport, Simulator& simulator, PromiseChecker& checker,
+                  base::Duration compute_time);
 
   void start(std::function<void(const Status&)> on_exit);
   void drain() { session_.drain(); }
 
   // While set, no computation finishes, and heartbeats continue.
   bool is_compute_hung = false;
-  std::function<void(const Grant&, AttemptEvent)> on_attempt_event;
+  std::function<void(const client::Grant&, client::AttemptEvent)> on_attempt_event;
 
  private:
   void start_next_attempt();
-  void pull_markers(const Grant& grant);
-  void finish_computing(const Grant& grant);
-  std::vector<Buffer> encode_update(const Grant& grant) const;
+  void pull_markers(const client::Grant& grant);
+  void finish_computing(const client::Grant& grant);
+  std::vector<base::Buffer> encode_update(const client::Grant& grant) const;
 
-  WorkerSession session_;
-  Executor& executor_;
+  client::WorkerSession session_;
+  base::Executor& executor_;
   Simulator& simulator_;
   PromiseChecker& checker_;
-  const Duration compute_time_;
-  std::optional<JobLayout> layout_;
-  std::set<UnitId> saved_units_;
+  const base::Duration compute_time_;
+  std::optional<client::JobLayout> layout_;
+  std::set<protocol::UnitId> saved_units_;
   bool is_busy_ = false;
 };
 

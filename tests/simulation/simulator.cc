@@ -9,14 +9,14 @@
 
 namespace spotps::simulation {
 
-void Simulator::schedule(Duration delay, Task task) {
+void Simulator::schedule(base::Duration delay, base::Task task) {
   event_heap_.push_back(
-      {now_ + std::max(delay, Duration::zero()), ++event_count_, std::move(task)});
+      {now_ + std::max(delay, base::Duration::zero()), ++event_count_, std::move(task)});
   std::push_heap(event_heap_.begin(), event_heap_.end());
 }
 
-bool Simulator::run_until(const std::function<bool()>& is_done, Duration timeout) {
-  const TimePoint deadline = now_ + timeout;
+bool Simulator::run_until(const std::function<bool()>& is_done, base::Duration timeout) {
+  const base::TimePoint deadline = now_ + timeout;
   while (violation_.empty()) {
     if (is_done()) return true;
     if (event_heap_.empty() || event_heap_.front().time > deadline) {
@@ -27,20 +27,20 @@ bool Simulator::run_until(const std::function<bool()>& is_done, Duration timeout
     Event event = std::move(event_heap_.back());
     event_heap_.pop_back();
     now_ = event.time;
-    event_hash_ = mix64(event_hash_ + now_.time_since_epoch().count());
+    event_hash_ = base::mix64(event_hash_ + now_.time_since_epoch().count());
     event.task();
   }
   return false;
 }
 
-void Simulator::run_for(Duration duration) {
+void Simulator::run_for(base::Duration duration) {
   run_until([] { return false; }, duration);
 }
 
-Duration Simulator::draw_duration(Duration low, Duration high) {
+base::Duration Simulator::draw_duration(base::Duration low, base::Duration high) {
   const double exponent = static_cast<double>(generate_random() >> 11) * 0x1p-53;
-  const double factor = std::pow(to_seconds(high) / to_seconds(low), exponent);
-  return scale_duration(low, factor);
+  const double factor = std::pow(base::to_seconds(high) / base::to_seconds(low), exponent);
+  return base::scale_duration(low, factor);
 }
 
 void Simulator::report_violation(const std::string& description) {
@@ -49,7 +49,7 @@ void Simulator::report_violation(const std::string& description) {
 }
 
 void Simulator::trace(std::string_view text) const {
-  if (is_tracing) fmt::print("{:.6f} {}\n", to_seconds(now_.time_since_epoch()), text);
+  if (is_tracing) fmt::print("{:.6f} {}\n", base::to_seconds(now_.time_since_epoch()), text);
 }
 
 }  // namespace spotps::simulation

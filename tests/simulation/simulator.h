@@ -16,15 +16,15 @@ class Simulator {
  public:
   explicit Simulator(uint64_t seed) : random_engine_(seed) {}
 
-  TimePoint now() const { return now_; }
+  base::TimePoint now() const { return now_; }
 
   // Tasks with equal times run in the order of scheduling.
-  void schedule(Duration delay, Task task);
+  void schedule(base::Duration delay, base::Task task);
 
   // Runs events until is_done returns true, and returns false if timeout passes first or a
   // violation is reported.
-  bool run_until(const std::function<bool()>& is_done, Duration timeout);
-  void run_for(Duration duration);
+  bool run_until(const std::function<bool()>& is_done, base::Duration timeout);
+  void run_for(base::Duration duration);
 
   uint64_t generate_random() { return random_engine_(); }
   // Returns an integer in [low, high].
@@ -35,7 +35,7 @@ class Simulator {
     return static_cast<double>(generate_random() >> 11) * 0x1p-53 < probability;
   }
   // Log-uniform, so that each order of magnitude is equally likely.
-  Duration draw_duration(Duration low, Duration high);
+  base::Duration draw_duration(base::Duration low, base::Duration high);
 
   // Records a broken promise. The first one ends the run.
   void report_violation(const std::string& description);
@@ -50,9 +50,9 @@ class Simulator {
 
  private:
   struct Event {
-    TimePoint time;
+    base::TimePoint time;
     uint64_t sequence;
-    Task task;
+    base::Task task;
 
     bool operator<(const Event& other) const {
       return std::tie(time, sequence) > std::tie(other.time, other.sequence);
@@ -60,7 +60,7 @@ class Simulator {
   };
 
   std::mt19937_64 random_engine_;
-  TimePoint now_{1000s};
+  base::TimePoint now_{1000s};
   std::vector<Event> event_heap_;
   uint64_t event_count_ = 0;
   uint64_t event_hash_ = 0;

@@ -27,7 +27,7 @@ class StoreRollbackTest : public testing::TestWithParam<int> {
     cluster.roll_back_store(backup);
   }
 
-  const JobState& get_state() const { return cluster.get_job_state(); }
+  const protocol::JobState& get_state() const { return cluster.get_job_state(); }
 
   void wait_for_commits(uint64_t unit_count) {
     const uint64_t end_count = get_state().get_committed_unit_count() + unit_count;

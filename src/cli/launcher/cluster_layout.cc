@@ -9,7 +9,7 @@
 #include "etcd/member_addresses.h"
 #include "net/tcp_transport.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 constexpr int kLayoutVersion = 1;
@@ -29,12 +29,13 @@ std::string format_server_address(const ClusterLayout& layout, uint32_t index) {
 // A listener on all interfaces is the only likely conflict, so the first machine stands for all.
 Status check_ports_free(const ClusterLayout& layout) {
   const std::string coordinator = get_coordinator_addresses(layout).front();
-  for (const std::string& address : {coordinator, format_server_address(layout, 0),
-                                     derive_address(coordinator, MemberPort::kEtcdClient),
-                                     derive_address(coordinator, MemberPort::kEtcdPeer),
-                                     derive_address(coordinator, MemberPort::kMembership)}) {
-    EventLoop loop;
-    ASSIGN_OR_RETURN(const auto transport, TcpTransport::create(loop, ""));
+  for (const std::string& address :
+       {coordinator, format_server_address(layout, 0),
+        etcd::derive_address(coordinator, etcd::MemberPort::kEtcdClient),
+        etcd::derive_address(coordinator, etcd::MemberPort::kEtcdPeer),
+        etcd::derive_address(coordinator, etcd::MemberPort::kMembership)}) {
+    net::EventLoop loop;
+    ASSIGN_OR_RETURN(const auto transport, net::TcpTransport::create(loop, ""));
     RETURN_IF_ERROR(transport->listen(address).status());
   }
   return {};
@@ -50,7 +51,7 @@ class NodeDescriber {
 
   NodeDescription describe_coordinator(uint32_t index) const {
     NodeDescription node = describe_node("coordinator", index, index);
-    node.environment.merge(Environment(options_.coordinator_environment));
+    node.environment.merge(base::Environment(options_.coordinator_environment));
     node.data_directory = make_data_directory("coordinator", index);
     node.etcd_data_directory = make_data_directory("etcd", index);
     node.command.insert(node.command.end(),
@@ -136,11 +137,11 @@ Status write_layout(const std::string& path, const ClusterLayout& layout) {
                                    {"base_port", layout.base_port},
                                    {"coordinator_count", layout.coordinator_count},
                                    {"server_count", layout.server_count}};
-  return get_posix_file_system().write_file_atomically(path, document.dump(2) + "\n");
+  return base::get_posix_file_system().write_file_atomically(path, document.dump(2) + "\n");
 }
 
 Result<ClusterLayout> read_layout(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string text, get_posix_file_system().read_file(path));
+  ASSIGN_OR_RETURN(const std::string text, base::get_posix_file_system().read_file(path));
   try {
     const auto document = nlohmann::json::parse(text);
     if (document.at("version") != kLayoutVersion) {
@@ -190,4 +191,4 @@ Result<std::vector<NodeDescription>> describe_nodes(const LaunchOptions& options
   return nodes;
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

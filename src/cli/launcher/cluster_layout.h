@@ -6,7 +6,7 @@
 
 #include "base/child_process.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // The part of a local cluster that a resumed job must keep. Every machine and worker has its own
 // loopback address, so that ports never collide and a firewall can cut off one process.
@@ -33,7 +33,7 @@ struct LaunchOptions {
   int restart_delay_ms = 3000;  // Negative for no restarts.
   int checkpoint_interval_ms = 0;
   bool uses_tls = false;
-  Environment coordinator_environment;
+  base::Environment coordinator_environment;
 };
 
 // Holds everything that is deleted when the job has ended.
@@ -50,10 +50,10 @@ struct NodeDescription {
   std::string etcd_data_directory;
   std::string log_path;
   std::vector<std::string> command;
-  Environment environment;  // Overrides inherited variables; an empty value removes one.
+  base::Environment environment;  // Overrides inherited variables; an empty value removes one.
 };
 
 // Returns the coordinators, servers and workers, in that order.
 Result<std::vector<NodeDescription>> describe_nodes(const LaunchOptions& options);
 
-}  // namespace spotps
+}  // namespace spotps::cli

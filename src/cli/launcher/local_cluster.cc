@@ -14,7 +14,7 @@
 #include <fstream>
 #include <sstream>
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 constexpr int kFailureDelayMs = 500;
@@ -62,7 +62,7 @@ void kill_descendants() {
 }  // namespace
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(
-    const LaunchOptions& options, std::optional<DirectoryLock>& caller_lock) {
+    const LaunchOptions& options, std::optional<base::DirectoryLock>& caller_lock) {
   ASSIGN_OR_RETURN(auto nodes, describe_nodes(options));
   std::unique_ptr<LocalCluster> cluster(new LocalCluster());
   void* shared_memory = ::mmap(nullptr, sizeof(JobProgress), PROT_READ | PROT_WRITE,
@@ -123,8 +123,8 @@ void LocalCluster::monitor_supervisor(int signal_descriptor) {
   int wait_status = 0;
   ::waitpid(supervisor_pid_, &wait_status, 0);
   if (wait_status != 0)
-    stop_reason_ = "the supervisor process " + describe_wait_status(wait_status);
+    stop_reason_ = "the supervisor process " + base::describe_wait_status(wait_status);
   if (is_interrupted) stop_reason_ = "interrupted; the same command resumes the job";
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -10,7 +10,7 @@
 #include "base/directory_lock.h"
 #include "cli/launcher/node_supervisor.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // The processes of a local cluster. They descend from one supervisor process, which kills them all
 // when this object is destroyed or this process ends, even by SIGKILL.
@@ -18,8 +18,8 @@ class LocalCluster {
  public:
   // Requires a single-threaded process, in which it blocks SIGINT and SIGTERM. The supervisor
   // releases its copy of caller_lock, and keeps every other lock until the last node is dead.
-  static Result<std::unique_ptr<LocalCluster>> start(const LaunchOptions& options,
-                                                     std::optional<DirectoryLock>& caller_lock);
+  static Result<std::unique_ptr<LocalCluster>> start(
+      const LaunchOptions& options, std::optional<base::DirectoryLock>& caller_lock);
   ~LocalCluster();
 
   JobProgress& get_progress() { return *progress_; }
@@ -43,4 +43,4 @@ class LocalCluster {
   std::thread monitor_thread_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::cli

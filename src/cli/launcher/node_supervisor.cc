@@ -16,7 +16,7 @@
 #include "base/file_system.h"
 #include "etcd/member_options.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 using namespace std::chrono_literals;
@@ -26,12 +26,12 @@ constexpr int kPollIntervalMs = 10;
 // After this many consecutive failures a node is not restarted.
 constexpr int kMaxFailureCount = 3;
 constexpr int kMaxWorkerFailureCount = 5;
-constexpr Duration kHealthyUptime = 60s;
-constexpr Duration kMinFailureRestartDelay = 200ms;
+constexpr base::Duration kHealthyUptime = 60s;
+constexpr base::Duration kMinFailureRestartDelay = 200ms;
 // A user's worker may have work to do after its last unit.
-constexpr Duration kCustomWorkerExitTimeout = 10s;
+constexpr base::Duration kCustomWorkerExitTimeout = 10s;
 // Nodes also exit because the job has failed, which `train` learns a little later.
-constexpr Duration kWarningDelay = 1s;
+constexpr base::Duration kWarningDelay = 1s;
 
 struct Node : NodeDescription {
   pid_t pid = 0;  // Of the latest process, which may have ended.
@@ -39,9 +39,9 @@ struct Node : NodeDescription {
   bool is_running = false;
   bool is_paused = false;
   bool is_abandoned = false;
-  TimePoint start_time;
+  base::TimePoint start_time;
   uint64_t start_unit_count = 0;
-  std::optional<TimePoint> restart_time;
+  std::optional<base::TimePoint> restart_time;
   int failure_count = 0;
 
   bool is_worker() const { return role == "worker"; }
@@ -63,7 +63,7 @@ class NodeSupervisor {
 
   Status run(int control_socket) {
     RETURN_IF_ERROR(
-        get_posix_file_system().create_directories(options_.output_directory + "/logs"));
+        base::get_posix_file_system().create_directories(options_.output_directory + "/logs"));
     for (Node& node : nodes_) RETURN_IF_ERROR(start_node(node));
     pollfd control{.fd = control_socket, .events = POLLIN};
     do {
@@ -86,7 +86,7 @@ class NodeSupervisor {
   }
 
   // Logs the warnings that were queued by end_time.
-  void log_warnings(TimePoint end_time) {
+  void log_warnings(base::TimePoint end_time) {
     for (; !warnings_.empty() && warnings_.front().first <= end_time; warnings_.pop_front()) {
       if (!progress_.has_failed) spdlog::warn("{}", warnings_.front().second);
     }
@@ -98,15 +98,16 @@ class NodeSupervisor {
   }
 
   Status start_node(Node& node) {
-    Environment environment = inherited_environment_;
+    base::Environment environment = inherited_environment_;
     for (const auto& [name, value] : node.environment) {
       environment[name] = value;
       if (value.empty()) environment.erase(name);
     }
     if (!node.etcd_data_directory.empty()) {
-      RETURN_IF_ERROR(get_posix_file_system().remove_path(node.data_directory + kEtcdPidFile));
+      RETURN_IF_ERROR(
+          base::get_posix_file_system().remove_path(node.data_directory + etcd::kEtcdPidFile));
     }
-    ASSIGN_OR_RETURN(node.pid, spawn_process(node.command, environment, node.log_path));
+    ASSIGN_OR_RETURN(node.pid, base::spawn_process(node.command, environment, node.log_path));
     node.is_running = true;
     node.is_paused = false;
     node.restart_time.reset();
@@ -118,7 +119,7 @@ class NodeSupervisor {
 
   void read_etcd_pid(Node& node) {
     pid_t pid = 0;
-    if (node.is_running && std::ifstream(node.data_directory + kEtcdPidFile) >> pid &&
+    if (node.is_running && std::ifstream(node.data_directory + etcd::kEtcdPidFile) >> pid &&
         pid != node.etcd_pid) {
       node.etcd_pid = pid;
       has_new_process_ = true;
@@ -143,7 +144,7 @@ class NodeSupervisor {
   // A worker exits with status 0 after a revocation warning, and a user's worker may exit for any
   // reason, so a worker's exit is a failure only if the job made no progress during its life.
   bool is_failure(const Node& node, int wait_status) const {
-    if (is_killed_externally(wait_status)) return false;
+    if (base::is_killed_externally(wait_status)) return false;
     if (!node.is_worker()) return wait_status != 0;
     if (progress_.is_sealed || progress_.committed_unit_count != node.start_unit_count)
       return false;
@@ -152,16 +153,16 @@ class NodeSupervisor {
 
   Status handle_exit(Node& node, int wait_status) {
     const std::string description =
-        fmt::format("{} {} {}", node.role, node.index, describe_wait_status(wait_status));
+        fmt::format("{} {} {}", node.role, node.index, base::describe_wait_status(wait_status));
     const bool has_failed = is_failure(node, wait_status);
-    const bool is_expected = wait_status == 0 || is_killed_externally(wait_status);
+    const bool is_expected = wait_status == 0 || base::is_killed_externally(wait_status);
     spdlog::debug("{}", description);
     if (!is_expected) queue_warning(fmt::format("{}; see {}", description, node.log_path));
     if (!has_failed ||
         (!node.is_worker() && steady_clock::now() - node.start_time > kHealthyUptime)) {
       node.failure_count = 0;
     }
-    Duration delay = std::chrono::milliseconds(options_.restart_delay_ms);
+    base::Duration delay = std::chrono::milliseconds(options_.restart_delay_ms);
     if (has_failed) {
       const int max_count = node.is_worker() ? kMaxWorkerFailureCount : kMaxFailureCount;
       if (++node.failure_count == max_count || delay < 0s || is_command_unusable(wait_status)) {
@@ -186,11 +187,11 @@ class NodeSupervisor {
       return {};
     }
     return make_error(ErrorCode::kAborted, "{}, and the job cannot continue without it; {}",
-                      description, read_log_tail(node.log_path));
+                      description, base::read_log_tail(node.log_path));
   }
 
   void wait_for_workers() {
-    const TimePoint deadline = steady_clock::now() + kCustomWorkerExitTimeout;
+    const base::TimePoint deadline = steady_clock::now() + kCustomWorkerExitTimeout;
     const auto is_finishing = [](const Node& node) {
       return node.is_worker() && node.is_running && !node.is_paused;
     };
@@ -210,7 +211,7 @@ class NodeSupervisor {
         etcd_entry.update({{"role", "etcd"},
                            {"pid", node.etcd_pid},
                            {"data_directory", node.etcd_data_directory},
-                           {"log", node.data_directory + kEtcdLogFile}});
+                           {"log", node.data_directory + etcd::kEtcdLogFile}});
       }
       if (!node.is_worker()) entry["data_directory"] = node.data_directory;
       entry["log"] = node.log_path;
@@ -233,15 +234,15 @@ class NodeSupervisor {
     file << cluster.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
     file.close();
     if (!file) return make_errno_error("write", path + ".tmp");
-    return get_posix_file_system().rename_path(path + ".tmp", path);
+    return base::get_posix_file_system().rename_path(path + ".tmp", path);
   }
 
   const LaunchOptions& options_;
   const JobProgress& progress_;
-  const Environment inherited_environment_ = read_environment();
+  const base::Environment inherited_environment_ = base::read_environment();
   const pid_t train_pid_ = ::getppid();
   std::vector<Node> nodes_;
-  std::deque<std::pair<TimePoint, std::string>> warnings_;
+  std::deque<std::pair<base::TimePoint, std::string>> warnings_;
   bool has_new_process_ = false;
 };
 
@@ -252,4 +253,4 @@ Status supervise_nodes(const LaunchOptions& options, std::vector<NodeDescription
   return NodeSupervisor(options, std::move(descriptions), progress).run(control_socket);
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

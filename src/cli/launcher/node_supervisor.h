@@ -6,7 +6,7 @@
 
 #include "cli/launcher/cluster_layout.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // What `train` knows about the job, in memory that it shares with the supervisor process.
 struct JobProgress {
@@ -22,4 +22,4 @@ struct JobProgress {
 Status supervise_nodes(const LaunchOptions& options, std::vector<NodeDescription> descriptions,
                        const JobProgress& progress, int control_socket);
 
-}  // namespace spotps
+}  // namespace spotps::cli

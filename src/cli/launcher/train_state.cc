@@ -7,13 +7,13 @@
 
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::cli {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kOutputLockTimeout = 500ms;
-constexpr Duration kNodeExitTimeout = 60s;
+constexpr base::Duration kOutputLockTimeout = 500ms;
+constexpr base::Duration kNodeExitTimeout = 60s;
 // Below the state directory. The job exists once kLayoutFile does.
 constexpr const char* kLayoutFile = "/layout.json";
 constexpr const char* kSpecFile = "/job.pb";
@@ -29,10 +29,10 @@ class DirectoryRollback {
  public:
   explicit DirectoryRollback(std::string directory)
       : directory_(std::move(directory)),
-        initial_names_(get_posix_file_system().list_directory(directory_)) {}
+        initial_names_(base::get_posix_file_system().list_directory(directory_)) {}
 
   ~DirectoryRollback() {
-    FileSystem& file_system = get_posix_file_system();
+    base::FileSystem& file_system = base::get_posix_file_system();
     const auto names = file_system.list_directory(directory_);
     if (is_dismissed_ || !names.ok()) return;
     if (initial_names_.status().code() == ErrorCode::kNotFound) {
@@ -55,7 +55,7 @@ class DirectoryRollback {
 
 // The state directory is deleted at the end of the job, so it must not hold a user's files.
 Status check_is_unused(const std::string& state_directory) {
-  ASSIGN_OR_RETURN(const auto names, get_posix_file_system().list_directory(state_directory));
+  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(state_directory));
   for (const std::string& name : names) {
     const std::string path = "/" + name;
     if (path == kScratchDirectory || path.starts_with(kSpecFile) || path.starts_with(kLayoutFile)) {
@@ -79,16 +79,17 @@ Status check_same_cluster(const ClusterLayout& layout, uint32_t coordinator_coun
 }
 
 Status check_same_job(const std::string& spec_path, const pb::JobSpec& requested_spec) {
-  ASSIGN_OR_RETURN(const std::string bytes, get_posix_file_system().read_file(spec_path));
+  ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(spec_path));
   pb::JobSpec stored_spec;
   if (!stored_spec.ParseFromString(bytes)) {
     return make_error(ErrorCode::kDataLoss, "cannot parse {}", spec_path);
   }
-  return check_same_settings(stored_spec, requested_spec);
+  return submit::check_same_settings(stored_spec, requested_spec);
 }
 
-Status plan_or_resume_job(const JobOptions& job_options, const RunOptions& run_options,
-                          uint32_t coordinator_count, TrainState& state) {
+Status plan_or_resume_job(const submit::JobOptions& job_options,
+                          const submit::RunOptions& run_options, uint32_t coordinator_count,
+                          TrainState& state) {
   const std::string directory = get_state_directory(run_options.output_directory);
   const bool is_resumed = is_present(directory + kLayoutFile);
   state.is_resumable = is_resumed;
@@ -100,37 +101,39 @@ Status plan_or_resume_job(const JobOptions& job_options, const RunOptions& run_o
     ASSIGN_OR_RETURN(state.layout, allocate_layout(coordinator_count, job_options.server_count));
   }
   DirectoryRollback rollback(directory + kScratchDirectory);
-  ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job_options, directory + kScratchDirectory));
-  ASSIGN_OR_RETURN(state.spec, prepare_job(run_options, std::move(spec)));
+  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job_options, directory + kScratchDirectory));
+  ASSIGN_OR_RETURN(state.spec, submit::prepare_job(run_options, std::move(spec)));
   if (is_resumed) {
     RETURN_IF_ERROR(check_same_job(directory + kSpecFile, state.spec));
   } else {
-    RETURN_IF_ERROR(get_posix_file_system().write_file_atomically(directory + kSpecFile,
-                                                                  state.spec.SerializeAsString()));
+    RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(
+        directory + kSpecFile, state.spec.SerializeAsString()));
     RETURN_IF_ERROR(write_layout(directory + kLayoutFile, state.layout));
   }
   rollback.dismiss();
   return {};
 }
 
-Status lock_directory(const std::string& directory, Duration timeout,
-                      std::optional<DirectoryLock>& lock) {
-  RETURN_IF_ERROR(get_posix_file_system().create_directories(directory));
-  ASSIGN_OR_RETURN(DirectoryLock acquired_lock, DirectoryLock::acquire(directory, timeout));
+Status lock_directory(const std::string& directory, base::Duration timeout,
+                      std::optional<base::DirectoryLock>& lock) {
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(directory));
+  ASSIGN_OR_RETURN(base::DirectoryLock acquired_lock,
+                   base::DirectoryLock::acquire(directory, timeout));
   lock.emplace(std::move(acquired_lock));
   return {};
 }
 
 }  // namespace
 
-Result<TrainState> open_train_state(const JobOptions& job_options, const RunOptions& run_options,
+Result<TrainState> open_train_state(const submit::JobOptions& job_options,
+                                    const submit::RunOptions& run_options,
                                     uint32_t coordinator_count) {
   const std::string& output_directory = run_options.output_directory;
   const std::string state_directory = get_state_directory(output_directory);
   const bool had_output_directory = is_present(output_directory);
   TrainState state;
   RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, state.output_lock));
-  if (has_exported_model(output_directory)) {
+  if (submit::has_exported_model(output_directory)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} already holds a finished model; choose another --output",
                       output_directory);
@@ -148,8 +151,8 @@ Result<TrainState> open_train_state(const JobOptions& job_options, const RunOpti
 Status remove_train_state(const std::string& output_directory) {
   // After a crash in between, the rest must not be taken for a job to resume.
   const std::string directory = get_state_directory(output_directory);
-  RETURN_IF_ERROR(get_posix_file_system().remove_path(directory + kLayoutFile));
-  return get_posix_file_system().remove_path(directory);
+  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory + kLayoutFile));
+  return base::get_posix_file_system().remove_path(directory);
 }
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -8,12 +8,12 @@
 #include "submit/planning/plan_job.h"
 #include "submit/run_job.h"
 
-namespace spotps {
+namespace spotps::cli {
 
 // A job that `train` may start or resume in its output directory.
 struct TrainState {
-  std::optional<DirectoryLock> output_lock;  // Excludes another `train`.
-  std::optional<DirectoryLock> state_lock;   // Excludes the nodes of an earlier `train`.
+  std::optional<base::DirectoryLock> output_lock;  // Excludes another `train`.
+  std::optional<base::DirectoryLock> state_lock;   // Excludes the nodes of an earlier `train`.
   ClusterLayout layout;
   pb::JobSpec spec;
   bool is_resumable = false;  // The job may have been submitted, and has not ended.
@@ -21,10 +21,11 @@ struct TrainState {
 
 // Locks run_options.output_directory, plans the job, and records it or checks that it matches the
 // unfinished job there. After an error the directory is as it was.
-Result<TrainState> open_train_state(const JobOptions& job_options, const RunOptions& run_options,
+Result<TrainState> open_train_state(const submit::JobOptions& job_options,
+                                    const submit::RunOptions& run_options,
                                     uint32_t coordinator_count);
 
 // Deletes the nodes' data and the record of the job.
 Status remove_train_state(const std::string& output_directory);
 
-}  // namespace spotps
+}  // namespace spotps::cli

@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::client {
 
 using InterruptCheck = std::function<Status()>;
 
@@ -55,4 +55,4 @@ class Completion {
   std::optional<T> value_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

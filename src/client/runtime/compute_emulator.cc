@@ -5,24 +5,24 @@
 #include <random>
 #include <utility>
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // The next unit starts this long before the running computation ends, to hide its pull.
-constexpr Duration kPrefetchTime = std::chrono::milliseconds(100);
-constexpr Duration kHangPollInterval = std::chrono::milliseconds(100);
+constexpr base::Duration kPrefetchTime = std::chrono::milliseconds(100);
+constexpr base::Duration kHangPollInterval = std::chrono::milliseconds(100);
 constexpr double kMinSpeed = 1e-6;
 
 }  // namespace
 
-double compute_unit_time_factor(UnitId unit, double sigma) {
+double compute_unit_time_factor(protocol::UnitId unit, double sigma) {
   if (!(sigma > 0)) return 1;
-  std::mt19937_64 generator(mix64(unit.partition) + unit.clock);
+  std::mt19937_64 generator(base::mix64(unit.partition) + unit.clock);
   return std::lognormal_distribution(-sigma * sigma / 2, sigma)(generator);
 }
 
-ComputeEmulator::ComputeEmulator(Executor& executor, Duration compute_time, std::string speed_path,
-                                 std::function<void()> on_capacity)
+ComputeEmulator::ComputeEmulator(base::Executor& executor, base::Duration compute_time,
+                                 std::string speed_path, std::function<void()> on_capacity)
     : executor_(executor),
       compute_time_(compute_time),
       speed_path_(std::move(speed_path)),
@@ -51,9 +51,9 @@ void ComputeEmulator::run_computation() {
   if (speed < kMinSpeed) {
     return executor_.post_after(kHangPollInterval, [this] { run_computation(); });
   }
-  const Duration duration =
-      scale_duration(compute_time_, queue_.front().computation.time_factor / speed);
-  executor_.post_after(std::max(duration - kPrefetchTime, Duration(0)), [this] {
+  const base::Duration duration =
+      base::scale_duration(compute_time_, queue_.front().computation.time_factor / speed);
+  executor_.post_after(std::max(duration - kPrefetchTime, base::Duration(0)), [this] {
     is_ending_ = true;
     on_capacity_();
   });
@@ -62,7 +62,7 @@ void ComputeEmulator::run_computation() {
 
 void ComputeEmulator::finish_computation() {
   if (is_stopped_) return;
-  Task on_finished = std::move(queue_.front().computation.on_finished);
+  base::Task on_finished = std::move(queue_.front().computation.on_finished);
   queue_.pop_front();
   on_finished();
   if (queue_.empty()) return on_capacity_();
@@ -74,4 +74,4 @@ double ComputeEmulator::read_speed() const {
   return !speed_path_.empty() && std::ifstream(speed_path_) >> speed ? speed : 1;
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,10 +7,10 @@
 #include "base/executor.h"
 #include "protocol/identifiers.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Returns a log-normal factor with mean 1 that depends only on unit and sigma; 1 if sigma is 0.
-double compute_unit_time_factor(UnitId unit, double sigma);
+double compute_unit_time_factor(protocol::UnitId unit, double sigma);
 
 // Stands in for a heavy model: holds each unit for the compute time, one unit at a time. Call it on
 // its executor.
@@ -18,15 +18,15 @@ class ComputeEmulator {
  public:
   struct Computation {
     // Called with the time that it waited for the computations before it.
-    std::function<void(Duration)> on_started;
-    Task on_finished;
+    std::function<void(base::Duration)> on_started;
+    base::Task on_finished;
     double time_factor = 1;  // Multiplies the compute time.
   };
 
   // If the file at speed_path exists, it holds a factor that divides compute_time, and is read
   // before each computation. At a factor of 0 the computation hangs until the factor changes.
   // on_capacity is called when has_capacity becomes true.
-  ComputeEmulator(Executor& executor, Duration compute_time, std::string speed_path,
+  ComputeEmulator(base::Executor& executor, base::Duration compute_time, std::string speed_path,
                   std::function<void()> on_capacity);
 
   // Returns whether the last computation is about to end, so that the next unit should pull now.
@@ -45,11 +45,11 @@ class ComputeEmulator {
 
   struct QueueEntry {
     Computation computation;
-    TimePoint enqueue_time;
+    base::TimePoint enqueue_time;
   };
 
-  Executor& executor_;
-  const Duration compute_time_;
+  base::Executor& executor_;
+  const base::Duration compute_time_;
   const std::string speed_path_;
   const std::function<void()> on_capacity_;
   std::deque<QueueEntry> queue_;  // The front one is running.
@@ -57,4 +57,4 @@ class ComputeEmulator {
   bool is_stopped_ = false;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -11,7 +11,7 @@
 #include <csignal>
 #include <mutex>
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 // A signal disposition belongs to the process, so this state does too.
@@ -67,7 +67,7 @@ Result<int> install_handler() {
 
 class DescriptorWatcher final : public SigtermWatcher {
  public:
-  DescriptorWatcher(EventLoop& loop, int descriptor, std::function<void()> handler)
+  DescriptorWatcher(net::EventLoop& loop, int descriptor, std::function<void()> handler)
       : descriptor_(loop.get_io_context(), descriptor) {
     descriptor_.async_wait(asio::posix::stream_descriptor::wait_read,
                            [handler = std::move(handler)](const std::error_code& error) {
@@ -88,10 +88,10 @@ class DescriptorWatcher final : public SigtermWatcher {
 
 }  // namespace
 
-Result<std::unique_ptr<SigtermWatcher>> SigtermWatcher::create(EventLoop& loop,
+Result<std::unique_ptr<SigtermWatcher>> SigtermWatcher::create(net::EventLoop& loop,
                                                                std::function<void()> handler) {
   ASSIGN_OR_RETURN(const int descriptor, install_handler());
   return std::make_unique<DescriptorWatcher>(loop, descriptor, std::move(handler));
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

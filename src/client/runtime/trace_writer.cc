@@ -7,7 +7,7 @@
 
 #include "base/file_system.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 std::string_view get_event_name(AttemptEvent event) {
@@ -41,7 +41,7 @@ std::string_view get_event_name(AttemptEvent event) {
 }  // namespace
 
 Result<TraceWriter> TraceWriter::open(const std::string& directory, std::string worker_name) {
-  RETURN_IF_ERROR(get_posix_file_system().create_directories(directory));
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(directory));
   std::ranges::replace(worker_name, '/', '_');
   const std::string path = fmt::format("{}/{}.{}.tsv", directory, worker_name, getpid());
   std::FILE* file = std::fopen(path.c_str(), "ae");
@@ -60,11 +60,11 @@ void TraceWriter::write_event(std::string_view event, const Grant& grant) const 
   if (!file_) return;
   const std::string line =
       fmt::format("{:.6f}\t{:.6f}\t{}\t{}\t{}\t{}\n",
-                  to_seconds(std::chrono::steady_clock::now().time_since_epoch()),
-                  to_seconds(std::chrono::system_clock::now().time_since_epoch()), event,
+                  base::to_seconds(std::chrono::steady_clock::now().time_since_epoch()),
+                  base::to_seconds(std::chrono::system_clock::now().time_since_epoch()), event,
                   grant.attempt_id, grant.unit.partition, grant.unit.clock);
   // A diagnostic that cannot be written must not stop training.
   std::fwrite(line.data(), 1, line.size(), file_.get());
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

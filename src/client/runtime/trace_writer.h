@@ -7,7 +7,7 @@
 
 #include "client/worker_session.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // Appends one line for each event to a file, unbuffered so that it survives SIGKILL. The columns
 // are tab-separated: CLOCK_MONOTONIC seconds, Unix seconds, event, attempt_id, partition, clock.
@@ -26,4 +26,4 @@ class TraceWriter {
   std::shared_ptr<std::FILE> file_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

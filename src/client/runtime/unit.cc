@@ -8,18 +8,18 @@
 namespace spotps {
 namespace {
 
-Status check_open(const internal::UnitState& state) {
+Status check_open(const client::UnitState& state) {
   if (!state.has_ended) return {};
-  const UnitId unit = state.attempt->grant.unit;
+  const protocol::UnitId unit = state.attempt->grant.unit;
   return make_error(ErrorCode::kFailedPrecondition,
                     "the unit of partition {} and clock {} is already pushed, failed or released",
                     unit.partition, unit.clock);
 }
 
 template <typename Value>
-Status wait_for_values(const internal::PullState& state, std::span<Value> values) {
+Status wait_for_values(const client::PullState& state, std::span<Value> values) {
   RETURN_IF_ERROR(state.completion->wait(state.runtime->get_interrupt_check()));
-  const Result<PulledValues>& pulled = state.completion->get_value();
+  const Result<client::PulledValues>& pulled = state.completion->get_value();
   RETURN_IF_ERROR(pulled.status());
   return state.plan.decode_values(*pulled, values);
 }
@@ -52,7 +52,7 @@ Result<PushOutcome> PendingPush::wait() const {
   return state_->completion->get_value();
 }
 
-Unit::Unit(std::unique_ptr<internal::UnitState> state) : state_(std::move(state)) {}
+Unit::Unit(std::unique_ptr<client::UnitState> state) : state_(std::move(state)) {}
 Unit::Unit(Unit&& other) noexcept = default;
 Unit& Unit::operator=(Unit&& other) noexcept = default;
 Unit::~Unit() = default;
@@ -73,10 +73,11 @@ Status Unit::pull(TableId table, std::span<const uint64_t> keys, std::span<int64
 
 Result<PendingPull> Unit::start_pull(TableId table, std::span<const uint64_t> keys) {
   RETURN_IF_ERROR(check_open(*state_));
-  ASSIGN_OR_RETURN(PullPlan plan, PullPlan::create(state_->runtime->get_layout(), table, keys));
+  ASSIGN_OR_RETURN(client::PullPlan plan,
+                   client::PullPlan::create(state_->runtime->get_layout(), table, keys));
   auto completion = state_->runtime->start_pull(get_attempt_id(), plan.encode_reads());
-  return PendingPull(std::make_shared<internal::PullState>(
-      internal::PullState{state_->runtime, std::move(plan), std::move(completion)}));
+  return PendingPull(std::make_shared<client::PullState>(
+      client::PullState{state_->runtime, std::move(plan), std::move(completion)}));
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<const float> values) {
@@ -124,14 +125,15 @@ Result<PushOutcome> Unit::push() {
 
 Result<PendingPush> Unit::start_push() {
   RETURN_IF_ERROR(check_open(*state_));
-  UpdateBatch updates = std::exchange(state_->updates, UpdateBatch(state_->runtime->get_layout()));
-  Result<std::vector<Buffer>> slices = std::move(updates).encode_slices();
+  client::UpdateBatch updates =
+      std::exchange(state_->updates, client::UpdateBatch(state_->runtime->get_layout()));
+  Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices();
   if (!slices.ok()) {
     fail(slices.status().message());
     return slices.status();
   }
   state_->has_ended = true;
-  return PendingPush(std::make_shared<internal::PushState>(internal::PushState{
+  return PendingPush(std::make_shared<client::PushState>(client::PushState{
       state_->runtime,
       state_->runtime->start_push(get_attempt_id(), *std::move(slices), state_->metrics)}));
 }

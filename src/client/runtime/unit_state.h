@@ -6,7 +6,7 @@
 #include "client/runtime/worker_runtime.h"
 #include "client/update_batch.h"
 
-namespace spotps::internal {
+namespace spotps::client {
 
 struct PullState {
   std::shared_ptr<WorkerRuntime> runtime;
@@ -36,4 +36,4 @@ struct UnitState {
   bool has_ended = false;
 };
 
-}  // namespace spotps::internal
+}  // namespace spotps::client

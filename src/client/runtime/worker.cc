@@ -7,11 +7,11 @@
 namespace spotps {
 
 Result<Worker> Worker::connect(WorkerOptions options) {
-  ASSIGN_OR_RETURN(auto runtime, internal::WorkerRuntime::connect(std::move(options)));
+  ASSIGN_OR_RETURN(auto runtime, client::WorkerRuntime::connect(std::move(options)));
   return Worker(std::move(runtime));
 }
 
-Worker::Worker(std::shared_ptr<internal::WorkerRuntime> runtime) : runtime_(std::move(runtime)) {}
+Worker::Worker(std::shared_ptr<client::WorkerRuntime> runtime) : runtime_(std::move(runtime)) {}
 
 Worker::Worker(Worker&& other) noexcept = default;
 
@@ -45,9 +45,9 @@ void Worker::drain() { runtime_->drain(); }
 Status Worker::finish() { return runtime_->finish(); }
 
 std::optional<Unit> Worker::take_unit(bool is_blocking) {
-  std::shared_ptr<internal::OpenAttempt> attempt = runtime_->take_attempt(is_blocking);
+  std::shared_ptr<client::OpenAttempt> attempt = runtime_->take_attempt(is_blocking);
   if (!attempt) return std::nullopt;
-  return Unit(std::make_unique<internal::UnitState>(runtime_, std::move(attempt)));
+  return Unit(std::make_unique<client::UnitState>(runtime_, std::move(attempt)));
 }
 
 }  // namespace spotps

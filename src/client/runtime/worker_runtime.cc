@@ -14,7 +14,7 @@
 #include "client/spot_notice/notice_poller.h"
 #include "net/address.h"
 
-namespace spotps::internal {
+namespace spotps::client {
 namespace {
 
 std::string make_default_name() {
@@ -23,13 +23,13 @@ std::string make_default_name() {
   return fmt::format("{}:{}", host_name.data(), getpid());
 }
 
-Duration read_clock(clockid_t clock) {
+base::Duration read_clock(clockid_t clock) {
   timespec time = {};
   clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-Duration get_cpu_time_of_other_threads() {
+base::Duration get_cpu_time_of_other_threads() {
   return read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID);
 }
 
@@ -42,7 +42,7 @@ void apply_defaults(WorkerOptions& options) {
         std::pair(&options.spot_notice, "SPOTPS_SPOT_NOTICE"),
         std::pair(&options.spot_notice_address, "SPOTPS_SPOT_NOTICE_ADDRESS"),
         std::pair(&options.name, "SPOTPS_WORKER_NAME")}) {
-    if (value->empty()) *value = get_environment_value({variable_name});
+    if (value->empty()) *value = base::get_environment_value({variable_name});
   }
   if (options.name.empty()) options.name = make_default_name();
 }
@@ -62,7 +62,7 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
                                        .is_loader = options.is_loader,
                                        .pipeline_depth = is_emulated ? 1 : options.pipeline_depth,
                                        .coordinator_timeout = options.coordinator_timeout};
-  ASSIGN_OR_RETURN(session_options.coordinators, parse_address_list(options.coordinators));
+  ASSIGN_OR_RETURN(session_options.coordinators, net::parse_address_list(options.coordinators));
   return session_options;
 }
 
@@ -107,7 +107,7 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
   return nullptr;
 }
 
-std::shared_ptr<PullCompletion> WorkerRuntime::start_pull(AttemptId attempt_id,
+std::shared_ptr<PullCompletion> WorkerRuntime::start_pull(protocol::AttemptId attempt_id,
                                                           std::vector<ShardRead> reads) {
   auto completion = std::make_shared<PullCompletion>();
   loop_.post([this, attempt_id, reads = std::move(reads), completion]() mutable {
@@ -117,8 +117,8 @@ std::shared_ptr<PullCompletion> WorkerRuntime::start_pull(AttemptId attempt_id,
   return completion;
 }
 
-std::shared_ptr<PushCompletion> WorkerRuntime::start_push(AttemptId attempt_id,
-                                                          std::vector<Buffer> slices,
+std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId attempt_id,
+                                                          std::vector<base::Buffer> slices,
                                                           const UnitMetrics& metrics) {
   auto completion = std::make_shared<PushCompletion>();
   auto push = [this, attempt_id, slices = std::move(slices), metrics, completion]() mutable {
@@ -137,21 +137,22 @@ std::shared_ptr<PushCompletion> WorkerRuntime::start_push(AttemptId attempt_id,
   return completion;
 }
 
-void WorkerRuntime::fail_attempt(AttemptId attempt_id, std::string reason, bool is_permanent) {
+void WorkerRuntime::fail_attempt(protocol::AttemptId attempt_id, std::string reason,
+                                 bool is_permanent) {
   loop_.post([this, attempt_id, reason = std::move(reason), is_permanent]() mutable {
     open_attempts_.erase(attempt_id);
     session_->fail_attempt(attempt_id, std::move(reason), is_permanent);
   });
 }
 
-void WorkerRuntime::release_attempt(AttemptId attempt_id) {
+void WorkerRuntime::release_attempt(protocol::AttemptId attempt_id) {
   loop_.post([this, attempt_id] {
     open_attempts_.erase(attempt_id);
     session_->release_attempt(attempt_id);
   });
 }
 
-void WorkerRuntime::abandon_attempt(AttemptId attempt_id) {
+void WorkerRuntime::abandon_attempt(protocol::AttemptId attempt_id) {
   loop_.post([this, attempt_id] {
     const auto node = open_attempts_.extract(attempt_id);
     if (node.empty()) return;
@@ -188,9 +189,9 @@ void WorkerRuntime::stop() {
 
 Status WorkerRuntime::start_thread() {
   ASSIGN_OR_RETURN(WorkerSessionOptions session_options, make_session_options(options_));
-  ASSIGN_OR_RETURN(transport_, TcpTransport::create(loop_, options_.credentials_directory));
+  ASSIGN_OR_RETURN(transport_, net::TcpTransport::create(loop_, options_.credentials_directory));
   session_ = std::make_unique<WorkerSession>(std::move(session_options), loop_, *transport_);
-  const std::string trace_directory = get_environment_value({"SPOTPS_TRACE_DIRECTORY"});
+  const std::string trace_directory = base::get_environment_value({"SPOTPS_TRACE_DIRECTORY"});
   if (!trace_directory.empty()) {
     ASSIGN_OR_RETURN(trace_, TraceWriter::open(trace_directory, options_.name));
   }
@@ -217,12 +218,12 @@ Status WorkerRuntime::start_thread() {
 void WorkerRuntime::handle_joined() {
   const pb::JobSpec& spec = session_->get_spec();
   layout_ = std::make_unique<JobLayout>(spec);
-  const Duration compute_time =
+  const base::Duration compute_time =
       options_.compute_time.value_or(std::chrono::milliseconds(spec.compute_time_ms()));
-  if (compute_time > Duration(0) && !options_.is_loader) {
-    const std::string speed_directory = get_environment_value({"SPOTPS_SPEED_DIRECTORY"});
+  if (compute_time > base::Duration(0) && !options_.is_loader) {
+    const std::string speed_directory = base::get_environment_value({"SPOTPS_SPEED_DIRECTORY"});
     compute_time_sigma_ =
-        std::strtod(get_environment_value({"SPOTPS_COMPUTE_TIME_SIGMA"}).c_str(), nullptr);
+        std::strtod(base::get_environment_value({"SPOTPS_COMPUTE_TIME_SIGMA"}).c_str(), nullptr);
     emulator_ = std::make_unique<ComputeEmulator>(
         loop_, compute_time, speed_directory.empty() ? "" : speed_directory + "/" + options_.name,
         [this] { serve_waiters(); });
@@ -275,4 +276,4 @@ void WorkerRuntime::serve_waiters() {
   }
 }
 
-}  // namespace spotps::internal
+}  // namespace spotps::client

@@ -16,7 +16,7 @@
 #include "net/tcp_transport.h"
 #include "spotps/worker.h"
 
-namespace spotps::internal {
+namespace spotps::client {
 
 // An attempt that the caller holds.
 struct OpenAttempt {
@@ -45,14 +45,16 @@ class WorkerRuntime {
   // Returns nullptr if there is no attempt. An interrupted wait drains the worker.
   std::shared_ptr<OpenAttempt> take_attempt(bool is_blocking);
 
-  std::shared_ptr<PullCompletion> start_pull(AttemptId attempt_id, std::vector<ShardRead> reads);
-  std::shared_ptr<PushCompletion> start_push(AttemptId attempt_id, std::vector<Buffer> slices,
+  std::shared_ptr<PullCompletion> start_pull(protocol::AttemptId attempt_id,
+                                             std::vector<ShardRead> reads);
+  std::shared_ptr<PushCompletion> start_push(protocol::AttemptId attempt_id,
+                                             std::vector<base::Buffer> slices,
                                              const UnitMetrics& metrics);
-  void fail_attempt(AttemptId attempt_id, std::string reason, bool is_permanent);
-  void release_attempt(AttemptId attempt_id);
+  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, bool is_permanent);
+  void release_attempt(protocol::AttemptId attempt_id);
 
   // Ends an attempt whose Unit was destroyed without a push.
-  void abandon_attempt(AttemptId attempt_id);
+  void abandon_attempt(protocol::AttemptId attempt_id);
 
   void drain();
   Status finish();
@@ -74,8 +76,8 @@ class WorkerRuntime {
   void serve_waiters();
 
   WorkerOptions options_;
-  EventLoop loop_;
-  std::unique_ptr<TcpTransport> transport_;
+  net::EventLoop loop_;
+  std::unique_ptr<net::TcpTransport> transport_;
   std::unique_ptr<WorkerSession> session_;
   std::unique_ptr<SigtermWatcher> sigterm_watcher_;
   std::thread thread_;
@@ -88,10 +90,10 @@ class WorkerRuntime {
   TraceWriter trace_;
   std::unique_ptr<ComputeEmulator> emulator_;
   double compute_time_sigma_ = 0;
-  std::map<AttemptId, std::shared_ptr<OpenAttempt>> open_attempts_;
+  std::map<protocol::AttemptId, std::shared_ptr<OpenAttempt>> open_attempts_;
   std::deque<std::shared_ptr<AttemptCompletion>> waiters_;
   bool is_draining_ = false;
   Status interrupt_status_;
 };
 
-}  // namespace spotps::internal
+}  // namespace spotps::client

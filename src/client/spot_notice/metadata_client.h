@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::client {
 
 struct MetadataRequest {
   std::string method = "GET";
@@ -37,4 +37,4 @@ class MetadataClient {
   std::stop_token stop_token_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -8,7 +8,7 @@
 #include "client/spot_notice/notice_source.h"
 #include "net/address.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 constexpr int kMaxBackoffFactor = 8;
@@ -16,7 +16,7 @@ constexpr int kMaxBackoffFactor = 8;
 Result<std::string> make_base_url(std::string address) {
   while (address.ends_with('/')) address.pop_back();
   if (address.starts_with("http://") || address.starts_with("https://")) return address;
-  if (parse_address(address).ok() && address.find('/') == std::string::npos) {
+  if (net::parse_address(address).ok() && address.find('/') == std::string::npos) {
     return "http://" + address;
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -37,7 +37,7 @@ bool wait_for_notice(NoticeSource& source, const std::string& base_url,
       spdlog::warn("cannot read spot notices; retrying: {}", has_notice.status().message());
     }
     backoff_factor = has_notice.ok() ? 1 : std::min(2 * backoff_factor, kMaxBackoffFactor);
-    if (!sleep_unless_stopped(poll_interval * backoff_factor, stop_token)) return false;
+    if (!base::sleep_unless_stopped(poll_interval * backoff_factor, stop_token)) return false;
   }
 }
 
@@ -58,4 +58,4 @@ Result<std::jthread> start_notice_poller(const NoticePollerOptions& options,
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

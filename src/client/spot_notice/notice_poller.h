@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 
-namespace spotps {
+namespace spotps::client {
 
 struct NoticePollerOptions {
   std::string provider;  // "aws", "gcp" or "azure".
@@ -24,4 +24,4 @@ struct NoticePollerOptions {
 Result<std::jthread> start_notice_poller(const NoticePollerOptions& options,
                                          std::function<void()> on_notice);
 
-}  // namespace spotps
+}  // namespace spotps::client

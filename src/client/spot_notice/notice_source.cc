@@ -10,7 +10,7 @@
 
 #include "base/curl_library.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -175,7 +175,7 @@ class AzureSource final : public NoticeSource {
     if (type != "Terminate" && type != "Reboot" && type != "Redeploy") return false;
     const std::string not_before = get_string(event, "NotBefore");
     if (not_before.empty()) return get_string(event, "EventStatus") == "Started";
-    const std::time_t start_time = get_curl().getdate(not_before.c_str(), nullptr);
+    const std::time_t start_time = base::get_curl().getdate(not_before.c_str(), nullptr);
     return start_time >= 0 && start_time - std::time(nullptr) <= kDrainLeadSeconds;
   }
 
@@ -188,7 +188,7 @@ class AzureSource final : public NoticeSource {
 
 Result<std::unique_ptr<NoticeSource>> NoticeSource::create(
     std::string_view provider, std::chrono::milliseconds request_timeout) {
-  RETURN_IF_ERROR(load_curl());
+  RETURN_IF_ERROR(base::load_curl());
   if (provider == "aws") return std::make_unique<AwsSource>(request_timeout);
   if (provider == "gcp") return std::make_unique<GcpSource>(request_timeout);
   if (provider == "azure") return std::make_unique<AzureSource>(request_timeout);
@@ -196,4 +196,4 @@ Result<std::unique_ptr<NoticeSource>> NoticeSource::create(
                     "the spot notice provider is \"{}\"; expected aws, gcp or azure", provider);
 }
 
-}  // namespace spotps
+}  // namespace spotps::client

@@ -7,7 +7,7 @@
 
 #include "client/spot_notice/metadata_client.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // One cloud's protocol for revocation notices.
 class NoticeSource {
@@ -27,4 +27,4 @@ class NoticeSource {
   virtual Result<bool> poll_notice(const MetadataClient& client) = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

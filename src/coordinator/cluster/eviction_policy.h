@@ -8,7 +8,7 @@
 #include "coordinator/coordinator_options.h"
 #include "coordinator/job/worker_sessions.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Evicts a server that sends heartbeats but fails its workers. Performs no I/O.
 class EvictionPolicy {
@@ -16,26 +16,28 @@ class EvictionPolicy {
   explicit EvictionPolicy(const PlacementOptions& options) : options_(options) {}
 
   // Returns the server that it evicts now, if any. servers and availability match map.servers().
-  std::optional<ServerId> update(const pb::ShardMap& map, std::span<const ServerHealth> servers,
-                                 std::span<const Availability> availability,
-                                 const ServerFailureReports& failure_reports, TimePoint now);
+  std::optional<protocol::ServerId> update(const pb::ShardMap& map,
+                                           std::span<const ServerHealth> servers,
+                                           std::span<const Availability> availability,
+                                           const ServerFailureReports& failure_reports,
+                                           base::TimePoint now);
 
   // A restart ends an eviction.
-  bool is_evicted(ServerId server_id, const pb::ShardMap& map, TimePoint now) const;
+  bool is_evicted(protocol::ServerId server_id, const pb::ShardMap& map, base::TimePoint now) const;
 
  private:
   struct Eviction {
     uint64_t incarnation = 0;
-    TimePoint end_time;
+    base::TimePoint end_time;
     int count = 0;
   };
 
   bool has_stalled_disk(const ServerHealth& server) const;
 
   const PlacementOptions& options_;
-  std::map<ServerId, TimePoint> failure_start_times_;
-  std::map<ServerId, Eviction> evictions_;
-  TimePoint next_eviction_time_;
+  std::map<protocol::ServerId, base::TimePoint> failure_start_times_;
+  std::map<protocol::ServerId, Eviction> evictions_;
+  base::TimePoint next_eviction_time_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

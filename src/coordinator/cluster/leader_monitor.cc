@@ -2,7 +2,7 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxRedirectCount = 65536;
@@ -12,7 +12,7 @@ constexpr size_t kMaxRedirectCount = 65536;
 LeaderMonitor::LeaderMonitor(CoordinatorContext& context, const LogCache& cache)
     : context_(context), cache_(cache) {}
 
-std::string LeaderMonitor::check_leader(TimePoint read_time) {
+std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
   const pb::TermStarted& term = cache_.get_state().get_term();
   if (term.term() != term_.term()) watch_term(term);
   if (!has_recent_read()) first_read_time_ = read_time;
@@ -29,12 +29,12 @@ std::string LeaderMonitor::check_leader(TimePoint read_time) {
   // Otherwise two coordinators that cannot reach each other would depose each other in turn.
   if (is_unreachable_ && has_leader_replied_) return fmt::format("{} has gone", leader);
   const ElectionOptions& options = context_.options.election;
-  const Duration silence = read_time - std::max(last_write_time_, last_reply_time_);
+  const base::Duration silence = read_time - std::max(last_write_time_, last_reply_time_);
   if (silence <
       (is_unreachable_ ? options.unreachable_takeover_timeout : options.takeover_timeout)) {
     return {};
   }
-  return fmt::format("{} has been silent for {:.1f} s", leader, to_seconds(silence));
+  return fmt::format("{} has been silent for {:.1f} s", leader, base::to_seconds(silence));
 }
 
 pb::NotLeader LeaderMonitor::make_redirect() const {
@@ -54,7 +54,7 @@ void LeaderMonitor::record_redirect(const pb::Message& hello) {
   const bool is_server = hello.has_server_hello();
   const uint64_t nonce =
       is_server ? hello.server_hello().process_nonce() : hello.worker_hello().process_nonce();
-  const TimePoint now = context_.get_running_time();
+  const base::TimePoint now = context_.get_running_time();
   Redirect& redirect =
       redirects_by_nonce_.try_emplace(nonce, Redirect{is_server, now}).first->second;
   redirect.last_time = now;
@@ -100,7 +100,7 @@ void LeaderMonitor::tick(bool has_job_ended) {
   ping.set_can_read_store(has_recent_read() &&
                           last_read_time_ - first_read_time_ >= options.takeover_timeout);
   count_redirects(ping);
-  send_message(context_.transport, connection_, message);
+  protocol::send_message(context_.transport, connection_, message);
 }
 
 void LeaderMonitor::watch_term(const pb::TermStarted& term) {
@@ -117,7 +117,8 @@ bool LeaderMonitor::has_recent_read() const {
 
 void LeaderMonitor::connect() {
   disconnect();
-  connection_ = context_.transport.connect(term_.coordinator_address(), PeerRole::kCoordinator);
+  connection_ =
+      context_.transport.connect(term_.coordinator_address(), net::PeerRole::kCoordinator);
   connect_time_ = context_.get_running_time();
   has_connection_replied_ = false;
 }
@@ -145,4 +146,4 @@ void LeaderMonitor::count_redirects(pb::CoordinatorPing& ping) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

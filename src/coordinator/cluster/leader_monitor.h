@@ -6,7 +6,7 @@
 #include "coordinator/log/log_cache.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // A standby's failure detector for the coordinator that started the last term. A false positive is
 // harmless, because the takeover is a conditional append.
@@ -16,7 +16,7 @@ class LeaderMonitor {
 
   // Call when the cache holds the whole log as of read_time. Returns why this coordinator should
   // take over, or an empty string.
-  std::string check_leader(TimePoint read_time);
+  std::string check_leader(base::TimePoint read_time);
 
   // The address is empty if the leader is known to be gone.
   pb::NotLeader make_redirect() const;
@@ -24,7 +24,9 @@ class LeaderMonitor {
   // Records that a server or worker sent hello to this standby.
   void record_redirect(const pb::Message& hello);
 
-  bool is_leader_connection(ConnectionId connection) const { return connection == connection_; }
+  bool is_leader_connection(net::ConnectionId connection) const {
+    return connection == connection_;
+  }
   void handle_ping_reply(const pb::CoordinatorPing& reply);
   void handle_close();
   void tick(bool has_job_ended);
@@ -33,8 +35,8 @@ class LeaderMonitor {
  private:
   struct Redirect {
     bool is_server = false;
-    TimePoint first_time;
-    TimePoint last_time;
+    base::TimePoint first_time;
+    base::TimePoint last_time;
     uint64_t worker_term = 0;  // Of the last session.
   };
 
@@ -47,20 +49,20 @@ class LeaderMonitor {
   const LogCache& cache_;
   pb::TermStarted term_;
 
-  ConnectionId connection_ = 0;
-  TimePoint connect_time_;
-  TimePoint ping_time_;
+  net::ConnectionId connection_ = 0;
+  base::TimePoint connect_time_;
+  base::TimePoint ping_time_;
   bool has_connection_replied_ = false;
   bool has_leader_replied_ = false;
   bool is_unreachable_ = false;  // The last connection failed before any reply.
   bool has_resigned_ = false;
 
   uint64_t write_count_ = 0;
-  TimePoint first_read_time_;  // Of the latest series of successful reads.
-  TimePoint last_read_time_;
-  TimePoint last_write_time_;
-  TimePoint last_reply_time_;
+  base::TimePoint first_read_time_;  // Of the latest series of successful reads.
+  base::TimePoint last_read_time_;
+  base::TimePoint last_write_time_;
+  base::TimePoint last_reply_time_;
   std::map<uint64_t, Redirect> redirects_by_nonce_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -2,7 +2,7 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxUpdateBytes = size_t{1} << 20;
@@ -10,8 +10,8 @@ constexpr int kRewindHeartbeatCount = 5;
 
 }  // namespace
 
-LogStream::LogStream(CoordinatorContext& context, const LogCache& cache, ConnectionId connection,
-                     LogIndex received_index)
+LogStream::LogStream(CoordinatorContext& context, const LogCache& cache,
+                     net::ConnectionId connection, protocol::LogIndex received_index)
     : context_(context),
       cache_(cache),
       connection_(connection),
@@ -30,12 +30,13 @@ void LogStream::send_updates() {
   }
 }
 
-void LogStream::acknowledge(LogIndex received_index) {
+void LogStream::acknowledge(protocol::LogIndex received_index) {
   const bool is_stalled = received_index <= acknowledged_index_ && received_index < sent_index_ &&
                           context_.transport.get_queued_bytes(connection_) == 0;
   acknowledged_index_ = std::max(acknowledged_index_, received_index);
   if (is_stalled) {
-    const Duration timeout = kRewindHeartbeatCount * context_.options.server_heartbeat_interval;
+    const base::Duration timeout =
+        kRewindHeartbeatCount * context_.options.server_heartbeat_interval;
     if (context_.get_time_since(progress_time_) < timeout) return;
     sent_index_ = std::min(sent_index_, acknowledged_index_);
   }
@@ -57,7 +58,7 @@ void LogStream::send_update() {
   }
   update.set_tail_index(cache_.get_tail_index());
   send_time_ = context_.get_running_time();
-  send_message(context_.transport, connection_, message);
+  protocol::send_message(context_.transport, connection_, message);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -10,12 +10,12 @@
 
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 // The first server is preferred for reads.
-using ServerPair = std::array<ServerId, kReplicaCount>;
-using ShardPredicate = std::function<bool(ShardId)>;
+using ServerPair = std::array<protocol::ServerId, protocol::kReplicaCount>;
+using ShardPredicate = std::function<bool(protocol::ShardId)>;
 
 bool is_live(Availability availability) { return availability <= Availability::kRecent; }
 
@@ -33,18 +33,18 @@ class Layout {
     original_pairs_ = pairs_;
   }
 
-  ShardId get_shard_count() const { return pairs_.size(); }
-  ServerPair get_pair(ShardId shard) const { return pairs_[shard]; }
-  int get_replica_count(ServerId server) const { return replica_counts_[server]; }
-  bool is_draining(ServerId server) const { return map_.servers(server).draining(); }
-  bool are_colocated(ServerId left, ServerId right) const {
+  protocol::ShardId get_shard_count() const { return pairs_.size(); }
+  ServerPair get_pair(protocol::ShardId shard) const { return pairs_[shard]; }
+  int get_replica_count(protocol::ServerId server) const { return replica_counts_[server]; }
+  bool is_draining(protocol::ServerId server) const { return map_.servers(server).draining(); }
+  bool are_colocated(protocol::ServerId left, protocol::ServerId right) const {
     return map_.servers(left).machine() == map_.servers(right).machine();
   }
-  bool is_changed(ShardId shard) const {
+  bool is_changed(protocol::ShardId shard) const {
     return shard >= original_pairs_.size() || pairs_[shard] != original_pairs_[shard];
   }
 
-  int get_shared_count(ServerId left, ServerId right) const {
+  int get_shared_count(protocol::ServerId left, protocol::ServerId right) const {
     const auto entry = shared_counts_.find(std::minmax(left, right));
     return entry == shared_counts_.end() ? 0 : entry->second;
   }
@@ -54,7 +54,7 @@ class Layout {
     add_counts(pair, 1);
   }
 
-  void set_pair(ShardId shard, ServerPair pair) {
+  void set_pair(protocol::ShardId shard, ServerPair pair) {
     add_counts(pairs_[shard], -1);
     pairs_[shard] = pair;
     add_counts(pair, 1);
@@ -62,18 +62,20 @@ class Layout {
 
   // Returns the live server, of another machine than partner's, with the lowest rank.
   template <typename RankFunction>
-  std::optional<ServerId> select_partner(ServerId partner, RankFunction get_rank) const {
-    std::optional<ServerId> best;
+  std::optional<protocol::ServerId> select_partner(protocol::ServerId partner,
+                                                   RankFunction get_rank) const {
+    std::optional<protocol::ServerId> best;
     for (size_t offset = 1; offset < availability_.size(); ++offset) {
-      const auto server = static_cast<ServerId>((partner + offset) % availability_.size());
+      const auto server =
+          static_cast<protocol::ServerId>((partner + offset) % availability_.size());
       if (!is_live(availability_[server]) || are_colocated(server, partner)) continue;
       if (!best || get_rank(server) < get_rank(*best)) best = server;
     }
     return best;
   }
 
-  std::optional<ServerId> select_partner(ServerId partner) const {
-    return select_partner(partner, [&](ServerId server) {
+  std::optional<protocol::ServerId> select_partner(protocol::ServerId partner) const {
+    return select_partner(partner, [&](protocol::ServerId server) {
       return std::tuple(is_draining(server), replica_counts_[server],
                         get_shared_count(server, partner));
     });
@@ -92,11 +94,11 @@ class Layout {
 
   pb::ShardMapChanged make_change() const {
     pb::ShardMapChanged change;
-    for (ShardId shard = 0; shard < get_shard_count(); ++shard) {
+    for (protocol::ShardId shard = 0; shard < get_shard_count(); ++shard) {
       if (!is_changed(shard)) continue;
       auto& placement = *change.add_placements();
       placement.set_shard(shard);
-      for (const ServerId server : pairs_[shard]) placement.add_server_ids(server);
+      for (const protocol::ServerId server : pairs_[shard]) placement.add_server_ids(server);
     }
     return change;
   }
@@ -105,25 +107,25 @@ class Layout {
   // Searches breadth-first for a chain of shards from a server that is preferred `level` times to
   // one that is preferred at least twice less, and swaps them all. Returns whether it found one.
   bool shift_read_preference(int level, const ShardPredicate& may_swap) {
-    std::vector<std::vector<ShardId>> preferred_shards(availability_.size());
-    for (ShardId shard = 0; shard < get_shard_count(); ++shard) {
+    std::vector<std::vector<protocol::ShardId>> preferred_shards(availability_.size());
+    for (protocol::ShardId shard = 0; shard < get_shard_count(); ++shard) {
       if (may_swap(shard)) preferred_shards[pairs_[shard][0]].push_back(shard);
     }
-    std::vector<ServerId> queue;
-    for (ServerId server = 0; server < availability_.size(); ++server) {
+    std::vector<protocol::ServerId> queue;
+    for (protocol::ServerId server = 0; server < availability_.size(); ++server) {
       if (preferred_counts_[server] == level) queue.push_back(server);
     }
-    std::map<ServerId, ShardId> incoming_shards;
+    std::map<protocol::ServerId, protocol::ShardId> incoming_shards;
     for (size_t index = 0; index < queue.size(); ++index) {
-      for (const ShardId shard : preferred_shards[queue[index]]) {
-        ServerId server = pairs_[shard][1];
+      for (const protocol::ShardId shard : preferred_shards[queue[index]]) {
+        protocol::ServerId server = pairs_[shard][1];
         if (preferred_counts_[server] == level || !incoming_shards.emplace(server, shard).second) {
           continue;
         }
         queue.push_back(server);
         if (preferred_counts_[server] > level - 2) continue;
         while (incoming_shards.contains(server)) {
-          const ShardId swapped_shard = incoming_shards.at(server);
+          const protocol::ShardId swapped_shard = incoming_shards.at(server);
           const auto [first, second] = pairs_[swapped_shard];
           set_pair(swapped_shard, {second, first});
           server = first;
@@ -147,21 +149,21 @@ class Layout {
   std::vector<ServerPair> pairs_;
   std::vector<int> replica_counts_;
   std::vector<int> preferred_counts_;
-  std::map<std::pair<ServerId, ServerId>, int> shared_counts_;
+  std::map<std::pair<protocol::ServerId, protocol::ServerId>, int> shared_counts_;
 };
 
 // Moves the most useful replica of a movable shard to target, if that drains a server or narrows
 // a difference in replica counts. Returns whether it moved one.
-bool move_replica_to(ServerId target, const ShardPredicate& is_movable, Layout& layout) {
+bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable, Layout& layout) {
   std::optional<std::tuple<bool, int, int>> best_gain;
-  ShardId best_shard = 0;
-  ServerId best_partner = 0;
-  for (ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
+  protocol::ShardId best_shard = 0;
+  protocol::ServerId best_partner = 0;
+  for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
     if (!is_movable(shard)) continue;
     const ServerPair pair = layout.get_pair(shard);
-    for (int index = 0; index < kReplicaCount; ++index) {
-      const ServerId source = pair[index];
-      const ServerId partner = pair[1 - index];
+    for (int index = 0; index < protocol::kReplicaCount; ++index) {
+      const protocol::ServerId source = pair[index];
+      const protocol::ServerId partner = pair[1 - index];
       const int surplus = layout.get_replica_count(source) - layout.get_replica_count(target);
       if ((surplus < 2 && !layout.is_draining(source)) || layout.are_colocated(partner, target)) {
         continue;
@@ -178,23 +180,23 @@ bool move_replica_to(ServerId target, const ShardPredicate& is_movable, Layout& 
 }
 
 // Gives each target up to max_move_count replicas, always to the one that has fewest.
-void move_replicas(std::vector<ServerId> targets, uint32_t max_move_count,
+void move_replicas(std::vector<protocol::ServerId> targets, uint32_t max_move_count,
                    const ShardPredicate& is_movable, Layout& layout) {
-  std::map<ServerId, uint32_t> move_counts;
+  std::map<protocol::ServerId, uint32_t> move_counts;
   while (!targets.empty()) {
     const auto target = std::ranges::min_element(
-        targets, {}, [&](ServerId server) { return layout.get_replica_count(server); });
+        targets, {}, [&](protocol::ServerId server) { return layout.get_replica_count(server); });
     if (!move_replica_to(*target, is_movable, layout) || ++move_counts[*target] >= max_move_count) {
       targets.erase(target);
     }
   }
 }
 
-std::vector<ServerId> list_targets(const pb::ShardMap& map,
-                                   std::span<const Availability> availability,
-                                   Availability worst_availability) {
-  std::vector<ServerId> targets;
-  for (ServerId server = 0; server < availability.size(); ++server) {
+std::vector<protocol::ServerId> list_targets(const pb::ShardMap& map,
+                                             std::span<const Availability> availability,
+                                             Availability worst_availability) {
+  std::vector<protocol::ServerId> targets;
+  for (protocol::ServerId server = 0; server < availability.size(); ++server) {
     if (availability[server] <= worst_availability && !map.servers(server).draining()) {
       targets.push_back(server);
     }
@@ -206,18 +208,19 @@ std::vector<ServerId> list_targets(const pb::ShardMap& map,
 
 pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count,
                                    std::span<const Availability> availability) {
-  const std::vector<ServerId> servers = list_targets(map, availability, Availability::kRecent);
+  const std::vector<protocol::ServerId> servers =
+      list_targets(map, availability, Availability::kRecent);
   if (servers.empty()) return {};
   Layout layout(map, availability);
-  for (ShardId shard = 0; shard < shard_count; ++shard) {
-    const ServerId first = servers[shard % servers.size()];
-    const auto second = layout.select_partner(first, [&](ServerId server) {
+  for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
+    const protocol::ServerId first = servers[shard % servers.size()];
+    const auto second = layout.select_partner(first, [&](protocol::ServerId server) {
       return std::pair(layout.is_draining(server), layout.get_shared_count(server, first));
     });
     if (!second) return {};
     layout.add_shard({first, *second});
   }
-  const auto accept_any_shard = [](ShardId) { return true; };
+  const auto accept_any_shard = [](protocol::ShardId) { return true; };
   move_replicas(servers, UINT32_MAX, accept_any_shard, layout);
   layout.balance_read_preferences(accept_any_shard);
   return layout.make_change();
@@ -226,10 +229,10 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
 pb::ShardMapChanged plan_replacements(const pb::ShardMap& map,
                                       std::span<const Availability> availability) {
   Layout layout(map, availability);
-  for (ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
-    const auto get_rank = [&](ServerId server) {
+  for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
+    const auto get_rank = [&](protocol::ServerId server) {
       return std::pair(std::max(availability[server], Availability::kRecent),
-                       !find_replica(map.shards(shard), server)->synced());
+                       !protocol::find_replica(map.shards(shard), server)->synced());
     };
     auto [kept, replaced] = layout.get_pair(shard);
     if (get_rank(replaced) < get_rank(kept)) std::swap(kept, replaced);
@@ -244,14 +247,15 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const Availability> availability,
                                      uint32_t max_move_count) {
   Layout layout(map, availability);
-  const auto is_healthy = [&](ShardId shard) {
+  const auto is_healthy = [&](protocol::ShardId shard) {
     const auto [first, second] = layout.get_pair(shard);
-    return is_fully_synced(map.shards(shard)) && is_live(availability[first]) &&
+    return protocol::is_fully_synced(map.shards(shard)) && is_live(availability[first]) &&
            is_live(availability[second]);
   };
   move_replicas(
       list_targets(map, availability, Availability::kStable), max_move_count,
-      [&](ShardId shard) { return !layout.is_changed(shard) && is_healthy(shard); }, layout);
+      [&](protocol::ShardId shard) { return !layout.is_changed(shard) && is_healthy(shard); },
+      layout);
   pb::ShardMapChanged change = layout.make_change();
   if (!change.placements().empty()) return change;
   layout.balance_read_preferences(is_healthy);
@@ -266,12 +270,12 @@ bool has_colocated_replicas(const pb::ShardMap& map) {
 }
 
 size_t count_usable_machines(const pb::ShardMap& map, std::span<const Availability> availability,
-                             ServerId excluded_server) {
+                             protocol::ServerId excluded_server) {
   std::set<std::string_view> machines;
-  for (const ServerId server : list_targets(map, availability, Availability::kRecent)) {
+  for (const protocol::ServerId server : list_targets(map, availability, Availability::kRecent)) {
     if (server != excluded_server) machines.insert(map.servers(server).machine());
   }
   return machines.size();
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -8,7 +8,7 @@
 // Pure functions that decide where replicas go. Each takes one Availability for each server of
 // the map, and returns a change without placements if there is nothing that it can do.
 
-namespace spotps {
+namespace spotps::coordinator {
 
 enum class Availability {
   kStable,   // Live, and may receive replicas for balance.
@@ -40,6 +40,6 @@ bool has_colocated_replicas(const pb::ShardMap& map);
 
 // Returns the number of machines with a live server that is neither draining nor excluded_server.
 size_t count_usable_machines(const pb::ShardMap& map, std::span<const Availability> availability,
-                             ServerId excluded_server);
+                             protocol::ServerId excluded_server);
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -6,11 +6,11 @@
 #include "coordinator/job/job_phase.h"
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 // The period of the checks that visit every worker, or every pair of a server and a shard.
-constexpr Duration kSlowCheckInterval = std::chrono::milliseconds(200);
+constexpr base::Duration kSlowCheckInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -48,11 +48,11 @@ std::string ReplicaManager::describe_lost_shards() const {
       const ServerHealth& server = servers_.get_servers()[replica.server_id()];
       return server.liveness == Liveness::kLost ||
              std::ranges::binary_search(server.report.sourceless_shards(),
-                                        static_cast<ShardId>(shard));
+                                        static_cast<protocol::ShardId>(shard));
     };
     if (!std::ranges::all_of(get_map().shards(shard).replicas(), lacks_copy)) continue;
     ++lost_shard_count;
-    for (const ServerId server_id : list_holders(get_map().shards(shard))) {
+    for (const protocol::ServerId server_id : protocol::list_holders(get_map().shards(shard))) {
       names.insert(get_map().servers(server_id).name());
     }
   }
@@ -70,12 +70,12 @@ Status ReplicaManager::drain_server(const std::string& name) {
     return make_error(ErrorCode::kNotFound, "the job has no server named \"{}\"", name);
   }
   if (server->draining()) return {};
-  const auto server_id = static_cast<ServerId>(server - servers.begin());
+  const auto server_id = static_cast<protocol::ServerId>(server - servers.begin());
   const size_t machine_count = count_usable_machines(get_map(), list_availability(), server_id);
-  if (machine_count < kReplicaCount) {
+  if (machine_count < protocol::kReplicaCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "without server \"{}\" live servers remain on {} machine; {} are required",
-                      name, machine_count, kReplicaCount);
+                      name, machine_count, protocol::kReplicaCount);
   }
   pb::LogRecord record;
   record.mutable_server_draining()->set_server_id(server_id);
@@ -87,7 +87,7 @@ bool ReplicaManager::are_most_servers_missing() const {
   if (!log_.is_job_open()) return false;
   const std::vector<bool> is_holder = list_replica_holders();
   int surplus = 0;
-  for (ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
     if (!is_holder[server_id]) continue;
     surplus += servers_.get_servers()[server_id].liveness == Liveness::kLive ? -1 : 1;
   }
@@ -123,7 +123,7 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
 }
 
 std::vector<Availability> ReplicaManager::list_availability() const {
-  const TimePoint now = context_.get_running_time();
+  const base::TimePoint now = context_.get_running_time();
   std::vector<Availability> availability;
   for (const ServerHealth& server : servers_.get_servers()) {
     if (server.liveness != Liveness::kLive) {
@@ -153,15 +153,16 @@ bool ReplicaManager::is_any_server_unknown() const {
 }
 
 void ReplicaManager::log_liveness_changes() {
-  for (ServerId server_id = 0; server_id < servers_.get_servers().size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < servers_.get_servers().size(); ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
     const std::string& name = get_map().servers(server_id).name();
     if (server.liveness == Liveness::kLost && logged_losses_.insert(server_id).second) {
-      spdlog::warn("server {} is lost: {}", name,
-                   server.is_port_closed
-                       ? "its session has closed and connections to it fail"
-                       : fmt::format("no heartbeat for {:.1f} s",
-                                     to_seconds(context_.get_time_since(server.contact_time))));
+      spdlog::warn(
+          "server {} is lost: {}", name,
+          server.is_port_closed
+              ? "its session has closed and connections to it fail"
+              : fmt::format("no heartbeat for {:.1f} s",
+                            base::to_seconds(context_.get_time_since(server.contact_time))));
     } else if (server.liveness == Liveness::kLive && logged_losses_.erase(server_id) > 0) {
       spdlog::info("server {} has returned", name);
     }
@@ -177,7 +178,7 @@ void ReplicaManager::make_first_map() {
     return;
   }
   // Nothing has been computed yet, so a silent server is worth a longer wait than usual.
-  for (ServerId server_id = 0; server_id < server_count; ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < server_count; ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
     if (server.liveness != Liveness::kLive && !server.is_port_closed &&
         context_.get_time_since(server.contact_time) <
@@ -190,9 +191,9 @@ void ReplicaManager::make_first_map() {
   }
   const std::vector<Availability> availability = list_availability();
   const size_t machine_count = count_usable_machines(get_map(), availability, server_count);
-  if (machine_count < kReplicaCount) {
+  if (machine_count < protocol::kReplicaCount) {
     pause_reason_ = fmt::format("waiting for servers on {} different machines: {} have a live one",
-                                kReplicaCount, machine_count);
+                                protocol::kReplicaCount, machine_count);
     return;
   }
   pause_reason_.clear();
@@ -210,16 +211,16 @@ void ReplicaManager::evict_failing_server() {
 
 bool ReplicaManager::is_recovering_from_mass_failure() {
   const std::vector<bool> is_holder = list_replica_holders();
-  std::set<ServerId> lost_holders;
+  std::set<protocol::ServerId> lost_holders;
   std::set<std::string_view> machines;
-  for (ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
     if (!is_holder[server_id] || servers_.get_servers()[server_id].liveness != Liveness::kLost) {
       continue;
     }
     lost_holders.insert(server_id);
     machines.insert(get_map().servers(server_id).machine());
   }
-  const TimePoint now = context_.get_running_time();
+  const base::TimePoint now = context_.get_running_time();
   if (lost_holders.empty()) {
     mass_failure_end_time_ = now;
   } else if (lost_holders != lost_holders_ &&
@@ -232,7 +233,7 @@ bool ReplicaManager::is_recovering_from_mass_failure() {
 
 // One round at a time, and never while a shard has a single synced replica.
 void ReplicaManager::rebalance_replicas() {
-  const JobState& state = log_.get_pending_state();
+  const protocol::JobState& state = log_.get_pending_state();
   if (state.get_phase() != pb::PHASE_RUNNING || state.count_under_replicated_shards() > 0 ||
       !lost_holders_.empty()) {
     return;
@@ -262,8 +263,8 @@ std::string ReplicaManager::find_pause_reason() const {
       if (!replica.synced()) is_synced[replica.server_id()] = false;
     }
   }
-  const LogIndex tail_index = log_.get_cache().get_tail_index();
-  for (ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
+  const protocol::LogIndex tail_index = log_.get_cache().get_tail_index();
+  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
     if (!is_holder[server_id]) continue;
     const ServerHealth& server = servers_.get_servers()[server_id];
     const std::string& name = get_map().servers(server_id).name();
@@ -280,7 +281,7 @@ std::string ReplicaManager::find_pause_reason() const {
           "is full",
           name, server.report.staged_bytes() >> 20);
     }
-    const LogIndex applied_index = server.report.applied_index();
+    const protocol::LogIndex applied_index = server.report.applied_index();
     if (is_synced[server_id] && applied_index > 0 &&
         applied_index + context_.options.placement.max_apply_lag < tail_index) {
       return fmt::format("waiting for server {}, which has applied {} of {} log batches", name,
@@ -291,8 +292,8 @@ std::string ReplicaManager::find_pause_reason() const {
 }
 
 // A replica that is catching up may need any batch, and a retired one the batches of its slices.
-LogIndex ReplicaManager::find_truncation_limit() const {
-  LogIndex limit = log_.get_cache().get_tail_index();
+protocol::LogIndex ReplicaManager::find_truncation_limit() const {
+  protocol::LogIndex limit = log_.get_cache().get_tail_index();
   for (const auto& shard : get_map().shards()) {
     for (const auto& replica : shard.replicas()) {
       const pb::ServerReport& report = servers_.get_servers()[replica.server_id()].report;
@@ -303,4 +304,4 @@ LogIndex ReplicaManager::find_truncation_limit() const {
   return limit;
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -8,7 +8,7 @@
 #include "coordinator/job/worker_sessions.h"
 #include "coordinator/log/log_writer.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Keeps two replicas of every shard of one job on healthy servers: decides when
 // the shard map changes, when grants pause, and how far the log may be truncated.
@@ -48,7 +48,7 @@ class ReplicaManager {
   void rebalance_replicas();
   void append_change(pb::ShardMapChanged change);
   std::string find_pause_reason() const;
-  LogIndex find_truncation_limit() const;
+  protocol::LogIndex find_truncation_limit() const;
 
   CoordinatorContext& context_;
   LogWriter& log_;
@@ -56,10 +56,10 @@ class ReplicaManager {
   const WorkerSessions& workers_;
   EvictionPolicy eviction_policy_;
   std::string pause_reason_;
-  std::set<ServerId> logged_losses_;
-  std::set<ServerId> lost_holders_;
-  TimePoint mass_failure_end_time_;
-  TimePoint slow_check_time_;
+  std::set<protocol::ServerId> logged_losses_;
+  std::set<protocol::ServerId> lost_holders_;
+  base::TimePoint mass_failure_end_time_;
+  base::TimePoint slow_check_time_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -7,7 +7,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 enum class Liveness {
   kLive,
@@ -17,12 +17,12 @@ enum class Liveness {
 
 struct ServerHealth {
   Liveness liveness = Liveness::kUnknown;
-  bool is_port_closed = false;          // Since its last session. It is then lost too.
-  std::optional<TimePoint> start_time;  // Of its process, if that was in this term.
-  Duration grace{};                     // Added to its timeouts while many workers connect to it.
-  TimePoint contact_time;
-  TimePoint live_time;      // When it last became live.
-  pb::ServerReport report;  // The latest of its current incarnation; empty before the first.
+  bool is_port_closed = false;                // Since its last session. It is then lost too.
+  std::optional<base::TimePoint> start_time;  // Of its process, if that was in this term.
+  base::Duration grace{};  // Added to its timeouts while many workers connect to it.
+  base::TimePoint contact_time;
+  base::TimePoint live_time;  // When it last became live.
+  pb::ServerReport report;    // The latest of its current incarnation; empty before the first.
 };
 
 struct FleetSize {
@@ -45,21 +45,21 @@ class ServerMonitor {
   const std::vector<ServerHealth>& get_servers() const { return servers_; }
 
   // server_id is at most the number of servers.
-  void handle_session_start(ServerId server_id, bool is_new_process);
-  void handle_session_end(ServerId server_id, const std::string& address);
+  void handle_session_start(protocol::ServerId server_id, bool is_new_process);
+  void handle_session_end(protocol::ServerId server_id, const std::string& address);
   // Probes the closed ports again, in case their servers have restarted.
   void repeat_probes(const pb::ShardMap& map);
-  void record_contact(ServerId server_id);
-  void record_report(ServerId server_id, const pb::ServerReport& report);
-  void handle_close(ConnectionId connection);
+  void record_contact(protocol::ServerId server_id);
+  void record_report(protocol::ServerId server_id, const pb::ServerReport& report);
+  void handle_close(net::ConnectionId connection);
   void tick(FleetSize fleet);
 
  private:
-  void close_probe(ServerId server_id);
+  void close_probe(protocol::ServerId server_id);
 
   CoordinatorContext& context_;
   std::vector<ServerHealth> servers_;
-  std::vector<ConnectionId> probes_;  // 0 for none.
+  std::vector<net::ConnectionId> probes_;  // 0 for none.
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -7,7 +7,7 @@
 #include "protocol/messaging.h"
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 ServerSessions::ServerSessions(CoordinatorContext& context, LogWriter& log)
     : context_(context), log_(log), monitor_(context) {}
@@ -17,20 +17,21 @@ void ServerSessions::close_connections() {
   for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
 }
 
-void ServerSessions::handle_hello(ConnectionId connection, const pb::Message& message) {
+void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Message& message) {
   if (sessions_.contains(connection)) return;
   const pb::ServerHello& hello = message.server_hello();
   if (const Status error = validate_server_hello(hello, get_pending_map()); !error.ok()) {
-    return send_message(context_.transport, connection, make_refusal(message, error));
+    return protocol::send_message(context_.transport, connection,
+                                  protocol::make_refusal(message, error));
   }
   if (const Status error = check_log_position(hello); !error.ok()) {
     // A deposed coordinator meets such servers too; its conditional write fails.
     return log_.call_when_durable(
-        [this, connection, error, refusal = make_refusal(message, error)] {
+        [this, connection, error, refusal = protocol::make_refusal(message, error)] {
           if (refusal.job_id() == log_.get_durable_state().get_spec().job_id()) {
             log_.fail_job(error.message());
           }
-          send_message(context_.transport, connection, refusal);
+          protocol::send_message(context_.transport, connection, refusal);
         });
   }
   close_sessions([&](const Session& session) {
@@ -42,14 +43,14 @@ void ServerSessions::handle_hello(ConnectionId connection, const pb::Message& me
   admit_server(connection, session);
 }
 
-void ServerSessions::handle_report(ConnectionId connection, const pb::ServerReport& report) {
+void ServerSessions::handle_report(net::ConnectionId connection, const pb::ServerReport& report) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
   if (session.stream) session.stream->acknowledge(report.received_index());
   if (!session.server_id) return;
   if (!report.log_conflict().empty()) return log_.fail_job(report.log_conflict());
-  const ServerId server_id = *session.server_id;
+  const protocol::ServerId server_id = *session.server_id;
   monitor_.record_contact(server_id);
   const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
   if (!session.stream || report.incarnation() != map.servers(server_id).incarnation()) return;
@@ -57,7 +58,7 @@ void ServerSessions::handle_report(ConnectionId connection, const pb::ServerRepo
   if (log_.is_job_open()) log_synced_replicas(server_id, report.synced());
 }
 
-void ServerSessions::handle_close(ConnectionId connection) {
+void ServerSessions::handle_close(net::ConnectionId connection) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) {
     return monitor_.handle_close(connection);
@@ -68,7 +69,7 @@ void ServerSessions::handle_close(ConnectionId connection) {
 }
 
 void ServerSessions::handle_durable_state(bool has_job_ended) {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (has_job_ended && !has_job_ended_) monitor_.repeat_probes(state.get_shard_map());
   has_job_ended_ = has_job_ended;
   if (state.get_created_index() != created_index_) {
@@ -98,13 +99,13 @@ void ServerSessions::tick(FleetSize fleet) {
       pb::Message heartbeat;
       heartbeat.set_job_id(session.job_id);
       heartbeat.mutable_log_update();
-      send_message(context_.transport, connection, heartbeat);
+      protocol::send_message(context_.transport, connection, heartbeat);
     }
   }
 }
 
 bool ServerSessions::are_servers_informed() const {
-  const LogIndex tail_index = log_.get_cache().get_tail_index();
+  const protocol::LogIndex tail_index = log_.get_cache().get_tail_index();
   return std::ranges::all_of(get_servers(), [&](const ServerHealth& server) {
     return server.is_port_closed || server.report.received_index() >= tail_index;
   });
@@ -124,18 +125,18 @@ Status ServerSessions::check_log_position(const pb::ServerHello& hello) const {
 }
 
 void ServerSessions::admit_waiting_servers() {
-  std::vector<ConnectionId> connections;
+  std::vector<net::ConnectionId> connections;
   for (const auto& [connection, session] : sessions_) {
     if (!session.is_admitted) connections.push_back(connection);
   }
-  for (const ConnectionId connection : connections) {
+  for (const net::ConnectionId connection : connections) {
     admit_server(connection, sessions_.at(connection));
   }
 }
 
 // Leaves the session waiting if there is no job, or if another process has its name.
-void ServerSessions::admit_server(ConnectionId connection, Session& session) {
-  const JobState& state = log_.get_durable_state();
+void ServerSessions::admit_server(net::ConnectionId connection, Session& session) {
+  const protocol::JobState& state = log_.get_durable_state();
   if (!check_job_id(state, session.job_id).ok() ||
       !validate_server_hello(session.hello, get_pending_map()).ok()) {
     context_.transport.close(connection);  // Its next hello is refused.
@@ -149,7 +150,7 @@ void ServerSessions::admit_server(ConnectionId connection, Session& session) {
     return;
   }
   session.is_admitted = true;
-  const LogIndex tail_index = log_.get_cache().get_tail_index();
+  const protocol::LogIndex tail_index = log_.get_cache().get_tail_index();
   if (session.server_id &&
       get_pending_map().servers(*session.server_id).incarnation() > tail_index) {
     log_.call_when_durable([this, connection] { start_stream(connection); });
@@ -158,7 +159,7 @@ void ServerSessions::admit_server(ConnectionId connection, Session& session) {
   }
 }
 
-void ServerSessions::start_stream(ConnectionId connection) {
+void ServerSessions::start_stream(net::ConnectionId connection) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
@@ -166,10 +167,10 @@ void ServerSessions::start_stream(ConnectionId connection) {
   if (session.server_id) monitor_.record_contact(*session.server_id);
 }
 
-std::optional<ServerId> ServerSessions::register_server(const pb::ServerHello& hello) {
+std::optional<protocol::ServerId> ServerSessions::register_server(const pb::ServerHello& hello) {
   const auto& servers = get_pending_map().servers();
   const auto server = std::ranges::find(servers, hello.name(), &pb::ShardMap::Server::name);
-  const auto server_id = static_cast<ServerId>(server - servers.begin());
+  const auto server_id = static_cast<protocol::ServerId>(server - servers.begin());
   const bool is_known = server != servers.end();
   const bool is_new_process = !is_known || server->process_nonce() != hello.process_nonce();
   if (is_known && is_new_process) {
@@ -200,14 +201,15 @@ std::optional<ServerId> ServerSessions::register_server(const pb::ServerHello& h
 }
 
 // Logs only the entries that change the map, because a server repeats them until it sees them.
-void ServerSessions::log_synced_replicas(ServerId server_id, const pb::ReplicasSynced& synced) {
+void ServerSessions::log_synced_replicas(protocol::ServerId server_id,
+                                         const pb::ReplicasSynced& synced) {
   const pb::ShardMap& map = get_pending_map();
-  std::map<ShardId, LogIndex> durable_indexes;
+  std::map<protocol::ShardId, protocol::LogIndex> durable_indexes;
   const int entry_count = std::min(synced.shards_size(), synced.durable_indexes_size());
   for (int index = 0; index < entry_count; ++index) {
-    const ShardId shard = synced.shards(index);
-    if (shard >= static_cast<ShardId>(map.shards_size())) continue;
-    const auto* replica = find_replica(map.shards(shard), server_id);
+    const protocol::ShardId shard = synced.shards(index);
+    if (shard >= static_cast<protocol::ShardId>(map.shards_size())) continue;
+    const auto* replica = protocol::find_replica(map.shards(shard), server_id);
     if (replica && !replica->synced() && replica->join_index() <= synced.durable_indexes(index)) {
       durable_indexes[shard] = synced.durable_indexes(index);
     }
@@ -233,4 +235,4 @@ void ServerSessions::close_sessions(const std::function<bool(const Session&)>& p
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/cluster/server_monitor.h"
 #include "coordinator/log/log_writer.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Registers servers, streams the log to them, and takes their reports.
 class ServerSessions {
@@ -18,9 +18,9 @@ class ServerSessions {
   void close_connections();
 
   // Requires that the message's job_id is 0 or the durable job's.
-  void handle_hello(ConnectionId connection, const pb::Message& message);
-  void handle_report(ConnectionId connection, const pb::ServerReport& report);
-  void handle_close(ConnectionId connection);
+  void handle_hello(net::ConnectionId connection, const pb::Message& message);
+  void handle_report(net::ConnectionId connection, const pb::ServerReport& report);
+  void handle_close(net::ConnectionId connection);
 
   // has_job_ended is false for a job that was finished before this coordinator started; servers
   // of no job then wait for the next one.
@@ -38,26 +38,26 @@ class ServerSessions {
     uint64_t job_id = 0;
     pb::ServerHello hello;
     bool is_admitted = false;
-    std::optional<ServerId> server_id;  // Unset while it waits, and after the job's end.
-    std::optional<LogStream> stream;    // Set once its registration is durable.
-    TimePoint heartbeat_time;
+    std::optional<protocol::ServerId> server_id;  // Unset while it waits, and after the job's end.
+    std::optional<LogStream> stream;              // Set once its registration is durable.
+    base::TimePoint heartbeat_time;
   };
 
   Status check_log_position(const pb::ServerHello& hello) const;
   void admit_waiting_servers();
-  void admit_server(ConnectionId connection, Session& session);
-  void start_stream(ConnectionId connection);
-  std::optional<ServerId> register_server(const pb::ServerHello& hello);
-  void log_synced_replicas(ServerId server_id, const pb::ReplicasSynced& synced);
+  void admit_server(net::ConnectionId connection, Session& session);
+  void start_stream(net::ConnectionId connection);
+  std::optional<protocol::ServerId> register_server(const pb::ServerHello& hello);
+  void log_synced_replicas(protocol::ServerId server_id, const pb::ReplicasSynced& synced);
   void close_sessions(const std::function<bool(const Session&)>& predicate);
   const pb::ShardMap& get_pending_map() const { return log_.get_pending_state().get_shard_map(); }
 
   CoordinatorContext& context_;
   LogWriter& log_;
   ServerMonitor monitor_;
-  std::map<ConnectionId, Session> sessions_;
-  LogIndex created_index_ = 0;
+  std::map<net::ConnectionId, Session> sessions_;
+  protocol::LogIndex created_index_ = 0;
   bool has_job_ended_ = false;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

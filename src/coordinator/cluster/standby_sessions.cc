@@ -2,9 +2,9 @@
 
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-void StandbySessions::handle_ping(ConnectionId connection, const pb::CoordinatorPing& ping) {
+void StandbySessions::handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping) {
   standbys_[connection] = {.ping = ping, .ping_time = context_.get_running_time()};
   send_ping(connection, /*is_exiting=*/false);
 }
@@ -43,13 +43,13 @@ void StandbySessions::announce_exit() {
   for (const auto& [connection, standby] : standbys_) send_ping(connection, /*is_exiting=*/true);
 }
 
-void StandbySessions::send_ping(ConnectionId connection, bool is_exiting) {
+void StandbySessions::send_ping(net::ConnectionId connection, bool is_exiting) {
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
   ping.set_term(term_);
   ping.set_is_active(true);
   ping.set_is_exiting(is_exiting);
-  send_message(context_.transport, connection, message);
+  protocol::send_message(context_.transport, connection, message);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -5,15 +5,15 @@
 #include "coordinator/coordinator_context.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // The active coordinator's view of the standbys that ping it.
 class StandbySessions {
  public:
   StandbySessions(CoordinatorContext& context, uint64_t term) : context_(context), term_(term) {}
 
-  void handle_ping(ConnectionId connection, const pb::CoordinatorPing& ping);
-  void handle_close(ConnectionId connection) { standbys_.erase(connection); }
+  void handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping);
+  void handle_close(net::ConnectionId connection) { standbys_.erase(connection); }
 
   // Forgets the standbys that have stopped pinging.
   void tick();
@@ -36,14 +36,14 @@ class StandbySessions {
  private:
   struct Standby {
     pb::CoordinatorPing ping;
-    TimePoint ping_time;
+    base::TimePoint ping_time;
   };
 
-  void send_ping(ConnectionId connection, bool is_exiting);
+  void send_ping(net::ConnectionId connection, bool is_exiting);
 
   CoordinatorContext& context_;
   const uint64_t term_;
-  std::map<ConnectionId, Standby> standbys_;
+  std::map<net::ConnectionId, Standby> standbys_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -4,13 +4,14 @@
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxRecentRejectionCount = 4096;
 
 // Returns (n - n_read) / n, where n is the progress with this unit included.
-float compute_staleness_fraction(const JobState& state, const pb::CommitRequest& request) {
+float compute_staleness_fraction(const protocol::JobState& state,
+                                 const pb::CommitRequest& request) {
   const uint64_t example_count = request.metrics().example_count();
   const bool counts_units = example_count == 0 && state.get_totals().example_count() == 0;
   const uint64_t progress = state.get_progress() + (counts_units ? 1 : example_count);
@@ -21,14 +22,14 @@ float compute_staleness_fraction(const JobState& state, const pb::CommitRequest&
 
 }  // namespace
 
-void CommitService::handle_commit(ConnectionId connection, const pb::Message& message) {
+void CommitService::handle_commit(net::ConnectionId connection, const pb::Message& message) {
   const pb::CommitRequest& request = message.commit_request();
   PendingReply pending{.connection = connection,
                        .job_id = log_.get_durable_state().get_spec().job_id(),
                        .request_id = message.request_id(),
                        .attempt_id = request.attempt_id()};
   if (log_.get_durable_state().get_attempt_outcome(pending.attempt_id) !=
-      AttemptOutcome::kUndecided) {
+      protocol::AttemptOutcome::kUndecided) {
     return send_reply(pending);
   }
   Scheduler* scheduler = log_.is_job_open() ? workers_.find_scheduler() : nullptr;
@@ -50,7 +51,7 @@ void CommitService::handle_commit(ConnectionId connection, const pb::Message& me
 }
 
 void CommitService::seal_complete_job() {
-  const JobState& state = log_.get_pending_state();
+  const protocol::JobState& state = log_.get_pending_state();
   if (state.get_phase() != pb::PHASE_RUNNING || !has_shard_map(state) ||
       state.get_min_clock() < state.get_spec().clock_count()) {
     return;
@@ -62,8 +63,8 @@ void CommitService::seal_complete_job() {
   log_.append(std::move(record));
 }
 
-void CommitService::append_commit(const pb::CommitRequest& request, UnitId unit) {
-  const JobState& state = log_.get_pending_state();
+void CommitService::append_commit(const pb::CommitRequest& request, protocol::UnitId unit) {
+  const protocol::JobState& state = log_.get_pending_state();
   pb::LogRecord record;
   auto& commit = *record.mutable_unit_committed();
   commit.set_attempt_id(request.attempt_id());
@@ -81,7 +82,7 @@ void CommitService::append_commit(const pb::CommitRequest& request, UnitId unit)
 }
 
 bool CommitService::has_separate_replicas() {
-  const JobState& state = log_.get_pending_state();
+  const protocol::JobState& state = log_.get_pending_state();
   const std::pair map(state.get_created_index(), state.get_shard_map().version());
   if (map != checked_map_) {
     checked_map_ = map;
@@ -91,39 +92,41 @@ bool CommitService::has_separate_replicas() {
 }
 
 void CommitService::send_reply(const PendingReply& pending) {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (pending.job_id != state.get_spec().job_id()) return;
   pb::Message message;
   message.set_job_id(pending.job_id);
   message.set_request_id(pending.request_id);
   auto& reply = *message.mutable_commit_reply();
   reply.set_attempt_id(pending.attempt_id);
-  const AttemptOutcome outcome = state.get_attempt_outcome(pending.attempt_id);
-  if (outcome == AttemptOutcome::kCommitted) {
+  const protocol::AttemptOutcome outcome = state.get_attempt_outcome(pending.attempt_id);
+  if (outcome == protocol::AttemptOutcome::kCommitted) {
     reply.set_outcome(pb::CommitReply::COMMITTED);
     reply.set_log_index(state.get_log_index());
-  } else if (outcome == AttemptOutcome::kForgotten) {
+  } else if (outcome == protocol::AttemptOutcome::kForgotten) {
     reply.set_outcome(pb::CommitReply::UNKNOWN);
-  } else if (outcome == AttemptOutcome::kAborted || state.get_phase() != pb::PHASE_RUNNING) {
+  } else if (outcome == protocol::AttemptOutcome::kAborted ||
+             state.get_phase() != pb::PHASE_RUNNING) {
     reply.set_outcome(pb::CommitReply::REJECTED);
     count_rejection(pending.attempt_id);
   } else if (pending.has_stale_map) {
     reply.set_outcome(pb::CommitReply::STALE_MAP);
   } else if (log_.is_job_open()) {
-    message = make_refusal(message, make_error(ErrorCode::kInvalidArgument,
-                                               "attempt {} was never granted", pending.attempt_id));
+    message = protocol::make_refusal(
+        message, make_error(ErrorCode::kInvalidArgument, "attempt {} was never granted",
+                            pending.attempt_id));
   } else {
     return;  // job_failed is not yet durable. The worker repeats the request.
   }
-  send_message(context_.transport, pending.connection, message);
+  protocol::send_message(context_.transport, pending.connection, message);
 }
 
 // A repeated request is counted once.
-void CommitService::count_rejection(AttemptId attempt_id) {
+void CommitService::count_rejection(protocol::AttemptId attempt_id) {
   if (recent_rejections_.insert(attempt_id).second) workers_.count_rejected_push();
   if (recent_rejections_.size() > kMaxRecentRejectionCount) {
     recent_rejections_.erase(recent_rejections_.begin());
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

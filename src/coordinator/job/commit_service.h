@@ -4,7 +4,7 @@
 
 #include "coordinator/job/worker_sessions.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Decides commit requests, and seals the job after its last unit.
 // Every answer is read from the durable state.
@@ -14,32 +14,32 @@ class CommitService {
       : context_(context), log_(log), workers_(workers) {}
 
   // Requires that the message is for the durable job, and its attempt of this term or an earlier.
-  void handle_commit(ConnectionId connection, const pb::Message& message);
+  void handle_commit(net::ConnectionId connection, const pb::Message& message);
 
   // Appends job_sealed if every unit is committed or being appended.
   void seal_complete_job();
 
  private:
   struct PendingReply {
-    ConnectionId connection = 0;
+    net::ConnectionId connection = 0;
     uint64_t job_id = 0;
     uint64_t request_id = 0;
-    AttemptId attempt_id = 0;
+    protocol::AttemptId attempt_id = 0;
     bool has_stale_map = false;
   };
 
-  void append_commit(const pb::CommitRequest& request, UnitId unit);
+  void append_commit(const pb::CommitRequest& request, protocol::UnitId unit);
   bool has_separate_replicas();
   void send_reply(const PendingReply& pending);
-  void count_rejection(AttemptId attempt_id);
+  void count_rejection(protocol::AttemptId attempt_id);
 
   CoordinatorContext& context_;
   LogWriter& log_;
   WorkerSessions& workers_;
   // The created_index and map version for which has_separate_replicas_ was computed.
-  std::pair<LogIndex, uint64_t> checked_map_;
+  std::pair<protocol::LogIndex, uint64_t> checked_map_;
   bool has_separate_replicas_ = false;
-  std::set<AttemptId> recent_rejections_;
+  std::set<protocol::AttemptId> recent_rejections_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

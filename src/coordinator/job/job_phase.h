@@ -2,20 +2,22 @@
 
 #include "protocol/job_state.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-inline bool has_unfinished_job(const JobState& state) {
+inline bool has_unfinished_job(const protocol::JobState& state) {
   return state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED;
 }
 
-inline bool has_finished_job(const JobState& state) {
+inline bool has_finished_job(const protocol::JobState& state) {
   return state.get_phase() == pb::PHASE_EXPORTED || state.get_phase() == pb::PHASE_FAILED;
 }
 
-inline bool has_shard_map(const JobState& state) { return !state.get_shard_map().shards().empty(); }
+inline bool has_shard_map(const protocol::JobState& state) {
+  return !state.get_shard_map().shards().empty();
+}
 
 // Accepts job_id 0, which a sender uses until it knows the job.
-inline Status check_job_id(const JobState& state, uint64_t job_id) {
+inline Status check_job_id(const protocol::JobState& state, uint64_t job_id) {
   const uint64_t current_job_id = state.get_spec().job_id();
   if (job_id == 0 || job_id == current_job_id) return {};
   if (current_job_id == 0) {
@@ -27,4 +29,4 @@ inline Status check_job_id(const JobState& state, uint64_t job_id) {
                     current_job_id);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

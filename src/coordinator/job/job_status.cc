@@ -1,9 +1,9 @@
 #include "coordinator/job/job_status.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
-constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+constexpr base::Duration kSampleInterval = std::chrono::milliseconds(250);
 constexpr size_t kMaxSampleCount = 16;
 
 void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
@@ -14,13 +14,13 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
     server.set_machine(registered.machine());
     server.set_state(registered.draining() ? "drained" : "live");
   }
-  const auto mark_holder = [&](ServerId server_id) -> pb::ServerStatus& {
+  const auto mark_holder = [&](protocol::ServerId server_id) -> pb::ServerStatus& {
     pb::ServerStatus& server = *status.mutable_servers(server_id);
     if (map.servers(server_id).draining()) server.set_state("draining");
     return server;
   };
   for (const auto& shard : map.shards()) {
-    for (const ServerId server_id : shard.retired_server_ids()) mark_holder(server_id);
+    for (const protocol::ServerId server_id : shard.retired_server_ids()) mark_holder(server_id);
     for (const auto& replica : shard.replicas()) {
       pb::ServerStatus& server = mark_holder(replica.server_id());
       server.set_replica_count(server.replica_count() + 1);
@@ -31,7 +31,7 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
 
 }  // namespace
 
-pb::JobStatus make_job_status(const JobState& state) {
+pb::JobStatus make_job_status(const protocol::JobState& state) {
   const pb::JobSpec& spec = state.get_spec();
   pb::JobStatus status;
   status.set_job_id(spec.job_id());
@@ -60,7 +60,7 @@ pb::JobStatus make_job_status(const JobState& state) {
   return status;
 }
 
-void RateMeter::add_sample(const JobState& state, TimePoint now) {
+void RateMeter::add_sample(const protocol::JobState& state, base::TimePoint now) {
   // The time before the first commit is start-up, not throughput.
   if (state.get_committed_unit_count() == 0) samples_.clear();
   if (!samples_.empty() && now - samples_.back().time < kSampleInterval) return;
@@ -71,10 +71,11 @@ void RateMeter::add_sample(const JobState& state, TimePoint now) {
                       .loss_sum = state.get_totals().loss_sum()});
 }
 
-void RateMeter::fill_status(const JobState& state, TimePoint now, pb::JobStatus& status) const {
+void RateMeter::fill_status(const protocol::JobState& state, base::TimePoint now,
+                            pb::JobStatus& status) const {
   if (samples_.empty() || now <= samples_.front().time) return;
   const Sample& first = samples_.front();
-  const double seconds = to_seconds(now - first.time);
+  const double seconds = base::to_seconds(now - first.time);
   const auto example_count =
       static_cast<double>(state.get_totals().example_count() - first.example_count);
   status.set_examples_per_second(example_count / seconds);
@@ -85,4 +86,4 @@ void RateMeter::fill_status(const JobState& state, TimePoint now, pb::JobStatus&
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -6,7 +6,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr int64_t kMaxPartitionCount = 1 << 20;
@@ -24,7 +24,7 @@ Status validate_tables(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_range("the number of tables", spec.tables_size(), 1, kMaxTableCount));
   std::set<std::string_view> names;
   for (const pb::TableSpec& table : spec.tables()) {
-    RETURN_IF_ERROR(validate_table_spec(table));
+    RETURN_IF_ERROR(protocol::validate_table_spec(table));
     if (!names.insert(table.name()).second) {
       return make_error(ErrorCode::kInvalidArgument, "two tables are named \"{}\"", table.name());
     }
@@ -49,8 +49,9 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_range("partition_count", spec.partition_count(), 1, kMaxPartitionCount));
   RETURN_IF_ERROR(check_range("load_unit_count", spec.load_unit_count(), 0, kMaxPartitionCount));
   RETURN_IF_ERROR(check_range("clock_count", spec.clock_count(), 0, kMaxClockCount));
-  RETURN_IF_ERROR(check_range("shard_count", spec.shard_count(), 1, kMaxShardCount));
-  RETURN_IF_ERROR(check_range("server_count", spec.server_count(), kReplicaCount, kMaxServerCount));
+  RETURN_IF_ERROR(check_range("shard_count", spec.shard_count(), 1, protocol::kMaxShardCount));
+  RETURN_IF_ERROR(check_range("server_count", spec.server_count(), protocol::kReplicaCount,
+                              protocol::kMaxServerCount));
   RETURN_IF_ERROR(validate_scheduling(spec.scheduling()));
   RETURN_IF_ERROR(validate_tables(spec));
   if (spec.ByteSizeLong() <= kMaxJobSpecBytes) return {};
@@ -66,13 +67,13 @@ Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& m
                                     {"the length of the server's machine", &hello.machine()}}) {
     RETURN_IF_ERROR(check_range(name, std::ssize(*value), 1, kMaxServerFieldBytes));
   }
-  if (map.servers_size() < static_cast<int>(kMaxServerCount) ||
+  if (map.servers_size() < static_cast<int>(protocol::kMaxServerCount) ||
       std::ranges::count(map.servers(), hello.name(), &pb::ShardMap::Server::name) > 0) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "the job already has {} server names; start server \"{}\" under one of them",
-                    kMaxServerCount, hello.name());
+                    protocol::kMaxServerCount, hello.name());
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -6,7 +6,7 @@
 // The limits that keep the job's state within one etcd transaction. Each function returns
 // kInvalidArgument, naming the field and its value.
 
-namespace spotps {
+namespace spotps::coordinator {
 
 constexpr size_t kMaxJobSpecBytes = size_t{768} << 10;
 
@@ -15,4 +15,4 @@ Status validate_job_spec(const pb::JobSpec& spec);
 // map is the shard map that the server would join.
 Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& map);
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -9,11 +9,11 @@
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-void OperatorService::handle_request(ConnectionId connection, const pb::Message& request) {
+void OperatorService::handle_request(net::ConnectionId connection, const pb::Message& request) {
   if (request.has_status_request()) {
-    pb::Message reply = make_reply(request);
+    pb::Message reply = protocol::make_reply(request);
     *reply.mutable_status_reply() = callbacks_.get_status(request.status_request().detailed());
     if (connection == submitter_connection_) record_outcome_sent(connection);
     send_reply(connection, reply);
@@ -33,7 +33,7 @@ void OperatorService::handle_request(ConnectionId connection, const pb::Message&
   }
 }
 
-void OperatorService::handle_close(ConnectionId connection) {
+void OperatorService::handle_close(net::ConnectionId connection) {
   if (connection == submitter_connection_) submitter_connection_ = 0;
 }
 
@@ -43,12 +43,12 @@ bool OperatorService::is_submitter_informed() const {
           context_.get_time_since(*outcome_time_) >= 2 * context_.options.peer_linger_timeout);
 }
 
-void OperatorService::submit_job(ConnectionId connection, const pb::Message& request) {
+void OperatorService::submit_job(net::ConnectionId connection, const pb::Message& request) {
   const pb::JobSpec& spec = request.submit_request().spec();
   if (const Status error = validate_job_spec(spec); !error.ok()) {
-    return send_reply(connection, make_refusal(request, error));
+    return send_reply(connection, protocol::make_refusal(request, error));
   }
-  const JobState& pending_state = log_.get_pending_state();
+  const protocol::JobState& pending_state = log_.get_pending_state();
   // A repeated request learns its job's outcome, and does not run the job again.
   if (!has_unfinished_job(pending_state) && pending_state.get_spec().job_id() != spec.job_id() &&
       !resumes_failed_job(spec)) {
@@ -66,7 +66,7 @@ void OperatorService::submit_job(ConnectionId connection, const pb::Message& req
 // A job can fail while its submitter restarts. That submitter must report the failure, as it would
 // have if its request had come first.
 bool OperatorService::resumes_failed_job(const pb::JobSpec& spec) const {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   const auto sort_settings = [](const pb::JobSpec& job) {
     return std::map<std::string, std::string>(job.settings().begin(), job.settings().end());
   };
@@ -80,7 +80,7 @@ Status OperatorService::finish_job(const pb::FinishRequest& request) {
     log_.fail_job(request.failure_reason());
     return {};
   }
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (state.get_phase() != pb::PHASE_SEALED) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the job is not sealed: min_clock is {} of {} clocks", state.get_min_clock(),
@@ -93,33 +93,33 @@ Status OperatorService::finish_job(const pb::FinishRequest& request) {
 }
 
 // A page token is a unit index, so it stays valid across truncations and failovers.
-void OperatorService::send_history(ConnectionId connection, const pb::Message& request) {
+void OperatorService::send_history(net::ConnectionId connection, const pb::Message& request) {
   const LogCache& cache = log_.get_cache();
   const uint64_t unit_index = std::min(request.history_request().page_token(),
                                        cache.get_state().get_committed_unit_count());
   if (unit_index >= cache.get_base_state().get_committed_unit_count()) {
-    const LogIndex last_index = std::min(
+    const protocol::LogIndex last_index = std::min(
         cache.get_tail_index(),
         find_batch_by_unit_count(cache, unit_index + context_.options.log.history_page_unit_count));
-    return send_history_page(connection, make_reply(request), unit_index,
+    return send_history_page(connection, protocol::make_reply(request), unit_index,
                              list_cached_units(cache, unit_index, last_index));
   }
   const StoreKeys keys(context_.options.key_prefix);
-  auto handle_entries = [this, connection, reply = make_reply(request), keys, unit_index,
+  auto handle_entries = [this, connection, reply = protocol::make_reply(request), keys, unit_index,
                          created_index = cache.get_state().get_created_index()](
-                            const Result<std::vector<KeyValue>>& entries) {
+                            const Result<std::vector<etcd::KeyValue>>& entries) {
     if (!entries.ok()) return;  // The submitter repeats the request.
     // The page may be of a later job if this coordinator has been deposed.
     log_.call_when_durable([=, this, units = decode_history_page(keys, *entries, unit_index)] {
       if (created_index != log_.get_durable_state().get_created_index()) return;
-      if (!units.ok()) return send_reply(connection, make_refusal(reply, units.status()));
+      if (!units.ok()) return send_reply(connection, protocol::make_refusal(reply, units.status()));
       send_history_page(connection, reply, unit_index, *units);
     });
   };
   context_.store.read_range(keys.get_history_range(unit_index), 1, guard_.wrap(handle_entries));
 }
 
-void OperatorService::send_history_page(ConnectionId connection, pb::Message reply,
+void OperatorService::send_history_page(net::ConnectionId connection, pb::Message reply,
                                         uint64_t first_unit_index, pb::HistoryReply units) {
   const uint64_t end_unit_index = first_unit_index + units.partitions_size();
   if (end_unit_index < log_.get_durable_state().get_committed_unit_count()) {
@@ -131,40 +131,42 @@ void OperatorService::send_history_page(ConnectionId connection, pb::Message rep
       [this, connection, reply = std::move(reply)] { send_reply(connection, reply); });
 }
 
-void OperatorService::reply_when_durable(ConnectionId connection, const pb::Message& request,
+void OperatorService::reply_when_durable(net::ConnectionId connection, const pb::Message& request,
                                          const Status& status) {
   if (!status.ok()) {
-    return log_.call_when_durable([this, connection, refusal = make_refusal(request, status)] {
-      send_reply(connection, refusal);
-    });
+    return log_.call_when_durable(
+        [this, connection, refusal = protocol::make_refusal(request, status)] {
+          send_reply(connection, refusal);
+        });
   }
   const bool is_submitter = request.has_submit_request() || request.has_finish_request() ||
                             (request.has_job_request() && request.job_id() != 0);
-  log_.call_when_durable([this, connection, is_submitter, reply = make_reply(request)]() mutable {
-    const JobState& state = log_.get_durable_state();
-    auto& job = *reply.mutable_job_reply();
-    job.set_phase(state.get_phase());
-    *job.mutable_spec() = state.get_spec();
-    *job.mutable_shard_map() = state.get_shard_map();
-    job.set_sealed_index(state.get_sealed_index());
-    job.set_sealed_hash(state.get_sealed_hash());
-    job.set_failure_reason(state.get_failure_reason());
-    if (is_submitter) record_outcome_sent(connection);
-    send_reply(connection, reply);
-  });
+  log_.call_when_durable(
+      [this, connection, is_submitter, reply = protocol::make_reply(request)]() mutable {
+        const protocol::JobState& state = log_.get_durable_state();
+        auto& job = *reply.mutable_job_reply();
+        job.set_phase(state.get_phase());
+        *job.mutable_spec() = state.get_spec();
+        *job.mutable_shard_map() = state.get_shard_map();
+        job.set_sealed_index(state.get_sealed_index());
+        job.set_sealed_hash(state.get_sealed_hash());
+        job.set_failure_reason(state.get_failure_reason());
+        if (is_submitter) record_outcome_sent(connection);
+        send_reply(connection, reply);
+      });
 }
 
-void OperatorService::record_outcome_sent(ConnectionId connection) {
+void OperatorService::record_outcome_sent(net::ConnectionId connection) {
   submitter_connection_ = connection;
   if (has_finished_job(log_.get_durable_state())) outcome_time_ = context_.get_running_time();
 }
 
-void OperatorService::send_reply(ConnectionId connection, const pb::Message& reply) {
+void OperatorService::send_reply(net::ConnectionId connection, const pb::Message& reply) {
   if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {
     context_.transport.close(connection);
     return handle_close(connection);
   }
-  send_message(context_.transport, connection, reply);
+  protocol::send_message(context_.transport, connection, reply);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

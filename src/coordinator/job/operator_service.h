@@ -6,7 +6,7 @@
 #include "coordinator/log/log_writer.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Answers the submitter and the operator's commands.
 class OperatorService {
@@ -21,8 +21,8 @@ class OperatorService {
       : context_(context), log_(log), callbacks_(std::move(callbacks)) {}
 
   // Requires that request is a SubmitRequest, or that its job_id is 0 or the durable job's.
-  void handle_request(ConnectionId connection, const pb::Message& request);
-  void handle_close(ConnectionId connection);
+  void handle_request(net::ConnectionId connection, const pb::Message& request);
+  void handle_close(net::ConnectionId connection);
   // has_job_ended is false for a job that was finished before this coordinator started.
   void handle_durable_state(bool has_job_ended) { has_job_ended_ = has_job_ended; }
 
@@ -31,24 +31,24 @@ class OperatorService {
   bool is_submitter_informed() const;
 
  private:
-  void submit_job(ConnectionId connection, const pb::Message& request);
+  void submit_job(net::ConnectionId connection, const pb::Message& request);
   bool resumes_failed_job(const pb::JobSpec& spec) const;
   Status finish_job(const pb::FinishRequest& request);
-  void send_history(ConnectionId connection, const pb::Message& request);
-  void send_history_page(ConnectionId connection, pb::Message reply, uint64_t first_unit_index,
+  void send_history(net::ConnectionId connection, const pb::Message& request);
+  void send_history_page(net::ConnectionId connection, pb::Message reply, uint64_t first_unit_index,
                          pb::HistoryReply units);
-  void reply_when_durable(ConnectionId connection, const pb::Message& request,
+  void reply_when_durable(net::ConnectionId connection, const pb::Message& request,
                           const Status& status);
-  void record_outcome_sent(ConnectionId connection);
-  void send_reply(ConnectionId connection, const pb::Message& reply);
+  void record_outcome_sent(net::ConnectionId connection);
+  void send_reply(net::ConnectionId connection, const pb::Message& reply);
 
   CoordinatorContext& context_;
   LogWriter& log_;
   const Callbacks callbacks_;
-  ConnectionId submitter_connection_ = 0;
+  net::ConnectionId submitter_connection_ = 0;
   bool has_job_ended_ = false;
-  std::optional<TimePoint> outcome_time_;
+  std::optional<base::TimePoint> outcome_time_;
   CallbackGuard guard_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

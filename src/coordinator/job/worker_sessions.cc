@@ -6,13 +6,13 @@
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxAbortedAttemptsPerRecord = 4096;
 constexpr size_t kMaxWorkerNameBytes = 256;
 
-Status check_log_position(const pb::WorkerHello& hello, const JobState& state) {
+Status check_log_position(const pb::WorkerHello& hello, const protocol::JobState& state) {
   const pb::TermStarted& term = state.get_term();
   if (hello.log_index() <= state.get_log_index() &&
       (hello.term() < term.term() ||
@@ -34,19 +34,21 @@ void WorkerSessions::close_connections() {
   for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
 }
 
-void WorkerSessions::handle_hello(ConnectionId connection, const pb::Message& message) {
+void WorkerSessions::handle_hello(net::ConnectionId connection, const pb::Message& message) {
   const pb::WorkerHello& hello = message.worker_hello();
   if (hello.name().size() > kMaxWorkerNameBytes) {
     const Status error =
         make_error(ErrorCode::kInvalidArgument, "the worker name has {} bytes; expected at most {}",
                    hello.name().size(), kMaxWorkerNameBytes);
-    return send_message(context_.transport, connection, make_refusal(message, error));
+    return protocol::send_message(context_.transport, connection,
+                                  protocol::make_refusal(message, error));
   }
   if (const Status error = check_log_position(hello, log_.get_durable_state()); !error.ok()) {
     // A deposed coordinator meets such workers too; its conditional write fails.
-    return log_.call_when_durable([this, connection, refusal = make_refusal(message, error)] {
-      send_message(context_.transport, connection, refusal);
-    });
+    return log_.call_when_durable(
+        [this, connection, refusal = protocol::make_refusal(message, error)] {
+          protocol::send_message(context_.transport, connection, refusal);
+        });
   }
   // Such a hello may have waited through a pause of this process, and its sender may have closed
   // the connection since. If the session's connection is broken, heartbeat_timeout ends it.
@@ -66,7 +68,7 @@ void WorkerSessions::handle_hello(ConnectionId connection, const pb::Message& me
   welcome_worker(connection, session);
 }
 
-void WorkerSessions::handle_report(ConnectionId connection, const pb::WorkerReport& report) {
+void WorkerSessions::handle_report(net::ConnectionId connection, const pb::WorkerReport& report) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end() || entry->second.worker_id == 0 || !scheduler_) return;
   Session& session = entry->second;
@@ -81,7 +83,7 @@ void WorkerSessions::handle_report(ConnectionId connection, const pb::WorkerRepo
   if (report.map_version() < map_version_) session.map_revision = 0;
 }
 
-void WorkerSessions::handle_close(ConnectionId connection) {
+void WorkerSessions::handle_close(net::ConnectionId connection) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) return;
   const Session& session = entry->second;
@@ -93,7 +95,7 @@ void WorkerSessions::handle_close(ConnectionId connection) {
 }
 
 void WorkerSessions::handle_durable_state(bool has_job_ended) {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (state.get_created_index() != created_index_) start_job();
   is_job_visible_ = has_unfinished_job(state) || has_job_ended;
   update_shard_map();
@@ -112,7 +114,7 @@ void WorkerSessions::tick() {
   if (scheduler_) scheduler_->tick(context_.executor.now());
   flush_effects();
   if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
-  const Duration interval = context_.options.worker_heartbeat_interval;
+  const base::Duration interval = context_.options.worker_heartbeat_interval;
   if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
   while (!join_times_.empty() && context_.get_time_since(join_times_.front()) >=
                                      context_.options.placement.connection_period) {
@@ -124,12 +126,12 @@ void WorkerSessions::flush_effects() {
   // Posted after a batch's commit replies, so a worker has its outcomes before it learns the end.
   if (const Announcement announcement = get_announcement(); announcement != announcement_) {
     announcement_ = announcement;
-    send_heartbeats(Duration::zero());
+    send_heartbeats(base::Duration::zero());
   }
   if (!log_.is_job_open()) scheduler_.reset();
   if (!scheduler_) return;
   SchedulerEffects effects = scheduler_->take_effects(context_.executor.now());
-  for (std::span<const AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
+  for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));
     pb::LogRecord record;
     record.mutable_attempts_aborted()->mutable_attempt_ids()->Add(part.begin(), part.end());
@@ -176,7 +178,7 @@ ServerFailureReports WorkerSessions::collect_server_failure_reports() const {
     if (!session.is_busy || !has_recent_report(session)) continue;
     ++failure_reports.busy_worker_count;
     const auto& server_ids = session.unresponsive_server_ids;
-    for (const ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
+    for (const protocol::ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
       ++failure_reports.worker_counts_by_server[server_id];
     }
   }
@@ -199,17 +201,17 @@ void WorkerSessions::start_job() {
   created_index_ = log_.get_durable_state().get_created_index();
   scheduler_.reset();
   rejected_push_count_ = 0;
-  std::vector<ConnectionId> previous_connections;
+  std::vector<net::ConnectionId> previous_connections;
   for (const auto& [connection, session] : sessions_) {
     if (session.job_id != 0) previous_connections.push_back(connection);
   }
-  for (const ConnectionId connection : previous_connections) close_session(connection);
+  for (const net::ConnectionId connection : previous_connections) close_session(connection);
 }
 
 // A new version is sent at once, because commits depend on it. Synced flags only guide reads, and
 // travel with the next update.
 void WorkerSessions::update_shard_map() {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   const bool has_new_version = map_version_ != state.get_shard_map().version();
   if (!has_new_version && under_replicated_shard_count_ == 0) return;
   const uint32_t shard_count = state.count_under_replicated_shards();
@@ -223,8 +225,8 @@ void WorkerSessions::update_shard_map() {
   }
 }
 
-void WorkerSessions::welcome_worker(ConnectionId connection, Session& session) {
-  const JobState& state = log_.get_durable_state();
+void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& session) {
+  const protocol::JobState& state = log_.get_durable_state();
   if (has_shard_map(state) && (is_job_visible_ || session.job_id != 0)) {
     const bool is_new = session.worker_id == 0;
     if (is_new) {
@@ -243,7 +245,7 @@ void WorkerSessions::welcome_worker(ConnectionId connection, Session& session) {
     welcome.set_worker_id(session.worker_id);
     *welcome.mutable_spec() = state.get_spec();
     *welcome.mutable_shard_map() = state.get_shard_map();
-    send_message(context_.transport, connection, message);
+    protocol::send_message(context_.transport, connection, message);
     if (is_new && scheduler_) {
       scheduler_->add_worker(session.worker_id, session.hello, context_.executor.now());
       schedule_flush();
@@ -252,9 +254,9 @@ void WorkerSessions::welcome_worker(ConnectionId connection, Session& session) {
   send_update(connection, session, {});
 }
 
-void WorkerSessions::send_update(ConnectionId connection, Session& session,
+void WorkerSessions::send_update(net::ConnectionId connection, Session& session,
                                  pb::WorkerUpdate update) {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (is_job_visible_ || session.job_id != 0) {
     update.set_phase(state.get_phase());
     update.set_failure_reason(state.get_failure_reason());
@@ -269,13 +271,13 @@ void WorkerSessions::send_update(ConnectionId connection, Session& session,
   pb::Message message;
   message.set_job_id(session.job_id);
   *message.mutable_worker_update() = std::move(update);
-  send_message(context_.transport, connection, message);
+  protocol::send_message(context_.transport, connection, message);
 }
 
-void WorkerSessions::send_heartbeats(Duration interval) {
-  const TimePoint now = context_.get_running_time();
+void WorkerSessions::send_heartbeats(base::Duration interval) {
+  const base::TimePoint now = context_.get_running_time();
   heartbeat_time_ = now;
-  std::vector<ConnectionId> blocked_connections;
+  std::vector<net::ConnectionId> blocked_connections;
   for (auto& [connection, session] : sessions_) {
     if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {
       blocked_connections.push_back(connection);
@@ -283,10 +285,10 @@ void WorkerSessions::send_heartbeats(Duration interval) {
       send_update(connection, session, {});
     }
   }
-  for (const ConnectionId connection : blocked_connections) close_session(connection);
+  for (const net::ConnectionId connection : blocked_connections) close_session(connection);
 }
 
-void WorkerSessions::close_session(ConnectionId connection) {
+void WorkerSessions::close_session(net::ConnectionId connection) {
   context_.transport.close(connection);
   handle_close(connection);
 }
@@ -302,9 +304,9 @@ void WorkerSessions::log_counters() {
 }
 
 WorkerSessions::Announcement WorkerSessions::get_announcement() const {
-  const JobState& state = log_.get_durable_state();
+  const protocol::JobState& state = log_.get_durable_state();
   if (!is_job_visible_) return {};
-  return {.phase = state.get_phase(), .is_loading = state.get_min_clock() == kLoadClock};
+  return {.phase = state.get_phase(), .is_loading = state.get_min_clock() == protocol::kLoadClock};
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -9,12 +9,12 @@
 #include "coordinator/log/log_writer.h"
 #include "coordinator/scheduler/scheduler.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // What the workers' latest reports say about the servers.
 struct ServerFailureReports {
   size_t busy_worker_count = 0;
-  std::map<ServerId, size_t> worker_counts_by_server;
+  std::map<protocol::ServerId, size_t> worker_counts_by_server;
 };
 
 // Connects the workers to the scheduler, and logs the scheduler's decisions.
@@ -26,9 +26,9 @@ class WorkerSessions {
   void close_connections();
 
   // Requires that the message's job_id is 0 or the durable job's.
-  void handle_hello(ConnectionId connection, const pb::Message& message);
-  void handle_report(ConnectionId connection, const pb::WorkerReport& report);
-  void handle_close(ConnectionId connection);
+  void handle_hello(net::ConnectionId connection, const pb::Message& message);
+  void handle_report(net::ConnectionId connection, const pb::WorkerReport& report);
+  void handle_close(net::ConnectionId connection);
 
   // has_job_ended is false for a job that was finished before this coordinator started; workers
   // then wait for the next one.
@@ -62,11 +62,11 @@ class WorkerSessions {
     uint64_t job_id = 0;     // 0 until the worker knows its job.
     WorkerId worker_id = 0;  // 0 until it is welcomed.
     uint64_t map_revision = 0;
-    TimePoint update_time;
-    TimePoint report_time;
+    base::TimePoint update_time;
+    base::TimePoint report_time;
     uint64_t report_sequence = 0;
     bool is_busy = false;
-    std::vector<ServerId> unresponsive_server_ids;
+    std::vector<protocol::ServerId> unresponsive_server_ids;
   };
   // Workers learn of a change in these without waiting for a heartbeat.
   struct Announcement {
@@ -80,23 +80,23 @@ class WorkerSessions {
   bool has_scheduled_session(uint64_t process_nonce) const;
   void start_job();
   void update_shard_map();
-  void welcome_worker(ConnectionId connection, Session& session);
-  void send_update(ConnectionId connection, Session& session, pb::WorkerUpdate update);
-  void send_heartbeats(Duration interval);
-  void close_session(ConnectionId connection);
+  void welcome_worker(net::ConnectionId connection, Session& session);
+  void send_update(net::ConnectionId connection, Session& session, pb::WorkerUpdate update);
+  void send_heartbeats(base::Duration interval);
+  void close_session(net::ConnectionId connection);
   void log_counters();
   Announcement get_announcement() const;
 
   CoordinatorContext& context_;
   LogWriter& log_;
   std::unique_ptr<Scheduler> scheduler_;
-  std::map<ConnectionId, Session> sessions_;
-  std::map<uint64_t, ConnectionId> connections_by_nonce_;
-  std::map<WorkerId, ConnectionId> connections_by_worker_;
+  std::map<net::ConnectionId, Session> sessions_;
+  std::map<uint64_t, net::ConnectionId> connections_by_nonce_;
+  std::map<WorkerId, net::ConnectionId> connections_by_worker_;
   WorkerId last_worker_id_ = 0;
-  std::deque<TimePoint> join_times_;
+  std::deque<base::TimePoint> join_times_;
 
-  LogIndex created_index_ = 0;
+  protocol::LogIndex created_index_ = 0;
   bool is_job_visible_ = false;
   Announcement announcement_;
   uint64_t map_version_ = 0;
@@ -104,10 +104,10 @@ class WorkerSessions {
   uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
 
   uint64_t rejected_push_count_ = 0;
-  TimePoint counter_time_;
-  TimePoint heartbeat_time_;
+  base::TimePoint counter_time_;
+  base::TimePoint heartbeat_time_;
   bool is_flush_scheduled_ = false;
   CallbackGuard guard_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -2,13 +2,13 @@
 
 #include <absl/strings/numbers.h>
 
-namespace spotps {
+namespace spotps::coordinator {
 
-LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count) {
-  LogIndex begin = cache.get_base_index() + 1;
-  LogIndex end = cache.get_tail_index() + 1;
+protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count) {
+  protocol::LogIndex begin = cache.get_base_index() + 1;
+  protocol::LogIndex end = cache.get_tail_index() + 1;
   while (begin < end) {
-    const LogIndex middle = begin + (end - begin) / 2;
+    const protocol::LogIndex middle = begin + (end - begin) / 2;
     if (cache.get_committed_unit_count(middle) < unit_count) {
       begin = middle + 1;
     } else {
@@ -19,18 +19,18 @@ LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count) {
 }
 
 pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_index,
-                                   LogIndex last_index) {
-  const LogIndex first_index = find_batch_by_unit_count(cache, first_unit_index + 1);
+                                   protocol::LogIndex last_index) {
+  const protocol::LogIndex first_index = find_batch_by_unit_count(cache, first_unit_index + 1);
   uint64_t unit_index = first_index == cache.get_base_index() + 1
                             ? cache.get_base_state().get_committed_unit_count()
                             : cache.get_committed_unit_count(first_index - 1);
   pb::HistoryReply units;
   pb::LogBatch batch;
-  for (LogIndex index = first_index; index <= last_index; ++index) {
+  for (protocol::LogIndex index = first_index; index <= last_index; ++index) {
     SPOTPS_CHECK(batch.ParseFromString(cache.get_batch(index)));
     for (const auto& record : batch.records()) {
       const auto& commit = record.unit_committed();
-      if (!record.has_unit_committed() || commit.clock() == kLoadClock) continue;
+      if (!record.has_unit_committed() || commit.clock() == protocol::kLoadClock) continue;
       if (unit_index++ < first_unit_index) continue;
       units.add_partitions(commit.partition());
       units.add_clocks(commit.clock());
@@ -42,8 +42,8 @@ pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_in
 
 std::string encode_history_page(const pb::HistoryReply& units) {
   pb::HistoryPage page;
-  UnitId previous_unit;
-  AttemptId previous_attempt_id = 0;
+  protocol::UnitId previous_unit;
+  protocol::AttemptId previous_attempt_id = 0;
   for (int index = 0; index < units.partitions_size(); ++index) {
     page.add_partition_deltas(int64_t{units.partitions(index)} - previous_unit.partition);
     page.add_clock_deltas(units.clocks(index) - previous_unit.clock);
@@ -56,7 +56,7 @@ std::string encode_history_page(const pb::HistoryReply& units) {
 }
 
 Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
-                                             const std::vector<KeyValue>& entries,
+                                             const std::vector<etcd::KeyValue>& entries,
                                              uint64_t first_unit_index) {
   pb::HistoryPage page;
   uint64_t end_unit_index = 0;
@@ -71,8 +71,8 @@ Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
                       keys.get_history_range(first_unit_index).begin);
   }
   pb::HistoryReply units;
-  UnitId unit;
-  AttemptId attempt_id = 0;
+  protocol::UnitId unit;
+  protocol::AttemptId attempt_id = 0;
   for (int index = 0; index < unit_count; ++index) {
     unit.partition += page.partition_deltas(index);
     unit.clock += page.clock_deltas(index);
@@ -85,4 +85,4 @@ Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
   return units;
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

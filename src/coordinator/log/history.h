@@ -8,22 +8,22 @@
 // The history is the job's committed units of clocks >= 0 in log order. A unit index counts them
 // from 0. Truncation moves them from batches into pages of about four bytes for each unit.
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Returns the first cached batch after which unit_count units are committed, or the tail index + 1.
-LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count);
+protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count);
 
 // Returns the units from first_unit_index up to the end of batch last_index. Requires that
 // first_unit_index is not truncated.
 pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_index,
-                                   LogIndex last_index);
+                                   protocol::LogIndex last_index);
 
 std::string encode_history_page(const pb::HistoryReply& units);
 
 // Returns the units from first_unit_index of the page in entries, which is the result of reading
 // StoreKeys::get_history_range(first_unit_index).
 Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
-                                             const std::vector<KeyValue>& entries,
+                                             const std::vector<etcd::KeyValue>& entries,
                                              uint64_t first_unit_index);
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

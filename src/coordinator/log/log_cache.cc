@@ -1,14 +1,14 @@
 #include "coordinator/log/log_cache.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-std::optional<uint64_t> LogCache::find_hash(LogIndex index) const {
+std::optional<uint64_t> LogCache::find_hash(protocol::LogIndex index) const {
   if (index < get_base_index() || index > get_tail_index()) return std::nullopt;
   return index == get_base_index() ? base_state_.get_log_hash() : get_entry(index).hash;
 }
 
-JobState LogCache::compute_state(LogIndex index) const {
-  JobState state = base_state_;
+protocol::JobState LogCache::compute_state(protocol::LogIndex index) const {
+  protocol::JobState state = base_state_;
   while (state.get_log_index() < index) {
     SPOTPS_CHECK(state.apply_batch(get_batch(state.get_log_index() + 1)).ok());
   }
@@ -23,8 +23,8 @@ Status LogCache::append_batch(std::string batch) {
   return {};
 }
 
-void LogCache::set_base_state(JobState base_state) {
-  const LogIndex base_index = base_state.get_log_index();
+void LogCache::set_base_state(protocol::JobState base_state) {
+  const protocol::LogIndex base_index = base_state.get_log_index();
   SPOTPS_CHECK(base_index >= get_base_index());
   if (base_index > get_tail_index()) {
     state_ = base_state;
@@ -40,4 +40,4 @@ void LogCache::set_tail(pb::LogTail tail, std::string tail_value) {
   tail_value_ = std::move(tail_value);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -7,36 +7,36 @@
 #include "coordinator/log/stored_log.pb.h"
 #include "protocol/job_state.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // The durable log in memory: the state at the truncation point, the batches after it, and the
 // state after them. A LogFollower maintains it on a standby and a LogWriter on the active node.
 class LogCache {
  public:
-  const JobState& get_state() const { return state_; }
-  const JobState& get_base_state() const { return base_state_; }
-  LogIndex get_base_index() const { return base_state_.get_log_index(); }
-  LogIndex get_tail_index() const { return state_.get_log_index(); }
+  const protocol::JobState& get_state() const { return state_; }
+  const protocol::JobState& get_base_state() const { return base_state_; }
+  protocol::LogIndex get_base_index() const { return base_state_.get_log_index(); }
+  protocol::LogIndex get_tail_index() const { return state_.get_log_index(); }
 
   // Requires get_base_index() < index <= get_tail_index().
-  const std::string& get_batch(LogIndex index) const { return get_entry(index).batch; }
+  const std::string& get_batch(protocol::LogIndex index) const { return get_entry(index).batch; }
 
   // Returns the committed unit count after batch index, which must be in the range of get_batch.
-  uint64_t get_committed_unit_count(LogIndex index) const {
+  uint64_t get_committed_unit_count(protocol::LogIndex index) const {
     return get_entry(index).committed_unit_count;
   }
 
   // Returns the log hash after batch index, unless it is truncated or beyond the tail.
-  std::optional<uint64_t> find_hash(LogIndex index) const;
+  std::optional<uint64_t> find_hash(protocol::LogIndex index) const;
 
   // Returns the state after batch index. Requires get_base_index() <= index <= get_tail_index().
-  JobState compute_state(LogIndex index) const;
+  protocol::JobState compute_state(protocol::LogIndex index) const;
 
   // Returns kDataLoss unless batch follows the tail.
   Status append_batch(std::string batch);
 
   // Drops the batches that base_state includes. A state beyond the tail replaces the whole log.
-  void set_base_state(JobState base_state);
+  void set_base_state(protocol::JobState base_state);
 
   // The last known value of the store's tail key; empty for an empty store.
   const std::string& get_tail_value() const { return tail_value_; }
@@ -50,13 +50,15 @@ class LogCache {
     uint64_t committed_unit_count = 0;
   };
 
-  const Entry& get_entry(LogIndex index) const { return entries_.at(index - get_base_index() - 1); }
+  const Entry& get_entry(protocol::LogIndex index) const {
+    return entries_.at(index - get_base_index() - 1);
+  }
 
-  JobState base_state_;
-  JobState state_;
+  protocol::JobState base_state_;
+  protocol::JobState state_;
   std::deque<Entry> entries_;
   pb::LogTail tail_;
   std::string tail_value_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -1,6 +1,6 @@
 #include "coordinator/log/log_follower.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxReadEntryCount = 256;
@@ -23,11 +23,11 @@ void LogFollower::read_suffix() {
   read_range(keys_.get_suffix_range(cache_.get_tail_index() + 1), &LogFollower::apply_suffix);
 }
 
-void LogFollower::read_range(KeyRange range, ApplyFunction apply) {
-  const TimePoint read_time = context_.get_running_time();
+void LogFollower::read_range(etcd::KeyRange range, ApplyFunction apply) {
+  const base::TimePoint read_time = context_.get_running_time();
   next_read_time_ = read_time + context_.options.log.repeat_interval;
   auto handle_entries = [this, apply, read_time, tail_index = cache_.get_tail_index()](
-                            Result<std::vector<KeyValue>> entries) {
+                            Result<std::vector<etcd::KeyValue>> entries) {
     if (tail_index != cache_.get_tail_index()) return;  // A repeated read returned first.
     next_read_time_ = context_.get_running_time() + context_.options.log.poll_interval;
     if (entries.ok()) continue_after((this->*apply)(*entries), read_time);
@@ -35,7 +35,7 @@ void LogFollower::read_range(KeyRange range, ApplyFunction apply) {
   context_.store.read_range(std::move(range), kMaxReadEntryCount, guard_.wrap(handle_entries));
 }
 
-void LogFollower::continue_after(const Result<Progress>& progress, TimePoint read_time) {
+void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoint read_time) {
   const Callbacks callbacks = callbacks_;  // Outlives this follower.
   if (!progress.ok()) {
     callbacks.on_corruption(progress.status());
@@ -48,8 +48,8 @@ void LogFollower::continue_after(const Result<Progress>& progress, TimePoint rea
   }
 }
 
-Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<KeyValue>& entries) {
-  for (KeyValue& entry : entries) {
+Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyValue>& entries) {
+  for (etcd::KeyValue& entry : entries) {
     if (entry.key == keys_.get_tail_key()) return apply_tail(std::move(entry.value));
     if (entry.key != keys_.get_batch_key(cache_.get_tail_index() + 1)) return Progress::kNeedsBase;
     RETURN_IF_ERROR(cache_.append_batch(std::move(entry.value)));
@@ -66,7 +66,7 @@ Result<LogFollower::Progress> LogFollower::apply_tail(std::string tail_value) {
     return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected {}",
                       keys_.get_tail_key(), tail.format_version(), kStoreFormatVersion);
   }
-  const JobState& state = cache_.get_state();
+  const protocol::JobState& state = cache_.get_state();
   if (tail.log_index() > state.get_log_index()) return Progress::kNeedsBase;
   if (tail.log_index() < state.get_log_index() || tail.log_hash() != state.get_log_hash()) {
     return make_error(ErrorCode::kDataLoss,
@@ -83,7 +83,7 @@ Result<LogFollower::Progress> LogFollower::apply_tail(std::string tail_value) {
   return Progress::kCaughtUp;
 }
 
-Result<LogFollower::Progress> LogFollower::apply_base(std::vector<KeyValue>& entries) {
+Result<LogFollower::Progress> LogFollower::apply_base(std::vector<etcd::KeyValue>& entries) {
   pb::JobSnapshot snapshot;
   if (entries.empty() || !snapshot.ParseFromString(entries.front().value) ||
       snapshot.log_index() <= cache_.get_tail_index()) {
@@ -91,9 +91,9 @@ Result<LogFollower::Progress> LogFollower::apply_base(std::vector<KeyValue>& ent
                       "etcd has neither log batch {} nor a snapshot that includes it",
                       cache_.get_tail_index() + 1);
   }
-  ASSIGN_OR_RETURN(JobState base_state, JobState::restore(snapshot));
+  ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(snapshot));
   cache_.set_base_state(std::move(base_state));
   return Progress::kMoreBatches;
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

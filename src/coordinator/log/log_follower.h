@@ -5,7 +5,7 @@
 #include "coordinator/log/log_cache.h"
 #include "coordinator/log/store_keys.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Keeps a standby's LogCache up to date by polling the store.
 class LogFollower {
@@ -13,7 +13,7 @@ class LogFollower {
   // Either callback may destroy the follower.
   struct Callbacks {
     // The cache holds the whole log as of read_time, a running time, or later.
-    std::function<void(TimePoint read_time)> on_caught_up;
+    std::function<void(base::TimePoint read_time)> on_caught_up;
     // The store is corrupt, was rolled back, or has an unknown format.
     std::function<void(Status)> on_corruption;
   };
@@ -24,21 +24,21 @@ class LogFollower {
 
  private:
   enum class Progress { kCaughtUp, kMoreBatches, kNeedsBase, kOutdatedRead };
-  using ApplyFunction = Result<Progress> (LogFollower::*)(std::vector<KeyValue>&);
+  using ApplyFunction = Result<Progress> (LogFollower::*)(std::vector<etcd::KeyValue>&);
 
   void read_suffix();
-  void read_range(KeyRange range, ApplyFunction apply);
-  void continue_after(const Result<Progress>& progress, TimePoint read_time);
-  Result<Progress> apply_suffix(std::vector<KeyValue>& entries);
+  void read_range(etcd::KeyRange range, ApplyFunction apply);
+  void continue_after(const Result<Progress>& progress, base::TimePoint read_time);
+  Result<Progress> apply_suffix(std::vector<etcd::KeyValue>& entries);
   Result<Progress> apply_tail(std::string tail_value);
-  Result<Progress> apply_base(std::vector<KeyValue>& entries);
+  Result<Progress> apply_base(std::vector<etcd::KeyValue>& entries);
 
   CoordinatorContext& context_;
   LogCache& cache_;
   const StoreKeys keys_;
   const Callbacks callbacks_;
-  TimePoint next_read_time_;
+  base::TimePoint next_read_time_;
   CallbackGuard guard_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -8,7 +8,7 @@
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 // etcd refuses a request above 1.5 MiB.
@@ -57,20 +57,21 @@ void LogWriter::fail_job(const std::string& reason) {
   if (!is_job_open()) return;
   spdlog::error("the job fails: {}", reason);
   pb::LogRecord record;
-  record.mutable_job_failed()->set_reason(sanitize_failure_reason(reason));
+  record.mutable_job_failed()->set_reason(protocol::sanitize_failure_reason(reason));
   append(std::move(record));
 }
 
-void LogWriter::call_when_durable(Task task) {
+void LogWriter::call_when_durable(base::Task task) {
   open_tasks_.push_back(std::move(task));
   schedule_write();
 }
 
-Status LogWriter::check_progress(Duration timeout) const {
-  const Duration elapsed_time = context_.get_time_since(write_start_time_);
+Status LogWriter::check_progress(base::Duration timeout) const {
+  const base::Duration elapsed_time = context_.get_time_since(write_start_time_);
   if (!is_writing_ || elapsed_time < timeout) return {};
   return make_error(ErrorCode::kUnavailable, "etcd has confirmed no write for {:.0f} s{}{}",
-                    to_seconds(elapsed_time), last_error_.ok() ? "" : ": ", last_error_.message());
+                    base::to_seconds(elapsed_time), last_error_.ok() ? "" : ": ",
+                    last_error_.message());
 }
 
 void LogWriter::tick() {
@@ -109,9 +110,9 @@ void LogWriter::schedule_write() {
 void LogWriter::start_due_write() {
   if (is_writing_) return;
   if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty()) return;
-  const Duration delay =
+  const base::Duration delay =
       context_.options.log.max_group_interval - context_.get_time_since(write_start_time_);
-  if (delay <= Duration::zero() || !is_group_incomplete()) return start_write();
+  if (delay <= base::Duration::zero() || !is_group_incomplete()) return start_write();
   if (std::exchange(is_group_timer_set_, true)) return;
   context_.executor.post_after(delay, guard_.wrap([this] {
     is_group_timer_set_ = false;
@@ -137,7 +138,7 @@ void LogWriter::start_write() {
 }
 
 void LogWriter::build_transaction(Write& write) {
-  Transaction& transaction = write.transaction;
+  etcd::Transaction& transaction = write.transaction;
   transaction.condition = {keys_.get_tail_key(), cache_.get_tail_value()};
   if (write.creates_job) {
     transaction.puts.push_back(
@@ -149,7 +150,7 @@ void LogWriter::build_transaction(Write& write) {
       transaction.puts.push_back({keys_.get_batch_key(write.tail.log_index()), write.batch});
     }
   }
-  const LogIndex base_index =
+  const protocol::LogIndex base_index =
       write.base_state ? write.base_state->get_log_index() : cache_.get_base_index();
   if (write.base_state) {
     transaction.deletions.push_back({keys_.get_batch_key(0), keys_.get_batch_key(base_index + 1)});
@@ -163,13 +164,13 @@ void LogWriter::build_transaction(Write& write) {
 void LogWriter::plan_truncation(Write& write) {
   const LogOptions& options = context_.options.log;
   const uint64_t base_unit_count = cache_.get_base_state().get_committed_unit_count();
-  const LogIndex limit = std::min(truncation_limit_, cache_.get_tail_index());
+  const protocol::LogIndex limit = std::min(truncation_limit_, cache_.get_tail_index());
   if (limit < cache_.get_base_index() + std::max<size_t>(options.min_truncated_batch_count, 1)) {
     return;
   }
-  const LogIndex index = std::min(
+  const protocol::LogIndex index = std::min(
       limit, find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count));
-  JobState base_state = cache_.compute_state(index);
+  protocol::JobState base_state = cache_.compute_state(index);
   std::string snapshot = base_state.make_snapshot().SerializeAsString();
   std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
   if (snapshot.size() + page.size() + write.batch.size() > kMaxTransactionValueBytes) {
@@ -190,15 +191,14 @@ void LogWriter::plan_truncation(Write& write) {
 void LogWriter::send_transaction() {
   repeat_time_ = context_.get_running_time() + context_.options.log.repeat_interval;
   const Write& write = closed_writes_.front();
-  context_.store.execute_transaction(write.transaction,
-                                     guard_.wrap([this, write_count = write.tail.write_count()](
-                                                     const Result<TransactionResult>& result) {
-                                       if (write_count > cache_.get_tail().write_count())
-                                         handle_result(result);
-                                     }));
+  context_.store.execute_transaction(
+      write.transaction, guard_.wrap([this, write_count = write.tail.write_count()](
+                                         const Result<etcd::TransactionResult>& result) {
+        if (write_count > cache_.get_tail().write_count()) handle_result(result);
+      }));
 }
 
-void LogWriter::handle_result(const Result<TransactionResult>& result) {
+void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
   if (!result.ok()) {
     last_error_ = result.status();
     repeat_time_ =
@@ -227,7 +227,7 @@ void LogWriter::finish_write() {
   // The next transaction overlaps with the replies to this one.
   start_due_write();
   if (has_batch) callbacks_.on_batch_durable();
-  for (Task& task : write.tasks) task();
+  for (base::Task& task : write.tasks) task();
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

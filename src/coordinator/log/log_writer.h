@@ -8,7 +8,7 @@
 #include "coordinator/log/log_cache.h"
 #include "coordinator/log/store_keys.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Appends one term's records to the store, with group commit and one transaction in flight.
 // The first record that it appends starts the term.
@@ -27,10 +27,10 @@ class LogWriter {
   const LogCache& get_cache() const { return cache_; }
 
   // Only this state may be revealed to other processes.
-  const JobState& get_durable_state() const { return cache_.get_state(); }
+  const protocol::JobState& get_durable_state() const { return cache_.get_state(); }
 
   // The state after every record passed to append; new records are validated against it.
-  const JobState& get_pending_state() const { return pending_state_; }
+  const protocol::JobState& get_pending_state() const { return pending_state_; }
 
   // Returns whether the job is unfinished in both states, so that its records may be appended.
   bool is_job_open() const;
@@ -48,24 +48,24 @@ class LogWriter {
 
   // Runs task once every record appended so far is durable and a transaction started after this
   // call has applied, which proves that this coordinator still led at the time of the call.
-  void call_when_durable(Task task);
+  void call_when_durable(base::Task task);
 
   // Allows batches up to index to be replaced by a snapshot.
-  void allow_truncation(LogIndex index) { truncation_limit_ = index; }
+  void allow_truncation(protocol::LogIndex index) { truncation_limit_ = index; }
 
   // Returns an error while one transaction has had no known result for at least timeout.
-  Status check_progress(Duration timeout) const;
+  Status check_progress(base::Duration timeout) const;
 
   void tick();
 
  private:
   struct Write {
     std::string batch;  // Empty for a write that only proves leadership.
-    std::vector<Task> tasks;
-    std::optional<JobState> base_state;  // Replaces the stored snapshot.
+    std::vector<base::Task> tasks;
+    std::optional<protocol::JobState> base_state;  // Replaces the stored snapshot.
     bool creates_job = false;
     pb::LogTail tail;
-    Transaction transaction;
+    etcd::Transaction transaction;
   };
 
   void close_write();
@@ -76,29 +76,29 @@ class LogWriter {
   void build_transaction(Write& write);
   void plan_truncation(Write& write);
   void send_transaction();
-  void handle_result(const Result<TransactionResult>& result);
+  void handle_result(const Result<etcd::TransactionResult>& result);
   void finish_write();
 
   CoordinatorContext& context_;
   LogCache& cache_;
   const StoreKeys keys_;
   const Callbacks callbacks_;
-  JobState pending_state_;
+  protocol::JobState pending_state_;
 
   pb::LogBatch open_batch_;
   size_t open_batch_bytes_ = 0;
-  std::vector<Task> open_tasks_;
+  std::vector<base::Task> open_tasks_;
   std::deque<Write> closed_writes_;  // The first is in flight if is_writing_.
 
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;
   bool is_group_timer_set_ = false;
   size_t in_flight_unit_count_ = 0;
-  TimePoint write_start_time_;
-  TimePoint repeat_time_;
+  base::TimePoint write_start_time_;
+  base::TimePoint repeat_time_;
   Status last_error_;
-  LogIndex truncation_limit_ = 0;
+  protocol::LogIndex truncation_limit_ = 0;
   CallbackGuard guard_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

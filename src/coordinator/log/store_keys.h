@@ -7,7 +7,7 @@
 #include "etcd/key_value_store.h"
 #include "protocol/identifiers.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // LogTail.format_version, which covers all keys and values below.
 constexpr uint32_t kStoreFormatVersion = 1;
@@ -23,22 +23,22 @@ class StoreKeys {
 
   std::string get_base_key() const { return prefix_ + "base"; }
   std::string get_tail_key() const { return prefix_ + "tail"; }
-  std::string get_batch_key(LogIndex index) const {
+  std::string get_batch_key(protocol::LogIndex index) const {
     return fmt::format("{}log/{:020}", prefix_, index);
   }
   std::string get_history_key(uint64_t end_unit_count) const {
     return fmt::format("{}history/{:020}", prefix_, end_unit_count);
   }
 
-  KeyRange get_base_range() const { return {get_base_key(), get_base_key() + '\0'}; }
+  etcd::KeyRange get_base_range() const { return {get_base_key(), get_base_key() + '\0'}; }
 
   // The batches from first_index and then the tail, so that one read sees both consistently.
-  KeyRange get_suffix_range(LogIndex first_index) const {
+  etcd::KeyRange get_suffix_range(protocol::LogIndex first_index) const {
     return {get_batch_key(first_index), get_tail_key() + '\0'};
   }
 
   // Starts with the page that holds the unit of index unit_index.
-  KeyRange get_history_range(uint64_t unit_index) const {
+  etcd::KeyRange get_history_range(uint64_t unit_index) const {
     return {get_history_key(unit_index + 1), get_history_key(UINT64_MAX)};
   }
 
@@ -46,4 +46,4 @@ class StoreKeys {
   std::string prefix_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -1,8 +1,9 @@
 #include "coordinator/scheduler/fixed_assignment.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-void FixedAssignment::add_worker(WorkerId worker_id, TimePoint now, PartitionTable& partitions) {
+void FixedAssignment::add_worker(WorkerId worker_id, base::TimePoint now,
+                                 PartitionTable& partitions) {
   const bool is_replacement = !orphaned_groups_.empty();
   std::vector<uint32_t> inherited_partitions;
   if (is_replacement) {
@@ -46,4 +47,4 @@ void FixedAssignment::balance_partitions(PartitionTable& partitions) const {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -2,7 +2,7 @@
 
 #include "coordinator/scheduler/scheduler.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 bool Scheduler::is_available(const WorkerState& worker) const {
   return is_eligible(worker) && !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
@@ -51,7 +51,7 @@ void Scheduler::grant_units() {
   if (has_failed_ || (!pause_reason_.empty() && !has_pending_backup())) return;
   while (!ready_workers_.empty()) {
     WorkerState& worker = *ready_workers_.begin()->second;
-    std::optional<UnitId> unit = find_pending_unit(worker);
+    std::optional<protocol::UnitId> unit = find_pending_unit(worker);
     if (!unit) unit = find_new_unit(worker);
     if (!unit && pending_units_.empty() && !fixed_assignment_) return;
     // A worker that cannot take any of the open units is considered again at the next tick.
@@ -63,8 +63,9 @@ void Scheduler::grant_units() {
 }
 
 bool Scheduler::has_pending_backup() const {
-  return std::ranges::any_of(pending_units_,
-                             [this](UnitId unit) { return !units_.at(unit).attempt_ids.empty(); });
+  return std::ranges::any_of(pending_units_, [this](protocol::UnitId unit) {
+    return !units_.at(unit).attempt_ids.empty();
+  });
 }
 
 bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
@@ -72,12 +73,12 @@ bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_st
          !unit_state.has_failed_on(worker.id);
 }
 
-bool Scheduler::holds_unit(const WorkerState& worker, UnitId unit) const {
+bool Scheduler::holds_unit(const WorkerState& worker, protocol::UnitId unit) const {
   return std::ranges::count(worker.attempts, unit, &AttemptState::unit) > 0;
 }
 
-std::optional<UnitId> Scheduler::find_pending_unit(const WorkerState& worker) const {
-  for (const UnitId unit : pending_units_) {
+std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& worker) const {
+  for (const protocol::UnitId unit : pending_units_) {
     const UnitState& unit_state = units_.at(unit);
     // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
     if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) continue;
@@ -97,17 +98,18 @@ std::optional<UnitId> Scheduler::find_pending_unit(const WorkerState& worker) co
   return std::nullopt;
 }
 
-std::optional<UnitId> Scheduler::find_new_unit(const WorkerState& worker) const {
+std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& worker) const {
   if (!pause_reason_.empty() || is_in_flight_limit_reached()) return std::nullopt;
-  const std::optional<UnitId> unit = fixed_assignment_ ? partitions_.find_own_unit(worker.id)
-                                                       : partitions_.find_lowest_unit(worker.id);
-  if (!unit || get_required_min_clock(unit->clock, staleness_bound_) > min_clock_) {
+  const std::optional<protocol::UnitId> unit = fixed_assignment_
+                                                   ? partitions_.find_own_unit(worker.id)
+                                                   : partitions_.find_lowest_unit(worker.id);
+  if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_) > min_clock_) {
     return std::nullopt;
   }
   return unit;
 }
 
-void Scheduler::grant_unit(WorkerState& worker, UnitId unit) {
+void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   const auto [entry, is_new_unit] = units_.try_emplace(unit);
   UnitState& unit_state = entry->second;
   if (is_new_unit) {
@@ -122,7 +124,7 @@ void Scheduler::grant_unit(WorkerState& worker, UnitId unit) {
   partitions_.set_owner(unit.partition, worker.id);
 
   const bool is_recovery = !is_new_unit && !workers_.contains(unit_state.last_worker_id);
-  const AttemptId attempt_id = next_attempt_id_++;
+  const protocol::AttemptId attempt_id = next_attempt_id_++;
   unit_state.attempt_ids.push_back(attempt_id);
   unit_state.last_worker_id = worker.id;
   unit_state.interrupted_at.reset();
@@ -151,8 +153,8 @@ void Scheduler::count_reassignment(const UnitState& unit_state) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
   }
   if (unit_state.interrupted_at) {
-    counters_.set_max_reassignment_seconds(std::max(counters_.max_reassignment_seconds(),
-                                                    to_seconds(now_ - *unit_state.interrupted_at)));
+    counters_.set_max_reassignment_seconds(std::max(
+        counters_.max_reassignment_seconds(), base::to_seconds(now_ - *unit_state.interrupted_at)));
   }
 }
 
@@ -165,7 +167,7 @@ void Scheduler::update_pending_units() {
       healthy_workers.push_back(&worker);
     }
   }
-  for (const UnitId unit : pending_units_) {
+  for (const protocol::UnitId unit : pending_units_) {
     UnitState& unit_state = units_.at(unit);
     unit_state.accepts_any_worker =
         std::ranges::none_of(healthy_workers, [&](const WorkerState* worker) {
@@ -175,10 +177,10 @@ void Scheduler::update_pending_units() {
 }
 
 bool Scheduler::is_in_flight_limit_reached() const {
-  if (spec_.in_flight_fraction() <= 0 || min_clock_ == kLoadClock) return false;
+  if (spec_.in_flight_fraction() <= 0 || min_clock_ == protocol::kLoadClock) return false;
   const double limit = std::max({1.0, static_cast<double>(spec_.min_units_in_flight()),
                                  committed_unit_count_ * spec_.in_flight_fraction()});
   return static_cast<double>(units_.size() + 1) > limit;
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -1,9 +1,10 @@
 #include "coordinator/scheduler/partition_table.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
-PartitionTable::PartitionTable(uint32_t partition_count, Clock first_clock, Clock end_clock,
-                               std::set<UnitId> committed_units)
+PartitionTable::PartitionTable(uint32_t partition_count, protocol::Clock first_clock,
+                               protocol::Clock end_clock,
+                               std::set<protocol::UnitId> committed_units)
     : first_clock_(first_clock),
       end_clock_(end_clock),
       partitions_(partition_count, {.next_clock = first_clock}),
@@ -22,7 +23,7 @@ uint32_t PartitionTable::count_partitions(WorkerId owner) const {
 std::vector<uint32_t> PartitionTable::list_partitions(WorkerId owner) const {
   std::vector<uint32_t> partitions;
   if (const auto entry = next_units_by_owner_.find(owner); entry != next_units_by_owner_.end()) {
-    for (const UnitId unit : entry->second) partitions.push_back(unit.partition);
+    for (const protocol::UnitId unit : entry->second) partitions.push_back(unit.partition);
   }
   return partitions;
 }
@@ -40,21 +41,21 @@ std::vector<uint32_t> PartitionTable::release_partitions(WorkerId owner) {
   return partitions;
 }
 
-std::optional<UnitId> PartitionTable::find_own_unit(WorkerId owner) const {
+std::optional<protocol::UnitId> PartitionTable::find_own_unit(WorkerId owner) const {
   const auto entry = next_units_by_owner_.find(owner);
   if (entry == next_units_by_owner_.end()) return std::nullopt;
-  const UnitId unit = *entry->second.begin();
+  const protocol::UnitId unit = *entry->second.begin();
   return unit.clock < end_clock_ ? std::optional(unit) : std::nullopt;
 }
 
-std::optional<UnitId> PartitionTable::find_lowest_unit(WorkerId worker_id) const {
+std::optional<protocol::UnitId> PartitionTable::find_lowest_unit(WorkerId worker_id) const {
   if (owners_by_backlog_.empty()) return std::nullopt;
   const auto& [lowest_clock, is_owned, negated_count, owner] = *owners_by_backlog_.begin();
-  const std::optional<UnitId> own_unit = find_own_unit(worker_id);
+  const std::optional<protocol::UnitId> own_unit = find_own_unit(worker_id);
   return own_unit && own_unit->clock == lowest_clock ? own_unit : find_own_unit(owner);
 }
 
-void PartitionTable::mark_granted(UnitId unit) {
+void PartitionTable::mark_granted(protocol::UnitId unit) {
   detach_partition(unit.partition);
   ++partitions_[unit.partition].next_clock;
   ++passed_unit_count_;
@@ -62,13 +63,13 @@ void PartitionTable::mark_granted(UnitId unit) {
   attach_partition(unit.partition);
 }
 
-double PartitionTable::count_ungranted_units(Clock clock) const {
+double PartitionTable::count_ungranted_units(protocol::Clock clock) const {
   const auto clock_count = static_cast<double>(std::min(clock + 1, end_clock_) - first_clock_);
   return std::max(0.0, clock_count * get_partition_count() - passed_unit_count_);
 }
 
 void PartitionTable::skip_committed_units(uint32_t partition) {
-  Clock& next_clock = partitions_[partition].next_clock;
+  protocol::Clock& next_clock = partitions_[partition].next_clock;
   while (committed_units_.erase({next_clock, partition}) > 0) {
     ++next_clock;
     ++passed_unit_count_;
@@ -97,8 +98,8 @@ void PartitionTable::detach_partition(uint32_t partition) {
 }
 
 PartitionTable::BacklogKey PartitionTable::make_backlog_key(
-    WorkerId owner, const absl::btree_set<UnitId>& next_units) {
+    WorkerId owner, const absl::btree_set<protocol::UnitId>& next_units) {
   return {next_units.begin()->clock, owner != kNoWorker, -std::ssize(next_units), owner};
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -10,15 +10,15 @@
 
 #include "coordinator/scheduler/worker_state.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // The owner of each partition, and the units that have not been granted yet. Each partition hands
 // out its units in clock order. Operations on one unit or partition take O(log n).
 class PartitionTable {
  public:
   // Holds the units of clocks [first_clock, end_clock) except committed_units.
-  PartitionTable(uint32_t partition_count, Clock first_clock, Clock end_clock,
-                 std::set<UnitId> committed_units);
+  PartitionTable(uint32_t partition_count, protocol::Clock first_clock, protocol::Clock end_clock,
+                 std::set<protocol::UnitId> committed_units);
 
   uint32_t get_partition_count() const { return partitions_.size(); }
   WorkerId get_owner(uint32_t partition) const { return partitions_[partition].owner; }
@@ -34,39 +34,40 @@ class PartitionTable {
   std::vector<uint32_t> release_partitions(WorkerId owner);
 
   // Returns the lowest ungranted unit among the partitions of owner.
-  std::optional<UnitId> find_own_unit(WorkerId owner) const;
+  std::optional<protocol::UnitId> find_own_unit(WorkerId owner) const;
 
   // Returns an ungranted unit of the lowest clock: from a partition of worker_id if there is one,
   // else from an unowned partition, else from the owner with the most partitions.
-  std::optional<UnitId> find_lowest_unit(WorkerId worker_id) const;
+  std::optional<protocol::UnitId> find_lowest_unit(WorkerId worker_id) const;
 
   // Requires that unit is the lowest ungranted one of its partition.
-  void mark_granted(UnitId unit);
+  void mark_granted(protocol::UnitId unit);
 
   // Estimates the ungranted units of clocks <= clock, assuming that grants go in clock order.
-  double count_ungranted_units(Clock clock) const;
+  double count_ungranted_units(protocol::Clock clock) const;
 
  private:
   struct Partition {
     WorkerId owner = kNoWorker;
-    Clock next_clock = 0;
+    protocol::Clock next_clock = 0;
   };
   // Lowest next clock, is owned, negated partition count, owner.
-  using BacklogKey = std::tuple<Clock, bool, int64_t, WorkerId>;
+  using BacklogKey = std::tuple<protocol::Clock, bool, int64_t, WorkerId>;
 
   void skip_committed_units(uint32_t partition);
   void attach_partition(uint32_t partition);
   void detach_partition(uint32_t partition);
-  static BacklogKey make_backlog_key(WorkerId owner, const absl::btree_set<UnitId>& next_units);
+  static BacklogKey make_backlog_key(WorkerId owner,
+                                     const absl::btree_set<protocol::UnitId>& next_units);
 
-  Clock first_clock_;
-  Clock end_clock_;
+  protocol::Clock first_clock_;
+  protocol::Clock end_clock_;
   std::vector<Partition> partitions_;
-  std::set<UnitId> committed_units_;
+  std::set<protocol::UnitId> committed_units_;
   uint64_t passed_unit_count_ = 0;
   // For each owner, kNoWorker included, the next unit of each of its partitions. No set is empty.
-  std::map<WorkerId, absl::btree_set<UnitId>> next_units_by_owner_;
+  std::map<WorkerId, absl::btree_set<protocol::UnitId>> next_units_by_owner_;
   absl::btree_set<BacklogKey> owners_by_backlog_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

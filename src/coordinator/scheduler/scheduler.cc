@@ -2,14 +2,14 @@
 
 #include <utility>
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr uint32_t kMaxPipelineDepth = 1024;
 constexpr uint32_t kMaxSuspensionDoublings = 16;
 
-std::set<UnitId> list_committed_units(const JobState& state) {
-  std::set<UnitId> units;
+std::set<protocol::UnitId> list_committed_units(const protocol::JobState& state) {
+  std::set<protocol::UnitId> units;
   const pb::JobSnapshot snapshot = state.make_snapshot();
   for (const auto& open_clock : snapshot.open_clocks()) {
     for (const uint32_t partition : open_clock.partitions()) {
@@ -20,15 +20,17 @@ std::set<UnitId> list_committed_units(const JobState& state) {
 }
 
 // During a warm start the table holds the load units only.
-PartitionTable make_partition_table(const JobState& state) {
-  const Clock min_clock = state.get_min_clock();
-  const Clock end_clock = min_clock == kLoadClock ? 0 : state.get_spec().clock_count();
+PartitionTable make_partition_table(const protocol::JobState& state) {
+  const protocol::Clock min_clock = state.get_min_clock();
+  const protocol::Clock end_clock =
+      min_clock == protocol::kLoadClock ? 0 : state.get_spec().clock_count();
   return {state.get_unit_count(min_clock), min_clock, end_clock, list_committed_units(state)};
 }
 
 }  // namespace
 
-Scheduler::Scheduler(const JobState& state, const SchedulerOptions& options, TimePoint now)
+Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& options,
+                     base::TimePoint now)
     : options_(options),
       spec_(state.get_spec().scheduling()),
       partition_count_(state.get_spec().partition_count()),
@@ -37,7 +39,8 @@ Scheduler::Scheduler(const JobState& state, const SchedulerOptions& options, Tim
                                                             : state.get_spec().staleness_bound()),
       // Emulated compute runs one unit at a time, whatever a worker says before it knows the job.
       max_pipeline_depth_(state.get_spec().compute_time_ms() > 0 ? 1 : kMaxPipelineDepth),
-      next_attempt_id_(make_first_attempt_id(state.get_term().term(), state.get_term().nonce())),
+      next_attempt_id_(
+          protocol::make_first_attempt_id(state.get_term().term(), state.get_term().nonce())),
       min_clock_(state.get_min_clock()),
       committed_unit_count_(state.get_committed_unit_count()),
       caller_time_(now),
@@ -47,13 +50,13 @@ Scheduler::Scheduler(const JobState& state, const SchedulerOptions& options, Tim
       timing_(options),
       servers_verified_at_(now),
       probed_at_(now) {
-  for (const UnitId unit : list_committed_units(state)) ++winner_counts_[unit.clock];
-  if (spec_.policy() != pb::POLICY_REASSIGN && min_clock_ != kLoadClock) {
+  for (const protocol::UnitId unit : list_committed_units(state)) ++winner_counts_[unit.clock];
+  if (spec_.policy() != pb::POLICY_REASSIGN && min_clock_ != protocol::kLoadClock) {
     fixed_assignment_.emplace();
   }
 }
 
-void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, TimePoint now) {
+void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, base::TimePoint now) {
   advance_time(now);
   const auto [entry, is_new] = workers_.try_emplace(worker_id);
   if (!is_new) return;
@@ -69,12 +72,13 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, Tim
   enroll_worker(worker);
 }
 
-void Scheduler::remove_worker(WorkerId worker_id, TimePoint now) {
+void Scheduler::remove_worker(WorkerId worker_id, base::TimePoint now) {
   advance_time(now);
   if (WorkerState* worker = find_worker(worker_id)) erase_worker(*worker);
 }
 
-void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report, TimePoint now) {
+void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report,
+                              base::TimePoint now) {
   advance_time(now);
   WorkerState* worker = find_worker(worker_id);
   if (worker == nullptr) return;
@@ -82,7 +86,7 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
   worker->is_silent = false;
   // Releases and failures are reported once, so they count even in a report that arrives late.
   for (const auto& failure : report.failures()) handle_failure(*worker, failure);
-  for (const AttemptId attempt_id : report.released_attempt_ids()) {
+  for (const protocol::AttemptId attempt_id : report.released_attempt_ids()) {
     if (worker->find_attempt(attempt_id) != nullptr) abort_attempt(*worker, attempt_id, now_);
   }
   if (report.sequence() >= worker->report_sequence) {
@@ -97,12 +101,12 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
   update_readiness(*worker);
 }
 
-std::optional<Lease> Scheduler::find_lease(AttemptId attempt_id) const {
+std::optional<Lease> Scheduler::find_lease(protocol::AttemptId attempt_id) const {
   const auto entry = leases_.find(attempt_id);
   return entry == leases_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-void Scheduler::accept_commit(AttemptId attempt_id, TimePoint now) {
+void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint now) {
   advance_time(now);
   const auto [worker_id, unit] = leases_.at(attempt_id);
   WorkerState& winner = workers_.at(worker_id);
@@ -120,7 +124,7 @@ void Scheduler::accept_commit(AttemptId attempt_id, TimePoint now) {
   update_readiness(winner);
 
   const auto losing_attempt_ids = units_.at(unit).attempt_ids;
-  for (const AttemptId losing_attempt_id : losing_attempt_ids) {
+  for (const protocol::AttemptId losing_attempt_id : losing_attempt_ids) {
     WorkerState& loser = workers_.at(leases_.at(losing_attempt_id).worker_id);
     revoke_attempt(loser, losing_attempt_id, now_);
     update_readiness(loser);
@@ -130,11 +134,11 @@ void Scheduler::accept_commit(AttemptId attempt_id, TimePoint now) {
   ++winner_counts_[unit.clock];
 }
 
-void Scheduler::handle_durable_state(const JobState& state, TimePoint now) {
+void Scheduler::handle_durable_state(const protocol::JobState& state, base::TimePoint now) {
   advance_time(now);
   committed_unit_count_ = state.get_committed_unit_count();
   if (state.get_min_clock() == min_clock_) return;
-  const bool was_loading = min_clock_ == kLoadClock;
+  const bool was_loading = min_clock_ == protocol::kLoadClock;
   min_clock_ = state.get_min_clock();
   winner_counts_.erase(winner_counts_.begin(), winner_counts_.lower_bound(min_clock_));
   clock_advanced_at_ = caller_time_;
@@ -153,27 +157,27 @@ void Scheduler::handle_durable_state(const JobState& state, TimePoint now) {
 
 void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
 
-SchedulerEffects Scheduler::take_effects(TimePoint now) {
+SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
   grant_units();
   return std::exchange(effects_, {});
 }
 
-pb::JobCounters Scheduler::take_counters(TimePoint now) {
+pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
   advance_time(now);
   return std::exchange(counters_, {});
 }
 
-void Scheduler::advance_time(TimePoint now) {
+void Scheduler::advance_time(base::TimePoint now) {
   if (now <= caller_time_) return;
-  const Duration gap = now - std::exchange(caller_time_, now);
+  const base::Duration gap = now - std::exchange(caller_time_, now);
   now_ += std::min(gap, std::max(options_.max_event_gap, 2 * options_.tick_interval));
   if (min_clock_ >= clock_count_) return;
-  counters_.set_worker_seconds(counters_.worker_seconds() + trainer_count_ * to_seconds(gap));
-  if (!clock_advanced_at_ || min_clock_ == kLoadClock) return;
-  counters_.set_training_seconds(counters_.training_seconds() + to_seconds(gap));
+  counters_.set_worker_seconds(counters_.worker_seconds() + trainer_count_ * base::to_seconds(gap));
+  if (!clock_advanced_at_ || min_clock_ == protocol::kLoadClock) return;
+  counters_.set_training_seconds(counters_.training_seconds() + base::to_seconds(gap));
   counters_.set_max_clock_stall_seconds(
-      std::max(counters_.max_clock_stall_seconds(), to_seconds(now - *clock_advanced_at_)));
+      std::max(counters_.max_clock_stall_seconds(), base::to_seconds(now - *clock_advanced_at_)));
 }
 
 WorkerState* Scheduler::find_worker(WorkerId worker_id) {
@@ -182,7 +186,7 @@ WorkerState* Scheduler::find_worker(WorkerId worker_id) {
 }
 
 bool Scheduler::is_eligible(const WorkerState& worker) const {
-  return worker.is_loader == (min_clock_ == kLoadClock);
+  return worker.is_loader == (min_clock_ == protocol::kLoadClock);
 }
 
 void Scheduler::enroll_worker(WorkerState& worker) {
@@ -194,7 +198,7 @@ void Scheduler::enroll_worker(WorkerState& worker) {
 }
 
 void Scheduler::erase_worker(WorkerState& worker) {
-  const TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
+  const base::TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
   remove_from_ready_set(worker);
   if (fixed_assignment_) {
@@ -239,7 +243,7 @@ void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& rep
 void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
                                const pb::WorkerReport::Attempt& reported_attempt) {
   const pb::AttemptPhase previous_phase = std::exchange(attempt.phase, reported_attempt.phase());
-  const Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
+  const base::Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
   attempt.listed_at = now_;
   attempt.reported_compute_time = std::chrono::microseconds(reported_attempt.compute_us());
   attempt.inactive_time = std::chrono::microseconds(reported_attempt.inactive_us());
@@ -259,7 +263,7 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
 void Scheduler::handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure) {
   const AttemptState* attempt = worker.find_attempt(failure.attempt_id());
   if (attempt == nullptr) return;
-  const UnitId unit = attempt->unit;
+  const protocol::UnitId unit = attempt->unit;
   abort_attempt(worker, failure.attempt_id(), now_);
   suspend_worker(worker);
   std::vector<WorkerId>& failed_worker_ids = units_.at(unit).failed_worker_ids;
@@ -280,25 +284,26 @@ void Scheduler::suspend_worker(WorkerState& worker) {
       now_ + std::min(options_.min_suspension * (1 << doubling_count), options_.max_suspension);
 }
 
-void Scheduler::revoke_attempt(WorkerState& worker, AttemptId attempt_id,
-                               TimePoint interrupted_at) {
+void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
+                               base::TimePoint interrupted_at) {
   const AttemptState& attempt = *worker.find_attempt(attempt_id);
   if (attempt.phase == pb::ATTEMPT_COMPUTING) {
     worker.has_aborted_attempt = true;
     // A worker that loses every race gives no other sample; assume that it was halfway.
-    const Duration compute_time = attempt.get_compute_time(now_);
+    const base::Duration compute_time = attempt.get_compute_time(now_);
     if (compute_time > timing_.get_expected_time(worker) && !worker.is_silent) {
       worker.add_compute_time(2 * compute_time);
     }
   }
   if (attempt.isolated_time > timing_.get_long_wait_threshold() ||
-      (attempt.isolated_time > Duration{0} && worker.has_unresponsive_server))
+      (attempt.isolated_time > base::Duration{0} && worker.has_unresponsive_server))
     suspend_worker(worker);
   effects_.updates[worker.id].add_revoked_attempt_ids(attempt_id);
   abort_attempt(worker, attempt_id, interrupted_at);
 }
 
-void Scheduler::abort_attempt(WorkerState& worker, AttemptId attempt_id, TimePoint interrupted_at) {
+void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
+                              base::TimePoint interrupted_at) {
   const AttemptState attempt = *worker.find_attempt(attempt_id);
   if (attempt.phase != pb::ATTEMPT_QUEUED) {
     counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
@@ -311,10 +316,10 @@ void Scheduler::abort_attempt(WorkerState& worker, AttemptId attempt_id, TimePoi
   if (!unit_state.interrupted_at) unit_state.interrupted_at = interrupted_at;
 }
 
-void Scheduler::erase_attempt(WorkerState& worker, AttemptId attempt_id) {
+void Scheduler::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id) {
   auto& attempt_ids = units_.at(leases_.extract(attempt_id).mapped().unit).attempt_ids;
   attempt_ids.erase(std::ranges::find(attempt_ids, attempt_id));
   worker.attempts.erase(std::ranges::find(worker.attempts, attempt_id, &AttemptState::id));
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -16,11 +16,11 @@
 #include "protocol/job_state.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 struct Lease {
   WorkerId worker_id = 0;
-  UnitId unit;
+  protocol::UnitId unit;
 };
 
 struct [[nodiscard]] SchedulerEffects {
@@ -28,7 +28,7 @@ struct [[nodiscard]] SchedulerEffects {
   std::map<WorkerId, pb::WorkerUpdate> updates;
   // To be logged as AttemptsAborted. Every granted attempt that is not passed to accept_commit
   // appears here exactly once. Answer REJECTED for one only when that record is durable.
-  std::vector<AttemptId> aborted_attempt_ids;
+  std::vector<protocol::AttemptId> aborted_attempt_ids;
   // Already removed from the scheduler; the caller closes their connections.
   std::vector<WorkerId> timed_out_worker_ids;
   // To be logged as JobFailed. Set at most once, and no grant follows.
@@ -43,43 +43,43 @@ class Scheduler {
  public:
   // Requires: state is durable, has a job, and includes this coordinator's TermStarted. state is
   // not retained.
-  Scheduler(const JobState& state, const SchedulerOptions& options, TimePoint now);
+  Scheduler(const protocol::JobState& state, const SchedulerOptions& options, base::TimePoint now);
 
   // Call once the worker has been sent its WorkerWelcome.
-  void add_worker(WorkerId worker_id, const pb::WorkerHello& hello, TimePoint now);
+  void add_worker(WorkerId worker_id, const pb::WorkerHello& hello, base::TimePoint now);
 
   // The worker's connection has closed: aborts its attempts.
-  void remove_worker(WorkerId worker_id, TimePoint now);
+  void remove_worker(WorkerId worker_id, base::TimePoint now);
 
-  void handle_report(WorkerId worker_id, const pb::WorkerReport& report, TimePoint now);
+  void handle_report(WorkerId worker_id, const pb::WorkerReport& report, base::TimePoint now);
 
   // Returns the lease of a live attempt: granted, and neither aborted nor accepted. Its unit has
   // no winner, so the attempt may commit.
-  std::optional<Lease> find_lease(AttemptId attempt_id) const;
+  std::optional<Lease> find_lease(protocol::AttemptId attempt_id) const;
 
   // Makes the attempt its unit's winner, ends its lease and aborts the unit's other attempts. Call
   // when the commit record is queued for appending; it cannot be undone within the term.
   // Requires find_lease(attempt_id).
-  void accept_commit(AttemptId attempt_id, TimePoint now);
+  void accept_commit(protocol::AttemptId attempt_id, base::TimePoint now);
 
   // Returns the number of units that have been granted and have no winner.
   size_t count_units_in_flight() const { return units_.size(); }
 
   // Call with the durable state after each batch. Only this opens new clocks for grants.
-  void handle_durable_state(const JobState& state, TimePoint now);
+  void handle_durable_state(const protocol::JobState& state, base::TimePoint now);
 
   // Grants only backup attempts while reason, the status's wait_reason, is not empty.
   void set_pause_reason(std::string reason);
 
-  void tick(TimePoint now);
+  void tick(base::TimePoint now);
 
   // Makes the grants that the events so far allow, and returns all effects since the last call.
   // Cheap when there are none; call it after each event or group of events.
-  SchedulerEffects take_effects(TimePoint now);
+  SchedulerEffects take_effects(base::TimePoint now);
 
   // Returns the counters since the last call, for a counters_added record. Sets every field but
   // rejected_push_count.
-  pb::JobCounters take_counters(TimePoint now);
+  pb::JobCounters take_counters(base::TimePoint now);
 
   // Sets worker_count and wait_reason, and if detailed also workers, partition_owners, open_clocks
   // and blocking_units.
@@ -88,10 +88,10 @@ class Scheduler {
  private:
   // A unit that has been granted and has no winner.
   struct UnitState {
-    absl::InlinedVector<AttemptId, 2> attempt_ids;
+    absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
     WorkerId last_worker_id = kNoWorker;
     // When the fault that the next attempt recovers from began.
-    std::optional<TimePoint> interrupted_at;
+    std::optional<base::TimePoint> interrupted_at;
     double speculation_cost = 0;
     std::vector<WorkerId> failed_worker_ids;
     // No worker meets is_preferred, so the next attempt may go to any.
@@ -106,7 +106,7 @@ class Scheduler {
   };
 
   // scheduler.cc: events.
-  void advance_time(TimePoint now);
+  void advance_time(base::TimePoint now);
   WorkerState* find_worker(WorkerId worker_id);
   bool is_eligible(const WorkerState& worker) const;
   void enroll_worker(WorkerState& worker);
@@ -117,9 +117,11 @@ class Scheduler {
                       const pb::WorkerReport::Attempt& reported_attempt);
   void handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure);
   void suspend_worker(WorkerState& worker);
-  void revoke_attempt(WorkerState& worker, AttemptId attempt_id, TimePoint interrupted_at);
-  void abort_attempt(WorkerState& worker, AttemptId attempt_id, TimePoint interrupted_at);
-  void erase_attempt(WorkerState& worker, AttemptId attempt_id);
+  void revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
+                      base::TimePoint interrupted_at);
+  void abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
+                     base::TimePoint interrupted_at);
+  void erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id);
 
   // grants.cc: which worker gets which unit.
   bool is_available(const WorkerState& worker) const;
@@ -129,16 +131,16 @@ class Scheduler {
   void grant_units();
   bool has_pending_backup() const;
   bool is_preferred(const WorkerState& worker, const UnitState& unit_state) const;
-  bool holds_unit(const WorkerState& worker, UnitId unit) const;
-  std::optional<UnitId> find_pending_unit(const WorkerState& worker) const;
-  std::optional<UnitId> find_new_unit(const WorkerState& worker) const;
-  void grant_unit(WorkerState& worker, UnitId unit);
+  bool holds_unit(const WorkerState& worker, protocol::UnitId unit) const;
+  std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker) const;
+  std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker) const;
+  void grant_unit(WorkerState& worker, protocol::UnitId unit);
   void count_reassignment(const UnitState& unit_state);
   void update_pending_units();
   bool is_in_flight_limit_reached() const;
 
   // stragglers.cc: timeouts, recalls and backups.
-  void check_worker(WorkerState& worker, Duration elapsed_time);
+  void check_worker(WorkerState& worker, base::Duration elapsed_time);
   bool has_missed_deadline(const WorkerState& worker, const AttemptState& attempt) const;
   bool is_long_blocked(const AttemptState& attempt) const;
   void check_queued_attempts(WorkerState& worker);
@@ -147,7 +149,7 @@ class Scheduler {
   bool should_recall(const WorkerState& worker, const AttemptState& queued_attempt) const;
   void check_running_attempt(const WorkerState& worker, const AttemptState& attempt);
   bool should_replace_blocked(const WorkerState& worker, const AttemptState& attempt);
-  bool is_about_to_block(UnitId unit) const;
+  bool is_about_to_block(protocol::UnitId unit) const;
   bool has_idle_worker() const;
 
   // scheduler_status.cc.
@@ -159,31 +161,31 @@ class Scheduler {
   SchedulerOptions options_;
   pb::SchedulingSpec spec_;
   uint32_t partition_count_;
-  Clock clock_count_;
+  protocol::Clock clock_count_;
   uint32_t staleness_bound_;  // 0 under POLICY_BARRIER.
   uint32_t max_pipeline_depth_;
-  AttemptId next_attempt_id_;
+  protocol::AttemptId next_attempt_id_;
 
   // From the durable state.
-  Clock min_clock_;
+  protocol::Clock min_clock_;
   uint64_t committed_unit_count_;
 
   // now_ advances with the caller's time, except during pauses of the coordinator.
-  TimePoint caller_time_;
-  TimePoint now_;
-  TimePoint ticked_at_;
+  base::TimePoint caller_time_;
+  base::TimePoint now_;
+  base::TimePoint ticked_at_;
   // In the caller's time; unset until the first grant.
-  std::optional<TimePoint> clock_advanced_at_;
+  std::optional<base::TimePoint> clock_advanced_at_;
 
   PartitionTable partitions_;
   std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
   // Unowned partitions whose worker departed and which no other worker has taken over yet.
   absl::btree_set<uint32_t> orphaned_partitions_;
-  absl::btree_map<UnitId, UnitState> units_;
+  absl::btree_map<protocol::UnitId, UnitState> units_;
   // Members of units_ that need one more attempt. They precede every new unit.
-  absl::btree_set<UnitId> pending_units_;
-  std::map<Clock, uint32_t> winner_counts_;
-  absl::flat_hash_map<AttemptId, Lease> leases_;
+  absl::btree_set<protocol::UnitId> pending_units_;
+  std::map<protocol::Clock, uint32_t> winner_counts_;
+  absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
 
   std::map<WorkerId, WorkerState> workers_;
   absl::btree_map<ReadyKey, WorkerState*> ready_workers_;
@@ -193,9 +195,9 @@ class Scheduler {
 
   TimingModel timing_;
   // Servers were reachable at this time: an attempt granted then has committed.
-  TimePoint servers_verified_at_;
-  TimePoint probed_at_;
-  TimePoint committed_at_;  // The last accepted commit.
+  base::TimePoint servers_verified_at_;
+  base::TimePoint probed_at_;
+  base::TimePoint committed_at_;  // The last accepted commit.
 
   std::string pause_reason_;
   bool has_failed_ = false;
@@ -203,4 +205,4 @@ class Scheduler {
   pb::JobCounters counters_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -2,13 +2,13 @@
 
 #include "coordinator/scheduler/scheduler.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxBlockingUnitCount = 16;
 constexpr size_t kMaxOpenClockCount = 64;
 // A shorter wait for the staleness bound is part of normal progress.
-constexpr Duration kMinReportedStall = std::chrono::seconds(2);
+constexpr base::Duration kMinReportedStall = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -24,11 +24,11 @@ void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
     worker_status.set_clock(worker.clock);
     worker_status.set_partition_count(partitions_.count_partitions(worker_id));
     worker_status.set_committed_unit_count(worker.committed_unit_count);
-    worker_status.set_unit_seconds(to_seconds(timing_.get_expected_time(worker)));
+    worker_status.set_unit_seconds(base::to_seconds(timing_.get_expected_time(worker)));
   }
   for (uint32_t partition = 0; partition < partition_count_; ++partition) {
-    status.add_partition_owners(min_clock_ == kLoadClock ? kNoWorker
-                                                         : partitions_.get_owner(partition));
+    status.add_partition_owners(
+        min_clock_ == protocol::kLoadClock ? kNoWorker : partitions_.get_owner(partition));
   }
   add_open_clocks(status);
   for (pb::BlockingUnit& unit : list_blocking_units(kMaxBlockingUnitCount)) {
@@ -40,8 +40,9 @@ std::string Scheduler::describe_wait() const {
   if (min_clock_ >= clock_count_ || has_failed_) return "";
   if (!pause_reason_.empty()) return pause_reason_;
   if (slot_count_ == 0) {
-    return fmt::format("waiting for {}: 0 connected, 1 required",
-                       min_clock_ == kLoadClock ? "a loader of the initial model" : "workers");
+    return fmt::format(
+        "waiting for {}: 0 connected, 1 required",
+        min_clock_ == protocol::kLoadClock ? "a loader of the initial model" : "workers");
   }
   if (!clock_advanced_at_ || caller_time_ - *clock_advanced_at_ < kMinReportedStall) return "";
   const bool is_granting = partitions_.count_ungranted_units(min_clock_ + staleness_bound_) > 0;
@@ -81,7 +82,7 @@ std::string Scheduler::describe_state(const WorkerState& worker) const {
 
 std::vector<pb::BlockingUnit> Scheduler::list_blocking_units(size_t max_count) const {
   std::vector<pb::BlockingUnit> blocking_units;
-  const auto add_unit = [&](UnitId unit) -> pb::BlockingUnit& {
+  const auto add_unit = [&](protocol::UnitId unit) -> pb::BlockingUnit& {
     pb::BlockingUnit& blocking_unit = blocking_units.emplace_back();
     blocking_unit.set_partition(unit.partition);
     blocking_unit.set_clock(unit.clock);
@@ -91,13 +92,13 @@ std::vector<pb::BlockingUnit> Scheduler::list_blocking_units(size_t max_count) c
     if (unit.clock != min_clock_ || blocking_units.size() == max_count) break;
     pb::BlockingUnit& blocking_unit = add_unit(unit);
     if (unit_state.attempt_ids.empty()) continue;
-    const AttemptId attempt_id = unit_state.attempt_ids.front();
+    const protocol::AttemptId attempt_id = unit_state.attempt_ids.front();
     const WorkerState& worker = workers_.at(leases_.at(attempt_id).worker_id);
     const auto attempt = std::ranges::find(worker.attempts, attempt_id, &AttemptState::id);
     blocking_unit.set_worker_name(worker.name);
-    blocking_unit.set_leased_seconds(to_seconds(now_ - attempt->granted_at));
+    blocking_unit.set_leased_seconds(base::to_seconds(now_ - attempt->granted_at));
   }
-  const std::optional<UnitId> ungranted_unit = partitions_.find_lowest_unit(kNoWorker);
+  const std::optional<protocol::UnitId> ungranted_unit = partitions_.find_lowest_unit(kNoWorker);
   if (blocking_units.size() < max_count && ungranted_unit && ungranted_unit->clock == min_clock_) {
     add_unit(*ungranted_unit);
   }
@@ -105,7 +106,7 @@ std::vector<pb::BlockingUnit> Scheduler::list_blocking_units(size_t max_count) c
 }
 
 void Scheduler::add_open_clocks(pb::JobStatus& status) const {
-  std::map<Clock, pb::ClockStatus> clocks;
+  std::map<protocol::Clock, pb::ClockStatus> clocks;
   if (min_clock_ < clock_count_) clocks[min_clock_];
   for (const auto& [clock, count] : winner_counts_) clocks[clock].set_committed_unit_count(count);
   for (const auto& [unit, unit_state] : units_) {
@@ -120,4 +121,4 @@ void Scheduler::add_open_clocks(pb::JobStatus& status) const {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

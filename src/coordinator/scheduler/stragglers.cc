@@ -4,22 +4,22 @@
 
 #include "coordinator/scheduler/scheduler.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 // A backup is started when the work left in the window would occupy the fleet for this many units'
 // time: one to notice, one to compute the backup, and one for queueing and committing it.
 constexpr double kBackupLeadUnits = 3;
 // A more recent grant is likely to start before a recall could move it.
-constexpr Duration kMinRecallAge = std::chrono::milliseconds(160);
+constexpr base::Duration kMinRecallAge = std::chrono::milliseconds(160);
 
 }  // namespace
 
-void Scheduler::tick(TimePoint now) {
+void Scheduler::tick(base::TimePoint now) {
   advance_time(now);
-  const Duration elapsed_time = now_ - std::exchange(ticked_at_, now_);
+  const base::Duration elapsed_time = now_ - std::exchange(ticked_at_, now_);
   // A probe that no worker took at once becomes an ordinary backup.
-  for (const UnitId unit : pending_units_) units_.at(unit).is_probe = false;
+  for (const protocol::UnitId unit : pending_units_) units_.at(unit).is_probe = false;
   for (auto entry = workers_.begin(); entry != workers_.end();) {
     WorkerState& worker = (entry++)->second;
     worker.is_silent = now_ - worker.reported_at > options_.silence_threshold;
@@ -34,7 +34,7 @@ void Scheduler::tick(TimePoint now) {
   update_pending_units();
 }
 
-void Scheduler::check_worker(WorkerState& worker, Duration elapsed_time) {
+void Scheduler::check_worker(WorkerState& worker, base::Duration elapsed_time) {
   bool has_stalled_attempt = false;
   for (AttemptState& attempt : worker.attempts) {
     if (attempt.is_blocked() && servers_verified_at_ > attempt.blocked_since) {
@@ -61,9 +61,9 @@ void Scheduler::check_worker(WorkerState& worker, Duration elapsed_time) {
 
 bool Scheduler::has_missed_deadline(const WorkerState& worker, const AttemptState& attempt) const {
   const bool is_queued = attempt.phase == pb::ATTEMPT_QUEUED;
-  const Duration stalled_time = attempt.is_blocked() ? attempt.isolated_time
-                                : is_queued          ? now_ - worker.progressed_at
-                                                     : attempt.get_compute_time(now_);
+  const base::Duration stalled_time = attempt.is_blocked() ? attempt.isolated_time
+                                      : is_queued          ? now_ - worker.progressed_at
+                                                           : attempt.get_compute_time(now_);
   if (stalled_time <= options_.progress_deadline) return false;
   if (attempt.is_blocked())
     return stalled_time > timing_.get_wait_deadline(attempt.prior_attempt_count);
@@ -127,7 +127,7 @@ bool Scheduler::should_recall(const WorkerState& worker, const AttemptState& que
 
 // Requests a backup of the newest attempt of a unit if the attempt is late.
 void Scheduler::check_running_attempt(const WorkerState& worker, const AttemptState& attempt) {
-  const Duration compute_time = attempt.get_compute_time(now_);
+  const base::Duration compute_time = attempt.get_compute_time(now_);
   const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
   const bool is_self_paced = is_computing && !worker.is_pulling();
   const bool is_overdue = is_self_paced && timing_.is_overdue(worker, compute_time);
@@ -166,10 +166,10 @@ bool Scheduler::should_replace_blocked(const WorkerState& worker, const AttemptS
     if (worker.has_unresponsive_server) return true;
     if (!timing_.has_speculation_budget()) return false;
     // Never refunded: at overloaded servers a backup also wins by chance.
-    timing_.charge_speculation(Duration{0});
+    timing_.charge_speculation(base::Duration{0});
     return true;
   }
-  const Duration probe_interval = timing_.get_wait_deadline(0) / 2;
+  const base::Duration probe_interval = timing_.get_wait_deadline(0) / 2;
   const bool is_probe_due =
       now_ - attempt.blocked_since > probe_interval * (attempt.prior_attempt_count + 1) &&
       now_ - probed_at_ > probe_interval;
@@ -182,7 +182,7 @@ bool Scheduler::should_replace_blocked(const WorkerState& worker, const AttemptS
   return has_unblocked_worker;
 }
 
-bool Scheduler::is_about_to_block(UnitId unit) const {
+bool Scheduler::is_about_to_block(protocol::UnitId unit) const {
   return is_in_flight_limit_reached() ||
          partitions_.count_ungranted_units(unit.clock + staleness_bound_) <
              kBackupLeadUnits * static_cast<double>(slot_count_);
@@ -196,4 +196,4 @@ bool Scheduler::has_idle_worker() const {
          std::ranges::none_of(worker.attempts, &AttemptState::is_blocked);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

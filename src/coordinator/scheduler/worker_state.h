@@ -11,7 +11,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Chosen by the coordinator, one for each worker session. Never 0 and never reused within a term.
 using WorkerId = uint64_t;
@@ -20,26 +20,27 @@ constexpr WorkerId kNoWorker = 0;
 // A live attempt, as of its worker's last report. Times are on the scheduler's clock, which stops
 // while the coordinator is paused.
 struct AttemptState {
-  AttemptId id = 0;
-  UnitId unit;
+  protocol::AttemptId id = 0;
+  protocol::UnitId unit;
   size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
   bool is_recovery = false;        // The worker of the unit's previous attempt has left.
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
-  TimePoint granted_at;
-  TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
-  TimePoint listed_at;   // The last report that listed it, or else the grant.
-  Duration reported_compute_time{0};
-  Duration inactive_time{0};
-  Duration max_inactive_time{0};
-  TimePoint blocked_since;
+  base::TimePoint granted_at;
+  base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
+  base::TimePoint listed_at;   // The last report that listed it, or else the grant.
+  base::Duration reported_compute_time{0};
+  base::Duration inactive_time{0};
+  base::Duration max_inactive_time{0};
+  base::TimePoint blocked_since;
   // The part of the current wait for servers in which other attempts were known to get through.
-  Duration isolated_time{0};
-  std::optional<TimePoint> recalled_at;
+  base::Duration isolated_time{0};
+  std::optional<base::TimePoint> recalled_at;
 
   bool is_blocked() const { return phase == pb::ATTEMPT_PULLING || phase == pb::ATTEMPT_PUSHING; }
 
-  Duration get_compute_time(TimePoint now) const {
-    return reported_compute_time + (phase == pb::ATTEMPT_COMPUTING ? now - listed_at : Duration{0});
+  base::Duration get_compute_time(base::TimePoint now) const {
+    return reported_compute_time +
+           (phase == pb::ATTEMPT_COMPUTING ? now - listed_at : base::Duration{0});
   }
 };
 
@@ -55,16 +56,16 @@ struct WorkerState {
   std::vector<AttemptState> attempts;
   // It still reports an aborted attempt as queued or running, so a new one would wait behind that.
   bool has_aborted_attempt = false;
-  Clock clock = 0;
+  protocol::Clock clock = 0;
   uint64_t committed_unit_count = 0;
   // Zero until three units have been measured.
-  std::array<Duration, 3> recent_compute_times{};
+  std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;
 
   uint64_t report_sequence = 0;
-  TimePoint reported_at;
+  base::TimePoint reported_at;
   // The last time that an attempt started or finished computing, or an idle worker got one.
-  TimePoint progressed_at;
+  base::TimePoint progressed_at;
 
   bool is_draining = false;
   bool is_silent = false;
@@ -72,14 +73,14 @@ struct WorkerState {
   bool has_unresponsive_server = false;
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
-  TimePoint suspended_until;
+  base::TimePoint suspended_until;
 
   std::optional<ReadyKey> ready_key;
 
   // The minimum, so that it takes three long units in a row to make a worker slow.
-  Duration get_compute_time() const { return std::ranges::min(recent_compute_times); }
+  base::Duration get_compute_time() const { return std::ranges::min(recent_compute_times); }
 
-  void add_compute_time(Duration compute_time) {
+  void add_compute_time(base::Duration compute_time) {
     recent_compute_times[sample_count++ % recent_compute_times.size()] = compute_time;
   }
 
@@ -88,10 +89,10 @@ struct WorkerState {
     return std::ranges::count(attempts, pb::ATTEMPT_PULLING, &AttemptState::phase) > 0;
   }
 
-  AttemptState* find_attempt(AttemptId attempt_id) {
+  AttemptState* find_attempt(protocol::AttemptId attempt_id) {
     const auto attempt = std::ranges::find(attempts, attempt_id, &AttemptState::id);
     return attempt == attempts.end() ? nullptr : &*attempt;
   }
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

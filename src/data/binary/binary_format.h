@@ -13,7 +13,7 @@
 // file   = magic, u32 version, record..., u32 size of the last record, magic
 // record = payload, u64 XXH3 of the payload
 // A payload is a block, a pb::BinaryIndex or, last, the pb::BinaryFooter.
-namespace spotps {
+namespace spotps::data {
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -24,7 +24,7 @@ inline constexpr size_t kBinaryTrailerSize = sizeof(uint32_t) + kBinaryMagic.siz
 inline constexpr size_t kMaxRecordSize = 256 << 20;
 
 inline std::string make_record(std::string payload) {
-  append_scalar(payload, hash_bytes(payload));
+  base::append_scalar(payload, base::hash_bytes(payload));
   return payload;
 }
 
@@ -34,7 +34,7 @@ inline std::optional<std::string_view> get_record_payload(std::string_view recor
   if (record.size() < sizeof(checksum)) return std::nullopt;
   const std::string_view payload = record.substr(0, record.size() - sizeof(checksum));
   std::memcpy(&checksum, record.data() + payload.size(), sizeof(checksum));
-  return checksum == hash_bytes(payload) ? std::optional(payload) : std::nullopt;
+  return checksum == base::hash_bytes(payload) ? std::optional(payload) : std::nullopt;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -7,7 +7,7 @@
 #include "data/input_files.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Keeps positions far from overflow.
@@ -15,10 +15,10 @@ constexpr uint64_t kMaxRowCount = uint64_t{1} << 40;
 
 Status make_corruption_error(const pb::InputFile& file, std::string_view part, uint64_t offset) {
   return make_error(ErrorCode::kDataLoss, "{} is corrupt or truncated: invalid {} at byte {}",
-                    redact_location(file.location()), part, offset);
+                    object_store::redact_location(file.location()), part, offset);
 }
 
-Result<std::string> read_bytes(ByteSource& source, uint64_t offset, size_t size) {
+Result<std::string> read_bytes(object_store::ByteSource& source, uint64_t offset, size_t size) {
   std::string bytes(size, '\0');
   RETURN_IF_ERROR(source.read_at(offset, bytes));
   return bytes;
@@ -57,22 +57,22 @@ uint64_t get_first_row(const pb::BinaryIndex& index, int extent_index) {
   return extent_index == 0 ? index.first_row() : index.extents(extent_index - 1).end_row();
 }
 
-Status check_format_version(const pb::InputFile& file, ByteSource& source) {
+Status check_format_version(const pb::InputFile& file, object_store::ByteSource& source) {
   uint32_t version = 0;
   RETURN_IF_ERROR(
       source.read_at(kBinaryMagic.size(), {reinterpret_cast<char*>(&version), sizeof(version)}));
   if (version == kBinaryVersion) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} has binary format version {}; expected {}",
-                    redact_location(file.location()), version, kBinaryVersion);
+                    object_store::redact_location(file.location()), version, kBinaryVersion);
 }
 
-Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, ByteSource& source) {
+Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, object_store::ByteSource& source) {
   const uint64_t trailer_offset = file.byte_count() - kBinaryTrailerSize;
   ASSIGN_OR_RETURN(const std::string trailer,
                    read_bytes(source, trailer_offset, kBinaryTrailerSize));
   std::string_view magic = trailer;
   uint32_t size = 0;
-  take_scalar(magic, size);
+  base::take_scalar(magic, size);
   if (magic != kBinaryMagic || size > std::min(trailer_offset, kMaxRecordSize)) {
     return make_corruption_error(file, "trailer", trailer_offset);
   }
@@ -88,7 +88,7 @@ Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, ByteSource& sour
 class BinaryReader final : public FileReader {
  public:
   BinaryReader(const pb::Manifest& manifest, const pb::InputFile& file,
-               std::unique_ptr<ByteSource> source, pb::BinaryFooter footer)
+               std::unique_ptr<object_store::ByteSource> source, pb::BinaryFooter footer)
       : manifest_(manifest), file_(file), source_(std::move(source)), footer_(std::move(footer)) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
@@ -107,7 +107,7 @@ class BinaryReader final : public FileReader {
 
  private:
   std::string get_source_location() const {
-    return footer_.source_location().empty() ? redact_location(file_.location())
+    return footer_.source_location().empty() ? object_store::redact_location(file_.location())
                                              : footer_.source_location();
   }
 
@@ -183,7 +183,7 @@ class BinaryReader final : public FileReader {
 
   const pb::Manifest& manifest_;
   const pb::InputFile& file_;
-  std::unique_ptr<ByteSource> source_;
+  std::unique_ptr<object_store::ByteSource> source_;
   pb::BinaryFooter footer_;
   pb::BinaryIndex page_;
   std::string buffer_;
@@ -223,4 +223,4 @@ Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manif
   return std::make_unique<BinaryReader>(manifest, file, std::move(source), std::move(footer));
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

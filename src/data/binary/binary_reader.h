@@ -5,7 +5,7 @@
 #include "data/binary/binary_format.pb.h"
 #include "data/file_reader.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Whether file starts with the binary format's magic number.
 Result<bool> is_binary_file(const pb::InputFile& file);
@@ -19,4 +19,4 @@ uint64_t get_end_row(const pb::BinaryIndex& index);
 Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
                                                        const pb::InputFile& file);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -2,7 +2,7 @@
 
 #include "data/binary/binary_format.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // A reader holds the footer and one page, so its memory grows by one extent per 256 blocks.
@@ -12,9 +12,9 @@ constexpr int kBlocksPerPage = 256;
 
 Result<BinaryWriter> BinaryWriter::create(const std::string& path, const pb::InputSchema& schema,
                                           const std::string& source_location) {
-  ASSIGN_OR_RETURN(auto file, OutputFile::create(path));
+  ASSIGN_OR_RETURN(auto file, object_store::OutputFile::create(path));
   std::string header(kBinaryMagic);
-  append_scalar(header, kBinaryVersion);
+  base::append_scalar(header, kBinaryVersion);
   RETURN_IF_ERROR(file->append(header));
   BinaryWriter writer(std::move(file));
   writer.offset_ = header.size();
@@ -35,7 +35,7 @@ Status BinaryWriter::append_blocks(std::span<const EncodedBlock> blocks) {
 Status BinaryWriter::finish() {
   if (page_.extents_size() > 0) RETURN_IF_ERROR(finish_page());
   std::string tail = make_record(footer_.SerializeAsString());
-  append_scalar<uint32_t>(tail, tail.size());
+  base::append_scalar<uint32_t>(tail, tail.size());
   tail += kBinaryMagic;
   RETURN_IF_ERROR(file_->append(tail));
   return file_->commit();
@@ -57,4 +57,4 @@ Status BinaryWriter::finish_page() {
   return append_record(record, *footer_.mutable_pages());
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

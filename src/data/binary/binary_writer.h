@@ -8,7 +8,7 @@
 #include "data/binary/block_codec.h"
 #include "object_store/output_file.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Writes a file of the binary format. The file appears only when finish succeeds.
 class BinaryWriter {
@@ -21,16 +21,16 @@ class BinaryWriter {
   Status finish();
 
  private:
-  explicit BinaryWriter(std::unique_ptr<OutputFile> file) : file_(std::move(file)) {}
+  explicit BinaryWriter(std::unique_ptr<object_store::OutputFile> file) : file_(std::move(file)) {}
 
   Status append_record(std::string_view record, pb::BinaryIndex& index);
   Status finish_page();
 
-  std::unique_ptr<OutputFile> file_;
+  std::unique_ptr<object_store::OutputFile> file_;
   pb::BinaryFooter footer_;
   pb::BinaryIndex page_;
   uint64_t offset_ = 0;
   uint64_t row_count_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 
 #include "data/binary/binary_format.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // A range decodes whole blocks, so a block should not be much larger than a small unit.
@@ -77,7 +77,7 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
   header.dictionary_size = dictionary.size();
   header.value_count = batch.values.size();
   std::string payload;
-  append_scalar(payload, header);
+  base::append_scalar(payload, header);
   array_encoder_.append_array<float>(batch.labels, payload);
   array_encoder_.append_array<uint32_t>(row_lengths, payload);
   array_encoder_.append_array<uint64_t>(dictionary, payload);
@@ -87,7 +87,7 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
 }
 
 bool BlockDecoder::decode_block(std::string_view payload) {
-  return take_scalar(payload, header_) && header_.row_count <= kMaxBlockRowCount &&
+  return base::take_scalar(payload, header_) && header_.row_count <= kMaxBlockRowCount &&
          header_.key_count <= kMaxBlockKeyCount && header_.dictionary_size <= header_.key_count &&
          (header_.value_count == 0 || header_.value_count == header_.key_count) &&
          array_decoder_.take_array(payload, header_.row_count, labels_) &&
@@ -132,4 +132,4 @@ bool BlockDecoder::resolve_codes() {
   return used_count == dictionary_size && max_code <= dictionary_size;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

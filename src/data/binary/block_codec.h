@@ -13,7 +13,7 @@
 //
 // Each is an array of array_codec.h. The dictionary has the block's distinct keys in order of first
 // occurrence. A feature's code is 0 for the next unused dictionary entry, else 1 + its index.
-namespace spotps {
+namespace spotps::data {
 
 struct BlockHeader {
   uint32_t row_count;
@@ -45,7 +45,7 @@ class BlockEncoder {
   bool keeps_bad_rows_;
   BatchBuilder builder_;
   std::vector<EncodedBlock> blocks_;
-  ArrayEncoder array_encoder_;
+  base::ArrayEncoder array_encoder_;
   absl::flat_hash_map<uint64_t, uint32_t> codes_by_key_;
 };
 
@@ -64,7 +64,7 @@ class BlockDecoder {
   bool resolve_codes();
 
   BlockHeader header_{};
-  ArrayDecoder array_decoder_;
+  base::ArrayDecoder array_decoder_;
   std::vector<float> labels_;
   std::vector<uint32_t> row_offsets_;
   std::vector<uint64_t> dictionary_;
@@ -74,4 +74,4 @@ class BlockDecoder {
   std::vector<uint32_t> batch_offsets_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -7,7 +7,7 @@
 #include "data/feature_keys.h"
 #include "data/synthetic/click_kernels.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // 13 integer fields, then 26 categorical ones. 15.0 million keys in all.
@@ -42,9 +42,9 @@ class ClickGenerator final : public RowGenerator {
  public:
   explicit ClickGenerator(const pb::SyntheticSpec& spec)
       : spec_(spec),
-        row_seed_(mix64(spec.seed())),
-        cluster_seed_(mix64(row_seed_)),
-        model_seed_(mix64(cluster_seed_)) {
+        row_seed_(base::mix64(spec.seed())),
+        cluster_seed_(base::mix64(row_seed_)),
+        model_seed_(base::mix64(cluster_seed_)) {
     for (int lane = 0; lane < kLaneCount; ++lane) initialize_field(lane);
   }
 
@@ -103,23 +103,24 @@ class ClickGenerator final : public RowGenerator {
     if (is_duplicate(lane)) cardinality = kDuplicateCardinality;
     cardinality = std::min(cardinality, spec_.max_cardinality());
     const uint64_t field_hash =
-        mix64(~cluster_seed_ + (is_duplicate(lane) ? kDuplicateLane : lane));
+        base::mix64(~cluster_seed_ + (is_duplicate(lane) ? kDuplicateLane : lane));
     distributions_.cardinalities[lane] = cardinality;
     distributions_.zipf_ranges[lane] = get_zipf_range(cardinality);
     distributions_.shift_probabilities[lane] = 4096 * (0.3 + 0.6 * convert_to_uniform(field_hash));
     for (int cluster = 0; cluster < kClusterCount; ++cluster) {
-      shifts_[cluster][lane] = mix64(field_hash + cluster) % cardinality;
+      shifts_[cluster][lane] = base::mix64(field_hash + cluster) % cardinality;
     }
   }
 
   void draw_fields(uint64_t counter, uint64_t attempt) {
     const uint64_t attempt_offset = attempt * 0xd1342543de82ef95;
     const uint64_t run_length = spec_.held_out() ? 1 : spec_.cluster_run_length();
-    const uint64_t cluster_hash = mix64(cluster_seed_ + counter / run_length + attempt_offset);
+    const uint64_t cluster_hash =
+        base::mix64(cluster_seed_ + counter / run_length + attempt_offset);
     const int cluster = compute_zipf_rank(convert_to_uniform(cluster_hash), cluster_zipf_range_);
-    draw_hashes(mix64(row_seed_ + counter + attempt_offset), hashes_);
+    draw_hashes(base::mix64(row_seed_ + counter + attempt_offset), hashes_);
     for (int lane = kCriteoFieldCount - 1; is_duplicate(lane); --lane) {
-      if (mix64(hashes_[lane]) % 50 != 0) hashes_[lane] = hashes_[kDuplicateLane];
+      if (base::mix64(hashes_[lane]) % 50 != 0) hashes_[lane] = hashes_[kDuplicateLane];
     }
     draw_value_indexes(distributions_, shifts_[std::min(cluster, kClusterCount - 1)], hashes_,
                        value_indexes_);
@@ -146,7 +147,8 @@ class ClickGenerator final : public RowGenerator {
       resized_keys_.push_back(field_keys[((hash & 0xfff) + index) % field_keys.size()]);
     }
     while (resized_keys_.size() < length) {
-      const double uniform = convert_to_uniform(mix64(hashes_[kTokenLane] + resized_keys_.size()));
+      const double uniform =
+          convert_to_uniform(base::mix64(hashes_[kTokenLane] + resized_keys_.size()));
       resized_keys_.push_back(
           make_field_key(kCriteoFieldCount + 1, compute_zipf_rank(uniform, token_zipf_range_)));
     }
@@ -219,4 +221,4 @@ std::unique_ptr<RowGenerator> make_click_generator(const pb::SyntheticSpec& spec
   return std::make_unique<ClickGenerator>(spec);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -7,7 +7,7 @@
 #include "data/feature_keys.h"
 #include "data/synthetic/row_generator.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // The MurmurHash3 finalizer: a bijection on 32-bit integers.
@@ -32,7 +32,7 @@ double get_zipf_range(uint32_t cardinality) { return 1 - std::pow(cardinality + 
 
 SPOTPS_VECTORIZED void draw_hashes(uint64_t seed, Lanes<uint64_t>& hashes) {
   for (uint64_t lane = 0; lane < kLaneCount; ++lane) {
-    hashes[lane] = mix64(seed + lane * 0x9e3779b97f4a7c15);
+    hashes[lane] = base::mix64(seed + lane * 0x9e3779b97f4a7c15);
   }
 }
 
@@ -91,4 +91,4 @@ SPOTPS_VECTORIZED double sum_pairwise_terms(uint32_t model_seed, std::span<const
   return result;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 
 // The vectorized inner loops of the click generator. Their results do not depend on the
 // instruction set.
-namespace spotps {
+namespace spotps::data {
 
 // The 39 fields, padded to a whole number of vectors.
 inline constexpr int kLaneCount = 48;
@@ -47,4 +47,4 @@ int32_t sum_weights(uint32_t model_seed, std::span<const uint64_t> keys);
 // Returns twice the sum, over all pairs of keys, of the dot product of their planted vectors.
 double sum_pairwise_terms(uint32_t model_seed, std::span<const uint64_t> keys);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -4,7 +4,7 @@
 
 #include "data/feature_keys.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr double kMeanRating = 3;
@@ -27,20 +27,21 @@ class RatingGenerator final : public RowGenerator {
   explicit RatingGenerator(pb::SyntheticSpec spec) : spec_(std::move(spec)) {}
 
   void generate_row(uint64_t row_index, BatchBuilder& builder) override {
-    const uint64_t row_seed = mix64(spec_.seed());
-    const uint64_t model_seed = mix64(row_seed);
-    const uint64_t hash = mix64(row_seed + get_row_counter(spec_, row_index));
+    const uint64_t row_seed = base::mix64(spec_.seed());
+    const uint64_t model_seed = base::mix64(row_seed);
+    const uint64_t hash = base::mix64(row_seed + get_row_counter(spec_, row_index));
     const uint64_t user_key = make_field_key(1, draw_skewed_index(hash, spec_.user_count()));
-    const uint64_t item_key = make_field_key(2, draw_skewed_index(mix64(hash), spec_.item_count()));
-    const uint64_t user_hash = mix64(model_seed + user_key);
-    const uint64_t item_hash = mix64(model_seed + item_key);
+    const uint64_t item_key =
+        make_field_key(2, draw_skewed_index(base::mix64(hash), spec_.item_count()));
+    const uint64_t user_hash = base::mix64(model_seed + user_key);
+    const uint64_t item_hash = base::mix64(model_seed + item_key);
     double product = 0;
     for (uint32_t dimension = 0; dimension < spec_.rank(); ++dimension) {
-      product += convert_to_normal(mix64(user_hash + dimension)) *
-                 convert_to_normal(mix64(item_hash + dimension));
+      product += convert_to_normal(base::mix64(user_hash + dimension)) *
+                 convert_to_normal(base::mix64(item_hash + dimension));
     }
     const double noise =
-        spec_.soft_labels() ? 0 : spec_.noise() * convert_to_normal(mix64(hash + 1));
+        spec_.soft_labels() ? 0 : spec_.noise() * convert_to_normal(base::mix64(hash + 1));
     builder.add_feature(user_key);
     builder.add_feature(item_key);
     builder.finish_row(kMeanRating + product / std::sqrt(spec_.rank()) + noise);
@@ -56,4 +57,4 @@ std::unique_ptr<RowGenerator> make_rating_generator(const pb::SyntheticSpec& spe
   return std::make_unique<RatingGenerator>(spec);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

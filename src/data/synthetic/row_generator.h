@@ -7,7 +7,7 @@
 #include "data/batch_builder.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Computes any row of a synthetic data set from its index.
 class RowGenerator {
@@ -28,4 +28,4 @@ constexpr double convert_to_uniform(uint64_t hash) {
   return std::bit_cast<double>(std::bit_cast<uint64_t>(1.0) | hash >> 12) - 1;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

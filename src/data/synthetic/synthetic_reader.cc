@@ -3,7 +3,7 @@
 #include "data/synthetic/click_generator.h"
 #include "data/synthetic/rating_generator.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 class SyntheticReader final : public ExampleReader {
@@ -32,4 +32,4 @@ std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& sp
   return std::make_unique<SyntheticReader>(spec);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

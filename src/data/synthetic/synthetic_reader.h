@@ -4,9 +4,9 @@
 
 #include "data/example_reader.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // A position is a row index.
 std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& spec);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -11,7 +11,7 @@
 #include "data/synthetic/click_generator.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using Spec = pb::SyntheticSpec;
@@ -125,4 +125,4 @@ Result<Spec> parse_synthetic_spec(std::string_view text) {
   return make_synthetic_spec(values);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 inline constexpr std::string_view kSyntheticPrefix = "synthetic:";
 
@@ -31,4 +31,4 @@ Result<pb::SyntheticSpec> make_synthetic_spec(const std::map<std::string, std::s
 // Parses "name=value,name=value,...". A flag's value may be omitted.
 Result<pb::SyntheticSpec> parse_synthetic_spec(std::string_view text);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -11,7 +11,7 @@
 #include "data/text/columns.h"
 #include "object_store/output_file.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr uint64_t kRowsPerChunk = 2048;
@@ -62,11 +62,12 @@ std::string make_csv_header() {
 
 Status export_rows(const pb::SyntheticSpec& spec, pb::InputFormat format, uint64_t begin,
                    uint64_t end, const std::string& path, int thread_count) {
-  ASSIGN_OR_RETURN(const auto file, OutputFile::create(path));
+  ASSIGN_OR_RETURN(const auto file, object_store::OutputFile::create(path));
   if (format == pb::FORMAT_CSV) RETURN_IF_ERROR(file->append(make_csv_header()));
   std::vector<std::unique_ptr<ExampleReader>> readers(thread_count);
   std::vector<std::string> scratch_buffers(thread_count);
-  const auto format_chunk = [&](uint64_t chunk_index, int thread_index) -> Result<Completion> {
+  const auto format_chunk = [&](uint64_t chunk_index,
+                                int thread_index) -> Result<base::Completion> {
     if (!readers[thread_index]) readers[thread_index] = make_synthetic_reader(spec);
     const uint64_t chunk_begin = begin + chunk_index * kRowsPerChunk;
     std::string text;
@@ -75,10 +76,10 @@ Status export_rows(const pb::SyntheticSpec& spec, pb::InputFormat format, uint64
           append_rows(batch, format, scratch_buffers[thread_index], text);
           return Status();
         }));
-    return Completion([&file, text = std::move(text)] { return file->append(text); });
+    return base::Completion([&file, text = std::move(text)] { return file->append(text); });
   };
   const uint64_t chunk_count = (end - begin + kRowsPerChunk - 1) / kRowsPerChunk;
-  RETURN_IF_ERROR(run_ordered_tasks(chunk_count, thread_count, format_chunk));
+  RETURN_IF_ERROR(base::run_ordered_tasks(chunk_count, thread_count, format_chunk));
   return file->commit();
 }
 
@@ -97,7 +98,7 @@ Status export_synthetic_text(const pb::SyntheticSpec& spec, pb::InputFormat form
     return {ErrorCode::kInvalidArgument,
             "--ratings, --real-values and --uneven-lengths require --format libsvm"};
   }
-  const int cpu_count = get_cpu_count();
+  const int cpu_count = base::get_cpu_count();
   if (file_count == 0) return export_rows(spec, format, 0, spec.row_count(), path, cpu_count);
   if (path == "-") return {ErrorCode::kInvalidArgument, "--files requires --output DIRECTORY"};
   const auto get_part_path = [&](uint64_t index) {
@@ -112,10 +113,10 @@ Status export_synthetic_text(const pb::SyntheticSpec& spec, pb::InputFormat form
   const auto get_first_row = [&](uint64_t index) {
     return spec.row_count() / file_count * index + std::min(index, spec.row_count() % file_count);
   };
-  return run_parallel_tasks(file_count, cpu_count, [&](uint64_t index) {
+  return base::run_parallel_tasks(file_count, cpu_count, [&](uint64_t index) {
     return export_rows(spec, format, get_first_row(index), get_first_row(index + 1),
                        get_part_path(index), (cpu_count + file_count - 1) / file_count);
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Writes the rows of spec as text that parses to the same labels, keys and values. With a
 // file_count of 0 path is a file, or "-" for standard output; otherwise it is a directory that
@@ -13,4 +13,4 @@ namespace spotps {
 Status export_synthetic_text(const pb::SyntheticSpec& spec, pb::InputFormat format,
                              const std::string& path, uint32_t file_count);
 
-}  // namespace spotps
+}  // namespace spotps::data

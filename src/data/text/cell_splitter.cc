@@ -2,7 +2,7 @@
 
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
@@ -72,4 +72,4 @@ std::string_view CellSplitter::unescape_quotes(std::string_view text) {
   return std::string_view(unescaped_text_).substr(begin);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

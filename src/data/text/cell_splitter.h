@@ -9,7 +9,7 @@
 
 // RFC 4180 quoting. A quote opens a quoted cell only at the start of a cell, after any blanks;
 // elsewhere it is an ordinary character.
-namespace spotps {
+namespace spotps::data {
 
 // Returns the index of the first newline in text that is outside quoted cells, or npos. text must
 // start at the start of a row.
@@ -34,4 +34,4 @@ class CellSplitter {
   std::string unescaped_text_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -1,6 +1,6 @@
 #include "data/text/chunk_stream.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr size_t kChunkSize = 1 << 20;
@@ -27,7 +27,7 @@ Result<TextChunk> ChunkStream::read_chunk() {
   while (complete_size == 0 && !is_at_end) {
     if (text.size() > kMaxRowBytes) {
       return make_long_row_error(
-          fmt::format("{}:{}", redact_location(file_.location()), line_number_));
+          fmt::format("{}:{}", object_store::redact_location(file_.location()), line_number_));
     }
     ASSIGN_OR_RETURN(const size_t read_size, stream_->append_to(text, kChunkSize));
     is_at_end = read_size < kChunkSize;
@@ -40,4 +40,4 @@ Result<TextChunk> ChunkStream::read_chunk() {
   return chunk;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

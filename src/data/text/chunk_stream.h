@@ -6,7 +6,7 @@
 #include "data/byte_stream.h"
 #include "data/text/text_decoder.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Whole rows, followed by the padding that parsers need.
 struct TextChunk {
@@ -39,4 +39,4 @@ class ChunkStream {
   uint64_t line_number_ = 1;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

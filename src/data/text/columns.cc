@@ -9,7 +9,7 @@
 #include "data/feature_keys.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 struct CaseInsensitiveLess {
@@ -80,7 +80,7 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const pb::Te
   };
   std::vector<Column> columns;
   for (const std::string& name : layout.column_names()) {
-    columns.push_back({get_type(name), hash_bytes(absl::AsciiStrToLower(name)), name});
+    columns.push_back({get_type(name), base::hash_bytes(absl::AsciiStrToLower(name)), name});
   }
   return columns;
 }
@@ -212,4 +212,4 @@ Status resolve_columns(const pb::TextLayout& layout, pb::LabelType label_type,
   return is_csv ? resolve_feature_columns(layout, names, schema) : check_criteo_positions(layout);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

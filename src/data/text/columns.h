@@ -8,7 +8,7 @@
 #include "data/manifest.pb.h"
 
 // Maps the columns of Criteo and CSV files to features. Names are compared without ASCII case.
-namespace spotps {
+namespace spotps::data {
 
 enum class ColumnType {
   kLabel,
@@ -49,4 +49,4 @@ bool have_equal_columns(const pb::InputSchema& left, const pb::InputSchema& righ
 Status resolve_columns(const pb::TextLayout& layout, pb::LabelType label_type,
                        pb::InputSchema& schema);
 
-}  // namespace spotps
+}  // namespace spotps::data

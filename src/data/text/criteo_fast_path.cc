@@ -14,7 +14,7 @@
 
 // Cells are converted in groups of 8. A group's text is two vectors with a 64-bit lane per cell,
 // cells 0, 1, 4, 5 and cells 2, 3, 6, 7, because packing those yields 32-bit lanes in cell order.
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 constexpr int kGroupCount = 5;
@@ -61,7 +61,8 @@ SPOTPS_AVX2 inline size_t find_separators(std::string_view text, char separator,
     uint32_t masks = _mm256_movemask_epi8(
         _mm256_cmpeq_epi8(load_vector(text.data() + offset), _mm256_set1_epi8(separator)));
     for (size_t byte = 0; byte < sizeof(masks); ++byte, masks >>= 8) {
-      const __m128i positions = _mm_cvtepu8_epi16(_mm_loadu_si64(&kBitPositions[masks & 0xff]));
+      const __m128i positions =
+          _mm_cvtepu8_epi16(_mm_loadu_si64(&base::kBitPositions[masks & 0xff]));
       _mm_storeu_si128(reinterpret_cast<__m128i*>(indexes + count),
                        _mm_add_epi16(positions, offsets));
       count += std::popcount(masks & 0xff);
@@ -238,7 +239,7 @@ RegularRowParser select_regular_row_parser() {
                                                                          : nullptr;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data
 
 #else
 

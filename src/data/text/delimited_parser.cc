@@ -11,7 +11,7 @@
 #include "data/text/row_parser.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Removes ".0" from a whole number. pandas appends it whenever a column has a missing value, which
@@ -141,4 +141,4 @@ std::unique_ptr<RowParser> make_delimited_parser(const pb::InputSchema& schema,
   return std::make_unique<DelimitedParser>(schema, layout, label_type);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 #include "data/text/row_parser.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Removes the first blank-delimited token from text and returns it; empty at the end of text.
@@ -108,4 +108,4 @@ std::unique_ptr<RowParser> make_libsvm_parser(pb::LabelType label_type) {
   return std::make_unique<LibsvmParser>(label_type);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

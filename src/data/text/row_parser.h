@@ -6,7 +6,7 @@
 #include "data/batch_builder.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 inline constexpr size_t kMaxRowBytes = 16 << 20;
 
@@ -37,4 +37,4 @@ std::unique_ptr<RowParser> make_delimited_parser(const pb::InputSchema& schema,
                                                  const pb::TextLayout& layout,
                                                  pb::LabelType label_type);
 
-}  // namespace spotps
+}  // namespace spotps::data

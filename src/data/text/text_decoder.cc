@@ -3,7 +3,7 @@
 #include "data/text/cell_splitter.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 
 size_t RowDelimiter::find_first_end(std::string_view text) const {
   return is_multiline ? find_row_end(text, separator) : text.find('\n');
@@ -65,4 +65,4 @@ Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
   return builder_.flush(callback);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

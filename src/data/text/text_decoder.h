@@ -6,7 +6,7 @@
 
 #include "data/text/row_parser.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Returns "path:line" for the row at the given index of the text being decoded.
 using RowLocator = absl::FunctionRef<std::string(size_t)>;
@@ -45,4 +45,4 @@ class TextDecoder {
   BatchBuilder builder_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -12,7 +12,7 @@
 #include "data/text/text_decoder.h"
 #include "data/text/tokens.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using Cells = std::span<const std::string_view>;
@@ -222,8 +222,8 @@ Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType lab
                                     pb::InputSchema& schema) {
   ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file));
   ASSIGN_OR_RETURN(const Prefix prefix, read_prefix(*stream, schema));
-  const std::string row_location =
-      fmt::format("{}:{}", redact_location(file.location()), prefix.get_line_number());
+  const std::string row_location = fmt::format(
+      "{}:{}", object_store::redact_location(file.location()), prefix.get_line_number());
   TextHeader header;
   header.is_empty = trim_blanks(prefix.get_row()).empty() && prefix.text.size() <= kMaxRowBytes;
   if (header.is_empty) return header;
@@ -253,4 +253,4 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& 
   return false;
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

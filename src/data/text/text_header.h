@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // What the start of a text file says about it.
 struct TextHeader {
@@ -25,4 +25,4 @@ Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType lab
 Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
                                    uint64_t sample_size);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 #include "data/input_files.h"
 #include "data/text/text_decoder.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Read beyond a range's end, so that its last row rarely needs another read.
@@ -19,7 +19,7 @@ constexpr uint64_t kMaxRemoteLineCountOffset = uint64_t{512} << 20;
 class TextReader final : public FileReader {
  public:
   TextReader(const pb::Manifest& manifest, const pb::InputFile& file,
-             std::unique_ptr<ByteSource> source)
+             std::unique_ptr<object_store::ByteSource> source)
       : file_(file),
         source_(std::move(source)),
         decoder_(manifest.schema(), manifest.layouts(file.layout_index()), manifest.label_type(),
@@ -90,12 +90,14 @@ class TextReader final : public FileReader {
   std::string locate_row(uint64_t row_offset) {
     const Result<uint64_t> newline_count = count_newlines(row_offset);
     if (newline_count.ok())
-      return fmt::format("{}:{}", redact_location(file_.location()), *newline_count + 1);
-    return fmt::format("{}, line at byte offset {}", redact_location(file_.location()), row_offset);
+      return fmt::format("{}:{}", object_store::redact_location(file_.location()),
+                         *newline_count + 1);
+    return fmt::format("{}, line at byte offset {}",
+                       object_store::redact_location(file_.location()), row_offset);
   }
 
   Result<uint64_t> count_newlines(uint64_t end_offset) {
-    const bool is_remote = is_url(file_.location());
+    const bool is_remote = object_store::is_url(file_.location());
     if (end_offset > (is_remote ? kMaxRemoteLineCountOffset : kMaxLocalLineCountOffset)) {
       return make_error(ErrorCode::kAborted, "offset {} is too large to count lines", end_offset);
     }
@@ -110,7 +112,7 @@ class TextReader final : public FileReader {
   }
 
   const pb::InputFile& file_;
-  std::unique_ptr<ByteSource> source_;
+  std::unique_ptr<object_store::ByteSource> source_;
   TextDecoder decoder_;
   std::vector<char> buffer_;
   std::string_view window_;     // The bytes of buffer_ that are read and not yet decoded.
@@ -125,4 +127,4 @@ Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifes
   return std::make_unique<TextReader>(manifest, file, std::move(source));
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -5,10 +5,10 @@
 #include "data/file_reader.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 // Reads an uncompressed file with one row per line. manifest and file must outlive the reader.
 Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
                                                      const pb::InputFile& file);
 
-}  // namespace spotps
+}  // namespace spotps::data

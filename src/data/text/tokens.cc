@@ -6,7 +6,7 @@
 
 #include <cmath>
 
-namespace spotps {
+namespace spotps::data {
 
 std::optional<float> parse_number(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
@@ -46,4 +46,4 @@ std::string quote_text(std::string_view text) {
                      text.size() > kMaxQuotedSize ? "..." : "");
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

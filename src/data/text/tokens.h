@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::data {
 
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
@@ -38,4 +38,4 @@ Result<float> parse_label(std::string_view text, pb::LabelType label_type);
 // Returns the start of text in double quotes, with every unprintable byte escaped.
 std::string quote_text(std::string_view text);
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 
 #include <set>
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 using ColumnNames = google::protobuf::RepeatedPtrField<std::string>;
@@ -51,7 +51,8 @@ Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchem
                             input_schema.real_columns());
 }
 
-Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema, InputOptions options,
+Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,
+                                         data::InputOptions options,
                                          const std::string& scratch_directory) {
   const pb::InputSchema given_schema = std::exchange(options.schema, model_schema);
   if (!is_text_format(options.schema.format())) options.schema.clear_format();
@@ -59,7 +60,7 @@ Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema, In
   if (!given_schema.real_columns().empty()) options.schema.clear_real_columns();
   options.schema.MergeFrom(given_schema);
   RETURN_IF_ERROR(check_same_keys(model_schema, options.schema));
-  return make_manifest(options, scratch_directory);
+  return data::make_manifest(options, scratch_directory);
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

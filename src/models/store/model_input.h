@@ -3,7 +3,7 @@
 #include "data/manifest.h"
 #include "models/workload.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Returns the schema that a model trained on workload stores.
 pb::InputSchema get_model_schema(const pb::Workload& workload);
@@ -14,7 +14,8 @@ Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchem
 
 // Makes the manifest of input for a trained model. Each schema field that options leaves empty is
 // the model's.
-Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema, InputOptions options,
+Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,
+                                         data::InputOptions options,
                                          const std::string& scratch_directory);
 
-}  // namespace spotps
+}  // namespace spotps::models

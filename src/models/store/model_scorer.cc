@@ -6,7 +6,7 @@
 #include "data/parallel_scan.h"
 #include "models/workload.h"
 
-namespace spotps {
+namespace spotps::models {
 
 Status check_predictive(const pb::ModelMetadata& metadata) {
   if (!is_predictive(metadata.model_settings().kind())) {
@@ -27,12 +27,13 @@ Status check_predictive(const pb::ModelMetadata& metadata) {
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()), index_(model, 0) {}
 
-void ModelScorer::predict_batch(const ExampleBatch& batch, std::vector<float>& predictions) const {
+void ModelScorer::predict_batch(const data::ExampleBatch& batch,
+                                std::vector<float>& predictions) const {
   Predictor(settings_).predict(batch, *this, predictions);
 }
 
 Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sink) const {
-  const auto append_lines = [this](const ExampleBatch& batch, std::string& text) {
+  const auto append_lines = [this](const data::ExampleBatch& batch, std::string& text) {
     std::vector<float> predictions;
     predict_batch(batch, predictions);
     std::array<char, 32> digits{};
@@ -42,9 +43,9 @@ Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sin
     }
     for (uint32_t index = 0; index < batch.bad_row_count; ++index) text += "nan\n";
   };
-  return scan_rows<std::string>(manifest, append_lines,
-                                [&](std::string& text) { return sink(text); })
+  return data::scan_rows<std::string>(manifest, append_lines,
+                                      [&](std::string& text) { return sink(text); })
       .status();
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -7,7 +7,7 @@
 #include "models/store/table_index.h"
 #include "models/store/tsv_export.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Returns kInvalidArgument unless the model is lr, fm or mf, with the table that its settings need.
 Status check_predictive(const pb::ModelMetadata& metadata);
@@ -29,7 +29,7 @@ class ModelScorer {
   }
 
   // Appends one prediction for each row.
-  void predict_batch(const ExampleBatch& batch, std::vector<float>& predictions) const;
+  void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
   // Passes one line for each row of the input to sink, in order; "nan" for a skipped bad row.
   Status write_predictions(const pb::Manifest& manifest, TextSink sink) const;
@@ -39,4 +39,4 @@ class ModelScorer {
   TableIndex index_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

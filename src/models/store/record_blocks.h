@@ -5,7 +5,7 @@
 
 #include "models/store/stored_model.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Records of one table. A block spans parts, so a small model has few blocks.
 struct RecordBlock {
@@ -18,4 +18,4 @@ struct RecordBlock {
 // record if that is larger.
 std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_block_bytes);
 
-}  // namespace spotps
+}  // namespace spotps::models

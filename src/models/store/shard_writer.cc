@@ -6,14 +6,14 @@
 #include "base/file_system.h"
 #include "table/part_format.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 bool are_floats_finite(const std::byte* floats, size_t float_count) {
   constexpr uint32_t kExponentMask = 0x7f800000;
   bool is_finite = true;
   for (size_t index = 0; index < float_count; ++index) {
-    const auto bits = load_unaligned<uint32_t>(floats + index * sizeof(float));
+    const auto bits = table::load_unaligned<uint32_t>(floats + index * sizeof(float));
     is_finite &= (bits & kExponentMask) != kExponentMask;
   }
   return is_finite;
@@ -24,8 +24,10 @@ bool are_floats_finite(const std::byte* floats, size_t float_count) {
 class ShardWriter::PartWriter {
  public:
   PartWriter(const std::string& directory, const pb::TableSpec& spec, size_t table_index,
-             ShardId shard)
-      : spec_(spec), layout_(make_row_layout(spec)), record_bytes_(get_record_bytes(layout_)) {
+             protocol::ShardId shard)
+      : spec_(spec),
+        layout_(protocol::make_row_layout(spec)),
+        record_bytes_(table::get_record_bytes(layout_)) {
     part_.set_shard(shard);
     part_.set_file(fmt::format("table{}-shard{:04}.npy", table_index, shard));
     path_ = directory + "/" + part_.file();
@@ -33,7 +35,7 @@ class ShardWriter::PartWriter {
   }
 
   ~PartWriter() {
-    if (file_) static_cast<void>(get_posix_file_system().remove_path(path_));
+    if (file_) static_cast<void>(base::get_posix_file_system().remove_path(path_));
   }
 
   Status append_records(std::span<std::byte> records) {
@@ -45,9 +47,11 @@ class ShardWriter::PartWriter {
     if (records.empty()) return {};
     RETURN_IF_ERROR(check_finite(records));
     if (!file_) {
-      ASSIGN_OR_RETURN(file_, get_posix_file_system().open_file(path_, OpenMode::kCreate));
+      ASSIGN_OR_RETURN(file_,
+                       base::get_posix_file_system().open_file(path_, base::OpenMode::kCreate));
     }
-    RETURN_IF_ERROR(file_->write_at(kPartHeaderBytes + part_.row_count() * record_bytes_, records));
+    RETURN_IF_ERROR(
+        file_->write_at(table::kPartHeaderBytes + part_.row_count() * record_bytes_, records));
     XXH3_64bits_update(&checksum_state_, records.data(), records.size());
     part_.set_row_count(part_.row_count() + records.size() / record_bytes_);
     return {};
@@ -55,7 +59,7 @@ class ShardWriter::PartWriter {
 
   Result<pb::ModelPart> finish() {
     if (!file_) return pb::ModelPart();
-    const std::string header = make_part_header(spec_, part_.row_count());
+    const std::string header = table::make_part_header(spec_, part_.row_count());
     RETURN_IF_ERROR(file_->write_at(0, std::as_bytes(std::span(header))));
     RETURN_IF_ERROR(file_->sync());
     file_.reset();
@@ -67,7 +71,7 @@ class ShardWriter::PartWriter {
   std::span<std::byte> keep_exported_records(std::span<std::byte> records) const {
     size_t kept_bytes = 0;
     for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
-      if (!is_row_exported(spec_, layout_, &records[offset + kKeyBytes])) continue;
+      if (!protocol::is_row_exported(spec_, layout_, &records[offset + table::kKeyBytes])) continue;
       if (kept_bytes != offset) std::memcpy(&records[kept_bytes], &records[offset], record_bytes_);
       kept_bytes += record_bytes_;
     }
@@ -78,25 +82,26 @@ class ShardWriter::PartWriter {
     if (spec_.value_type() != pb::FLOAT32) return {};
     const size_t float_count = layout_.dimension + layout_.state_count;
     for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
-      if (are_floats_finite(&records[offset + kKeyBytes], float_count)) continue;
+      if (are_floats_finite(&records[offset + table::kKeyBytes], float_count)) continue;
       return make_error(ErrorCode::kFailedPrecondition,
                         "training diverged: key {} of table {} has a value or an optimizer state "
                         "that is not finite",
-                        load_unaligned<uint64_t>(&records[offset]), spec_.name());
+                        table::load_unaligned<uint64_t>(&records[offset]), spec_.name());
     }
     return {};
   }
 
   XXH3_state_t checksum_state_{};
   const pb::TableSpec& spec_;
-  RowLayout layout_;
+  protocol::RowLayout layout_;
   size_t record_bytes_;
   std::string path_;
   pb::ModelPart part_;
-  std::unique_ptr<File> file_;
+  std::unique_ptr<base::File> file_;
 };
 
-ShardWriter::ShardWriter(const std::string& directory, const TableSpecs& tables, ShardId shard) {
+ShardWriter::ShardWriter(const std::string& directory, const TableSpecs& tables,
+                         protocol::ShardId shard) {
   for (const pb::TableSpec& spec : tables) {
     parts_.push_back(std::make_unique<PartWriter>(directory, spec, parts_.size(), shard));
   }
@@ -120,4 +125,4 @@ Result<std::vector<pb::ModelPart>> ShardWriter::finish() {
   return parts;
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -9,7 +9,7 @@
 #include "models/store/model.pb.h"
 #include "protocol/identifiers.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Writes the parts of one shard, one for each table that has rows there. Destruction before
 // finish removes the files, so that the shard can be written again from another replica.
@@ -18,7 +18,7 @@ class ShardWriter {
   using TableSpecs = google::protobuf::RepeatedPtrField<pb::TableSpec>;
 
   // tables must outlive the writer.
-  ShardWriter(const std::string& directory, const TableSpecs& tables, ShardId shard);
+  ShardWriter(const std::string& directory, const TableSpecs& tables, protocol::ShardId shard);
   ~ShardWriter();
 
   // Appends packed records, without those that are not admitted or have expired; it overwrites
@@ -35,4 +35,4 @@ class ShardWriter {
   std::vector<std::unique_ptr<PartWriter>> parts_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -17,7 +17,7 @@
 #include "protocol/table_spec.h"
 #include "table/part_format.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 constexpr std::string_view kFormatName = "spotps-model";
@@ -28,12 +28,12 @@ std::string get_metadata_path(const std::string& directory) { return directory +
 
 // Runs before the strict parse, so that a newer model is not reported as corrupt.
 Status check_format(const std::string& text) {
-  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const protocol::Json json = protocol::Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!json.is_object()) return make_error(ErrorCode::kDataLoss, "expected a JSON object");
-  if (json.value("format", Json()) != kFormatName) {
+  if (json.value("format", protocol::Json()) != kFormatName) {
     return make_error(ErrorCode::kDataLoss, "expected \"format\": \"{}\"", kFormatName);
   }
-  const Json version = json.value("format_version", Json());
+  const protocol::Json version = json.value("format_version", protocol::Json());
   if (version == kModelFormatVersion) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "format_version is {}; this version of spotps reads only {}", version.dump(),
@@ -41,9 +41,9 @@ Status check_format(const std::string& text) {
 }
 
 Status validate_table(const pb::ModelTable& table, uint32_t shard_count) {
-  RETURN_IF_ERROR(validate_table_spec(table.spec()));
+  RETURN_IF_ERROR(protocol::validate_table_spec(table.spec()));
   uint64_t row_count = 0;
-  ShardId min_shard = 0;
+  protocol::ShardId min_shard = 0;
   for (const pb::ModelPart& part : table.parts()) {
     if (part.shard() < min_shard || part.shard() >= shard_count ||
         part.file().find('/') != std::string::npos || part.row_count() > kMaxPartRowCount) {
@@ -62,9 +62,9 @@ Status parse_metadata(const std::string& text, pb::ModelMetadata& metadata) {
   RETURN_IF_ERROR(check_format(text));
   const auto status = google::protobuf::util::JsonStringToMessage(text, &metadata);
   if (!status.ok()) return {ErrorCode::kDataLoss, std::string(status.message())};
-  if (metadata.shard_count() == 0 || metadata.shard_count() > kMaxShardCount) {
+  if (metadata.shard_count() == 0 || metadata.shard_count() > protocol::kMaxShardCount) {
     return make_error(ErrorCode::kDataLoss, "shard_count is {}; expected a value in [1, {}]",
-                      metadata.shard_count(), kMaxShardCount);
+                      metadata.shard_count(), protocol::kMaxShardCount);
   }
   for (const pb::ModelTable& table : metadata.tables()) {
     RETURN_IF_ERROR(validate_table(table, metadata.shard_count()));
@@ -94,13 +94,13 @@ Result<std::shared_ptr<const std::byte>> map_file(const std::string& path, size_
 Status write_model_metadata(const std::string& directory, pb::ModelMetadata metadata) {
   metadata.set_format(std::string(kFormatName));
   metadata.set_format_version(kModelFormatVersion);
-  return get_posix_file_system().write_file_atomically(get_metadata_path(directory),
-                                                       format_json(convert_to_json(metadata)));
+  return base::get_posix_file_system().write_file_atomically(
+      get_metadata_path(directory), protocol::format_json(protocol::convert_to_json(metadata)));
 }
 
 Result<pb::ModelMetadata> read_model_metadata(const std::string& directory) {
   const std::string path = get_metadata_path(directory);
-  const auto text = get_posix_file_system().read_file(path);
+  const auto text = base::get_posix_file_system().read_file(path);
   std::error_code ignored_error;
   if (!text.ok() &&
       std::filesystem::exists(get_metadata_path(directory + "/model"), ignored_error)) {
@@ -119,11 +119,12 @@ Result<StoredModel> StoredModel::open(const std::string& directory) {
   ASSIGN_OR_RETURN(model.metadata_, read_model_metadata(directory));
   for (const pb::ModelTable& table : model.metadata_.tables()) {
     auto& parts = model.parts_.emplace_back(table.parts_size());
-    RETURN_IF_ERROR(run_parallel_tasks(parts.size(), get_cpu_count(), [&](uint64_t part_index) {
-      ASSIGN_OR_RETURN(parts[part_index],
-                       map_part(directory, table.spec(), table.parts(part_index)));
-      return Status();
-    }));
+    RETURN_IF_ERROR(
+        base::run_parallel_tasks(parts.size(), base::get_cpu_count(), [&](uint64_t part_index) {
+          ASSIGN_OR_RETURN(parts[part_index],
+                           map_part(directory, table.spec(), table.parts(part_index)));
+          return Status();
+        }));
   }
   return model;
 }
@@ -131,19 +132,20 @@ Result<StoredModel> StoredModel::open(const std::string& directory) {
 Result<MappedPart> map_part(const std::string& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part) {
   const std::string path = directory + "/" + part.file();
-  const size_t data_bytes = part.row_count() * get_record_bytes(make_row_layout(spec));
-  ASSIGN_OR_RETURN(auto mapping, map_file(path, kPartHeaderBytes + data_bytes));
-  const std::string expected_header = make_part_header(spec, part.row_count());
-  if (std::memcmp(mapping.get(), expected_header.data(), kPartHeaderBytes) != 0) {
+  const size_t data_bytes =
+      part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
+  ASSIGN_OR_RETURN(auto mapping, map_file(path, table::kPartHeaderBytes + data_bytes));
+  const std::string expected_header = table::make_part_header(spec, part.row_count());
+  if (std::memcmp(mapping.get(), expected_header.data(), table::kPartHeaderBytes) != 0) {
     return make_error(ErrorCode::kDataLoss,
                       "the header of {} does not match table {} of model.json", path, spec.name());
   }
-  const std::span records(mapping.get() + kPartHeaderBytes, data_bytes);
-  if (const uint64_t checksum = hash_bytes(records); checksum != part.checksum()) {
+  const std::span records(mapping.get() + table::kPartHeaderBytes, data_bytes);
+  if (const uint64_t checksum = base::hash_bytes(records); checksum != part.checksum()) {
     return make_error(ErrorCode::kDataLoss, "{} is corrupt: its checksum is {}; expected {}", path,
                       checksum, part.checksum());
   }
   return MappedPart{std::move(mapping), records};
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

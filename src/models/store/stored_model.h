@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "models/store/model.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 constexpr uint32_t kModelFormatVersion = 1;
 
@@ -45,4 +45,4 @@ class StoredModel {
   std::vector<std::vector<MappedPart>> parts_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

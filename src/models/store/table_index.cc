@@ -7,7 +7,7 @@
 #include "base/ordered_tasks.h"
 #include "table/part_format.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 // Keys whose cache misses overlap.
@@ -19,8 +19,8 @@ size_t get_slot_count(uint64_t row_count) { return row_count + row_count / 2 + 1
 }  // namespace
 
 TableIndex::TableIndex(const pb::TableSpec& spec, uint32_t shard_count)
-    : layout_(make_row_layout(spec)),
-      record_bytes_(get_record_bytes(layout_)),
+    : layout_(protocol::make_row_layout(spec)),
+      record_bytes_(table::get_record_bytes(layout_)),
       shards_(shard_count),
       shard_memory_(shard_count) {}
 
@@ -28,17 +28,18 @@ TableIndex::TableIndex(const StoredModel& model, size_t table_index)
     : TableIndex(model.get_metadata().tables(table_index).spec(),
                  model.get_metadata().shard_count()) {
   const auto& parts = model.get_metadata().tables(table_index).parts();
-  const Status status = run_parallel_tasks(parts.size(), get_cpu_count(), [&](uint64_t index) {
-    add_part(parts[index].shard(), model.get_part(table_index, index));
-    return Status();
-  });
+  const Status status =
+      base::run_parallel_tasks(parts.size(), base::get_cpu_count(), [&](uint64_t index) {
+        add_part(parts[index].shard(), model.get_part(table_index, index));
+        return Status();
+      });
   SPOTPS_CHECK(status.ok());
 }
 
-void TableIndex::add_part(ShardId shard, MappedPart part) {
+void TableIndex::add_part(protocol::ShardId shard, MappedPart part) {
   const size_t row_count = part.records.size() / record_bytes_;
   const size_t slot_count = get_slot_count(row_count);
-  AlignedBuffer memory = allocate_for_random_access(slot_count * sizeof(uint32_t));
+  base::AlignedBuffer memory = base::allocate_for_random_access(slot_count * sizeof(uint32_t));
   auto* const slots = reinterpret_cast<uint32_t*>(memory.data());
   std::fill_n(slots, slot_count, 0);
   shards_[shard] = {part.records.data(),
@@ -51,7 +52,7 @@ void TableIndex::add_part(ShardId shard, MappedPart part) {
 // The shard takes the high bits of the hash, so the slot takes the low half. The tag is the high
 // half with its least significant bits on top.
 TableIndex::Probe TableIndex::start_probe(const ShardIndex& shard, uint64_t key) const {
-  const uint64_t hash = mix64(key);
+  const uint64_t hash = base::mix64(key);
   const size_t slot_index = ((hash & 0xffffffff) * shard.slots.size()) >> 32;
   __builtin_prefetch(&shard.slots[slot_index]);
   return {&shard, slot_index, __builtin_bswap32(hash >> 32) & ~shard.row_mask};
@@ -75,7 +76,7 @@ void TableIndex::insert_rows(const ShardIndex& shard, size_t row_count, uint32_t
     const size_t key_count = std::min(kBlockKeyCount, row_count - first_row);
     for (size_t index = 0; index < key_count; ++index) {
       const std::byte* record = shard.records + (first_row + index) * record_bytes_;
-      probes[index] = start_probe(shard, load_unaligned<uint64_t>(record));
+      probes[index] = start_probe(shard, table::load_unaligned<uint64_t>(record));
     }
     for (size_t index = 0; index < key_count; ++index) {
       while (find_next_candidate(probes[index]) != nullptr) continue;
@@ -97,7 +98,8 @@ void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const
   std::array<Probe, kBlockKeyCount> probes;
   std::array<const std::byte*, kBlockKeyCount> records;
   for (size_t index = 0; index < keys.size(); ++index) {
-    probes[index] = start_probe(shards_[get_shard(keys[index], shards_.size())], keys[index]);
+    probes[index] =
+        start_probe(shards_[protocol::get_shard(keys[index], shards_.size())], keys[index]);
   }
   for (size_t index = 0; index < keys.size(); ++index) {
     records[index] = find_next_candidate(probes[index]);
@@ -105,17 +107,17 @@ void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const
   }
   for (size_t index = 0; index < keys.size(); ++index, values += layout_.dimension) {
     const std::byte* record = records[index];
-    while (record != nullptr && load_unaligned<uint64_t>(record) != keys[index]) {
+    while (record != nullptr && table::load_unaligned<uint64_t>(record) != keys[index]) {
       record = find_next_candidate(probes[index]);
     }
     if (record == nullptr) {
       std::fill_n(values, layout_.dimension, 0.0F);
     } else if (layout_.dimension == 1) {
-      *values = load_unaligned<float>(record + kKeyBytes);
+      *values = table::load_unaligned<float>(record + table::kKeyBytes);
     } else {
-      std::memcpy(values, record + kKeyBytes, layout_.dimension * sizeof(float));
+      std::memcpy(values, record + table::kKeyBytes, layout_.dimension * sizeof(float));
     }
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

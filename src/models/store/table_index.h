@@ -8,7 +8,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/row_layout.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Finds the rows of one table of a StoredModel by key. It takes 6 bytes per row, because the rows
 // stay in the mapped files. Its const methods are thread-safe.
@@ -21,7 +21,7 @@ class TableIndex {
   TableIndex(const StoredModel& model, size_t table_index);
 
   // Indexes the only part of shard. Calls for different shards may run concurrently.
-  void add_part(ShardId shard, MappedPart part);
+  void add_part(protocol::ShardId shard, MappedPart part);
 
   // Stores the values of keys[i] at values[i * dimension], or zeros if the key has no row.
   // Requires a FLOAT32 table.
@@ -40,7 +40,7 @@ class TableIndex {
 
   struct ShardMemory {
     MappedPart part;
-    AlignedBuffer slots;
+    base::AlignedBuffer slots;
   };
 
   // The position of a search in a ShardIndex.
@@ -55,10 +55,10 @@ class TableIndex {
   void insert_rows(const ShardIndex& shard, size_t row_count, uint32_t* slots) const;
   void read_block(std::span<const uint64_t> keys, float* values) const;
 
-  RowLayout layout_;
+  protocol::RowLayout layout_;
   size_t record_bytes_;
   std::vector<ShardIndex> shards_;
   std::vector<ShardMemory> shard_memory_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -6,7 +6,7 @@
 
 #include "models/store/stored_model.h"
 
-namespace spotps {
+namespace spotps::models {
 
 using TextSink = absl::FunctionRef<Status(std::string_view)>;
 
@@ -14,4 +14,4 @@ using TextSink = absl::FunctionRef<Status(std::string_view)>;
 // have the fewest digits that parse back to the same float32. Formats in parallel.
 Status export_tsv(const StoredModel& model, TextSink sink);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -9,7 +9,7 @@
 #include "protocol/row_layout.h"
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 using Array = Eigen::Map<Eigen::ArrayXf>;
@@ -42,7 +42,7 @@ GradientComputer::GradientComputer(const pb::JobSpec& spec, const pb::Workload& 
     : kind_(workload.model().kind()),
       training_(workload.training()),
       factor_count_(workload.model().factor_count()),
-      push_dimension_(make_row_layout(spec.tables(0)).push_dimension),
+      push_dimension_(protocol::make_row_layout(spec.tables(0)).push_dimension),
       has_rate_multiplier_(spec.tables(0).has_rate_multiplier()),
       has_expected_accumulator_(spec.tables(0).max_staleness_multiplier() > 1),
       has_admission_(spec.tables(0).admission_count() > 1),
@@ -193,7 +193,7 @@ void GradientComputer::write_updates(const UnitExamples& examples, std::span<con
   }
   if (has_admission_) {
     update_matrix.row(next_column) = counts;
-    updates.back() = kMaxAdmissionCount;  // The intercept is always admitted.
+    updates.back() = protocol::kMaxAdmissionCount;  // The intercept is always admitted.
   }
 }
 
@@ -242,4 +242,4 @@ void GradientComputer::compute_expected_accumulators(const UnitExamples& example
       kSafetyFactor * initial_example_count_ * residual.square().mean() / curvature.sum());
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

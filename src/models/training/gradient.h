@@ -7,7 +7,7 @@
 #include "models/training/unit_examples.h"
 #include "protocol/job.pb.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Computes the update of one unit for lr, fm and mf. Not thread-safe; reuses its buffers.
 class GradientComputer {
@@ -59,4 +59,4 @@ class GradientComputer {
   std::vector<float> linear_gradients_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

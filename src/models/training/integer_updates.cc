@@ -2,19 +2,19 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::models {
 
 void generate_integer_updates(const pb::IntegerFormula& formula, uint32_t partition, int64_t clock,
                               uint64_t attempt_id, std::vector<uint64_t>& keys,
                               std::vector<int64_t>& updates) {
   keys.resize(formula.keys_per_unit());
   updates.resize(keys.size() * kIntegerDimension);
-  const uint64_t unit_hash = mix64(mix64(partition) + clock);
+  const uint64_t unit_hash = base::mix64(base::mix64(partition) + clock);
   for (size_t index = 0; index < keys.size(); ++index) {
-    const uint64_t hash = mix64(unit_hash + index);
+    const uint64_t hash = base::mix64(unit_hash + index);
     keys[index] = (hash % formula.key_count()) >> (hash >> 60);
-    updates[index * kIntegerDimension] = static_cast<int32_t>(mix64(hash));
-    updates[index * kIntegerDimension + 1] = static_cast<int32_t>(mix64(hash ^ attempt_id));
+    updates[index * kIntegerDimension] = static_cast<int32_t>(base::mix64(hash));
+    updates[index * kIntegerDimension + 1] = static_cast<int32_t>(base::mix64(hash ^ attempt_id));
   }
 }
 
@@ -31,4 +31,4 @@ void count_feature_occurrences(const UnitExamples& examples, std::vector<int64_t
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

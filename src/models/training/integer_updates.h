@@ -7,7 +7,7 @@
 
 #include "models/training/unit_examples.h"
 
-namespace spotps {
+namespace spotps::models {
 
 constexpr size_t kIntegerDimension = 2;
 
@@ -19,4 +19,4 @@ void generate_integer_updates(const pb::IntegerFormula& formula, uint32_t partit
 // Replaces updates with the occurrences of each of examples.keys in all rows and in clicked rows.
 void count_feature_occurrences(const UnitExamples& examples, std::vector<int64_t>& updates);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -9,7 +9,7 @@
 #include "base/prefetch.h"
 #include "base/vectorize.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 constexpr size_t kChunkSize = 2048;
@@ -68,8 +68,8 @@ SPOTPS_VECTORIZED void compute_probes(SlotTable table, std::span<const uint64_t>
                                                     uint8_t* offsets) {
   size_t count = 0;
   for (size_t offset = 0; offset < flag_count; offset += 8) {
-    const uint64_t mask = pack_flags(flags + offset);
-    const uint64_t word = kBitPositions[mask] + offset * 0x0101010101010101;
+    const uint64_t mask = base::pack_flags(flags + offset);
+    const uint64_t word = base::kBitPositions[mask] + offset * 0x0101010101010101;
     std::memcpy(offsets + count, &word, sizeof(word));
     count += std::popcount(mask);
   }
@@ -78,8 +78,8 @@ SPOTPS_VECTORIZED void compute_probes(SlotTable table, std::span<const uint64_t>
 
 // Prefetches the byte_count bytes that follow the next byte_count. They need not be allocated.
 inline void prefetch_next_output(const void* output, size_t byte_count) {
-  for (size_t offset = byte_count; offset < 2 * byte_count; offset += kCacheLineBytes) {
-    prefetch_line(static_cast<const char*>(output) + offset);
+  for (size_t offset = byte_count; offset < 2 * byte_count; offset += base::kCacheLineBytes) {
+    base::prefetch_line(static_cast<const char*>(output) + offset);
   }
 }
 
@@ -96,7 +96,7 @@ inline void prefetch_next_output(const void* output, size_t byte_count) {
   uint64_t slots[kBlockSize];
 #pragma GCC unroll 8
   for (size_t offset = 0; offset < keys.size(); ++offset) {
-    prefetch_line(table.slots + home_slots[offset + kBlockSize]);
+    base::prefetch_line(table.slots + home_slots[offset + kBlockSize]);
     slots[offset] = table.slots[home_slots[offset]];
   }
   uint8_t is_empty[kBlockSize] = {};
@@ -136,7 +136,7 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
   compute_probes(table, keys, home_slots, tags);
   std::fill_n(home_slots + keys.size(), kBlockSize, 0);
   for (size_t offset = 0; offset < kBlockSize; ++offset) {
-    prefetch_line(table.slots + home_slots[offset]);
+    base::prefetch_line(table.slots + home_slots[offset]);
   }
   for (size_t begin = 0; begin < keys.size(); begin += kBlockSize) {
     key_count =
@@ -146,8 +146,8 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
   return key_count;
 }
 
-std::span<uint64_t> allocate_words(size_t word_count, AlignedBuffer& memory) {
-  memory = allocate_for_random_access(word_count * sizeof(uint64_t));
+std::span<uint64_t> allocate_words(size_t word_count, base::AlignedBuffer& memory) {
+  memory = base::allocate_for_random_access(word_count * sizeof(uint64_t));
   return {reinterpret_cast<uint64_t*>(memory.data()), word_count};
 }
 
@@ -170,7 +170,7 @@ void KeyIndexer::insert_keys(std::span<const uint64_t> keys, uint32_t* indexes) 
 }
 
 void KeyIndexer::resize_slots(size_t slot_count) {
-  const AlignedBuffer old_memory = std::move(key_memory_);
+  const base::AlignedBuffer old_memory = std::move(key_memory_);
   const std::span<const uint64_t> old_keys = get_distinct_keys();
   slots_ = allocate_words(slot_count, slot_memory_);
   keys_ = allocate_words(slot_count / 2, key_memory_);
@@ -179,4 +179,4 @@ void KeyIndexer::resize_slots(size_t slot_count) {
   for (const uint64_t key : old_keys) table.find_or_insert(key, keys_.data(), key_count_);
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -6,7 +6,7 @@
 
 #include "base/aligned_buffer.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Numbers distinct keys consecutively from 0. The new keys of one insertion are numbered in a
 // deterministic but unspecified order. Keeps its memory across clear.
@@ -27,9 +27,9 @@ class KeyIndexer {
 
   std::span<uint64_t> slots_;  // See SlotTable in key_indexer.cc.
   std::span<uint64_t> keys_;
-  AlignedBuffer slot_memory_;
-  AlignedBuffer key_memory_;
+  base::AlignedBuffer slot_memory_;
+  base::AlignedBuffer key_memory_;
   size_t key_count_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

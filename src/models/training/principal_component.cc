@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "models/training/sparse_products.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 using Eigen::ArrayXf;
@@ -29,7 +29,7 @@ std::vector<float> estimate_principal_scores(const UnitExamples& examples,
   constexpr int kIterationCount = 3;
   const ArrayXf inverse_mean_squares = compute_inverse_mean_squares(examples, nonzero_counts);
   std::vector<float> scores(examples.get_row_count());
-  for (size_t row = 0; row < scores.size(); ++row) scores[row] = mix64(row) % 256;
+  for (size_t row = 0; row < scores.size(); ++row) scores[row] = base::mix64(row) % 256;
   Eigen::Map<ArrayXf> score_array(scores.data(), scores.size());
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     score_array -= score_array.mean();
@@ -43,4 +43,4 @@ std::vector<float> estimate_principal_scores(const UnitExamples& examples,
   return scores;
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -5,7 +5,7 @@
 
 #include "models/training/unit_examples.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Returns each row's score on the first principal component of the unit's features, each divided by
 // the root mean square of its nonzero values. The scores have an arbitrary sign and a mean square
@@ -14,4 +14,4 @@ namespace spotps {
 std::vector<float> estimate_principal_scores(const UnitExamples& examples,
                                              std::span<const float> nonzero_counts);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -3,7 +3,7 @@
 #include <Eigen/Cholesky>
 #include <Eigen/Core>
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 using Vector = Eigen::Map<Eigen::VectorXf>;
@@ -53,4 +53,4 @@ void shrink_linear_fit(float strength, std::span<const float> curvatures, Regres
               curvature.cwiseProduct(centered * coefficients);
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

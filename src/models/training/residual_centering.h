@@ -7,7 +7,7 @@
 #include <cstddef>
 #include <span>
 
-namespace spotps {
+namespace spotps::models {
 
 // Row i has the `count` regressors that start at values[i * stride].
 struct Regressors {
@@ -24,4 +24,4 @@ void shrink_constant_fit(float strength, std::span<const float> curvatures,
 void shrink_linear_fit(float strength, std::span<const float> curvatures, Regressors regressors,
                        std::span<float> residuals);
 
-}  // namespace spotps
+}  // namespace spotps::models

@@ -5,7 +5,7 @@
 
 #define SPOTPS_INLINE __attribute__((always_inline))
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 // kCount vectors of kLaneCount consecutive factors.
@@ -54,8 +54,8 @@ SPOTPS_INLINE inline size_t start_row(const UnitExamples& examples, size_t row) 
   constexpr size_t kPrefetchDistance = 1024;
   const size_t end = examples.row_offsets[row + 1];
   for (size_t offset = examples.row_offsets[row]; offset < end;
-       offset += kCacheLineBytes / sizeof(uint32_t)) {
-    prefetch_line(examples.key_indexes.data() + offset + kPrefetchDistance);
+       offset += base::kCacheLineBytes / sizeof(uint32_t)) {
+    base::prefetch_line(examples.key_indexes.data() + offset + kPrefetchDistance);
   }
   return end;
 }
@@ -66,8 +66,9 @@ SPOTPS_INLINE inline void prefetch_factors(std::span<const uint32_t> key_indexes
                                            const float* factors, size_t stride) {
   constexpr size_t kPrefetchDistance = 128;
   factors += key_indexes[std::min(offset + kPrefetchDistance, key_indexes.size() - 1)] * stride;
-  prefetch_line(factors - 1);
-  prefetch_line(reinterpret_cast<const float*>(Block::view(factors) + Block::kVectorCount) - 1);
+  base::prefetch_line(factors - 1);
+  base::prefetch_line(reinterpret_cast<const float*>(Block::view(factors) + Block::kVectorCount) -
+                      1);
 }
 
 }  // namespace
@@ -191,9 +192,9 @@ void subtract_self_terms(std::span<const float> self_scales, KeyRows<const float
     iterate_over_blocks(parameters.factor_count, [=]<typename Block>(size_t factor,
                                                                      Block) SPOTPS_INLINE {
       for (size_t index = 0; index < Block::kVectorCount; ++index) {
-        prefetch_line(Block::view(factors + kPrefetchDistance * parameters.stride + factor) +
-                      index);
-        prefetch_line(
+        base::prefetch_line(Block::view(factors + kPrefetchDistance * parameters.stride + factor) +
+                            index);
+        base::prefetch_line(
             Block::view(factor_gradients + kPrefetchDistance * gradients.stride + factor) + index);
         typename Block::Vector& gradient = Block::view(factor_gradients + factor)[index];
         gradient = scale * (gradient - self_scale * Block::view(factors + factor)[index]);
@@ -202,4 +203,4 @@ void subtract_self_terms(std::span<const float> self_scales, KeyRows<const float
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

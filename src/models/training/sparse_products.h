@@ -8,7 +8,7 @@
 
 #include "models/training/unit_examples.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Selects X, or X with each element squared.
 enum class ValuePower { kFirst, kSecond };
@@ -44,4 +44,4 @@ void add_factor_gradients(const UnitExamples& examples, const float* residuals,
 void subtract_self_terms(std::span<const float> self_scales, KeyRows<const float> parameters,
                          float scale, KeyRows<float> gradients);
 
-}  // namespace spotps
+}  // namespace spotps::models

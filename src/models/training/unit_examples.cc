@@ -1,6 +1,6 @@
 #include "models/training/unit_examples.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 Status check_unit_limit(std::string_view quantity, size_t count, size_t max_count) {
@@ -15,7 +15,7 @@ UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, i
     : model_(workload.model()),
       locator_(workload.layout(), workload.manifest().position_count(), partition_count,
                clock_count),
-      reader_(make_example_reader(workload.manifest())) {}
+      reader_(data::make_example_reader(workload.manifest())) {}
 
 Status UnitReader::read_unit(uint32_t partition, int64_t clock, UnitExamples& examples) {
   examples.labels.clear();
@@ -24,9 +24,9 @@ Status UnitReader::read_unit(uint32_t partition, int64_t clock, UnitExamples& ex
   examples.bad_row_count = 0;
   indexer_.clear();
   for (const PositionRange& range : locator_.list_ranges(partition, clock)) {
-    RETURN_IF_ERROR(reader_->read_range(range.begin, range.end, [&](const ExampleBatch& batch) {
-      return append_batch(batch, examples);
-    }));
+    RETURN_IF_ERROR(reader_->read_range(
+        range.begin, range.end,
+        [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
   }
   if (is_predictive(model_.kind()) && examples.get_row_count() > 0) {
     RETURN_IF_ERROR(append_intercept_key());
@@ -36,7 +36,7 @@ Status UnitReader::read_unit(uint32_t partition, int64_t clock, UnitExamples& ex
   return {};
 }
 
-Status UnitReader::append_batch(const ExampleBatch& batch, UnitExamples& examples) {
+Status UnitReader::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
   examples.bad_row_count += batch.bad_row_count;
   if (batch.get_row_count() == 0) return {};
   const size_t first_feature = examples.get_feature_count();
@@ -71,4 +71,4 @@ Status UnitReader::append_intercept_key() {
                     kInterceptKey);
 }
 
-}  // namespace spotps
+}  // namespace spotps::models

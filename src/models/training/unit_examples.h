@@ -10,7 +10,7 @@
 #include "models/unit_layout.h"
 #include "models/workload.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Limits on one unit, which bound a worker's memory. Planned units are far smaller.
 constexpr size_t kMaxUnitRowCount = size_t{1} << 21;
@@ -43,13 +43,13 @@ class UnitReader {
   Status read_unit(uint32_t partition, int64_t clock, UnitExamples& examples);
 
  private:
-  Status append_batch(const ExampleBatch& batch, UnitExamples& examples);
+  Status append_batch(const data::ExampleBatch& batch, UnitExamples& examples);
   Status append_intercept_key();
 
   const pb::ModelSettings& model_;
   UnitLocator locator_;
-  std::unique_ptr<ExampleReader> reader_;
+  std::unique_ptr<data::ExampleReader> reader_;
   KeyIndexer indexer_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

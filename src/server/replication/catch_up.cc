@@ -7,11 +7,12 @@
 #include "protocol/messaging.h"
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
-Status insert_chunk(const pb::SnapshotReply& reply, const Buffer& payload, ShardRows& rows) {
-  if (hash_bytes(payload.span()) != reply.payload_checksum()) {
+Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
+                    table::ShardRows& rows) {
+  if (base::hash_bytes(payload.span()) != reply.payload_checksum()) {
     return {ErrorCode::kDataLoss, "a chunk fails its checksum"};
   }
   RETURN_IF_ERROR(rows.insert_packed_rows(reply.table(), payload.span()));
@@ -23,13 +24,13 @@ Status insert_chunk(const pb::SnapshotReply& reply, const Buffer& payload, Shard
 
 }  // namespace
 
-CatchUp::CatchUp(NodeContext& context, Transport& transport, ReplicaSet& replicas)
+CatchUp::CatchUp(NodeContext& context, net::Transport& transport, ReplicaSet& replicas)
     : context_(context), transport_(transport), replicas_(replicas) {}
 
 void CatchUp::run_round() {
   context_.post_after(context_.get_options().transfer_retry_delay, [this] { run_round(); });
   advance_transfers();
-  std::vector<ShardId> stalled_shards;
+  std::vector<protocol::ShardId> stalled_shards;
   const auto previous_times = std::exchange(sourceless_times_, {});
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!replica->needs_snapshot()) continue;
@@ -50,13 +51,13 @@ void CatchUp::run_round() {
 }
 
 void CatchUp::advance_transfers() {
-  const Duration resend_delay = context_.get_options().transfer_timeout / 4;
+  const base::Duration resend_delay = context_.get_options().transfer_timeout / 4;
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
     if (!replicas_.contains_replica(replica) || !replica.needs_snapshot()) {
       transfers_.erase(replica.get_shard());
-    } else if (const std::optional<LogPosition> position = transfer->completed_position) {
+    } else if (const std::optional<protocol::LogPosition> position = transfer->completed_position) {
       // The source can be ahead of this server's log.
       if (position->index > replicas_.get_log().get_last_index()) continue;
       transfers_.erase(replica.get_shard());
@@ -67,13 +68,13 @@ void CatchUp::advance_transfers() {
   }
 }
 
-LogIndex CatchUp::get_min_snapshot_index(const Replica& replica) const {
+protocol::LogIndex CatchUp::get_min_snapshot_index(const Replica& replica) const {
   return std::max(replica.get_applied_index() + 1, replicas_.get_log().get_base_index());
 }
 
-std::optional<ServerId> CatchUp::find_source(const Replica& replica) const {
-  std::optional<ServerId> source;
-  LogIndex source_index = get_min_snapshot_index(replica) - 1;
+std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) const {
+  std::optional<protocol::ServerId> source;
+  protocol::LogIndex source_index = get_min_snapshot_index(replica) - 1;
   for (const auto& [server_id, peer] : peers_) {
     const auto applied = peer.applied_indexes.find(replica.get_shard());
     if (applied == peer.applied_indexes.end() || applied->second <= source_index) continue;
@@ -92,12 +93,12 @@ void CatchUp::fill_report(pb::ServerReport& report) const {
 }
 
 void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
-  const ShardId shard = replica->get_shard();
+  const protocol::ShardId shard = replica->get_shard();
   if (transfers_.contains(shard) ||
       transfers_.size() >= context_.get_options().max_transfer_count) {
     return;
   }
-  const std::optional<ServerId> source = find_source(*replica);
+  const std::optional<protocol::ServerId> source = find_source(*replica);
   if (!source) return;
   const auto transfer = std::make_shared<Transfer>(
       Transfer{replica, *source, replicas_.make_empty_rows(), make_request()});
@@ -108,32 +109,34 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   request_chunk(*transfer);
 }
 
-void CatchUp::query_holders(const std::vector<ShardId>& shards) {
+void CatchUp::query_holders(const std::vector<protocol::ShardId>& shards) {
   const pb::ShardMap& map = replicas_.get_log().get_state().get_shard_map();
-  std::map<ServerId, pb::ReplicaQuery> queries;
-  for (const ShardId shard : shards) {
-    for (const ServerId holder : list_holders(map.shards(shard))) {
+  std::map<protocol::ServerId, pb::ReplicaQuery> queries;
+  for (const protocol::ShardId shard : shards) {
+    for (const protocol::ServerId holder : protocol::list_holders(map.shards(shard))) {
       if (holder != replicas_.get_server_id()) queries[holder].add_shards(shard);
     }
   }
   for (auto& [server_id, query] : queries) {
     Peer& peer = peers_[server_id];
     if (peer.connection == 0) {
-      peer.connection = transport_.connect(map.servers(server_id).address(), PeerRole::kServer);
+      peer.connection =
+          transport_.connect(map.servers(server_id).address(), net::PeerRole::kServer);
       peer.last_reply_time = context_.now();
     }
     pb::Message request = make_request();
     *request.mutable_replica_query() = std::move(query);
-    send_message(transport_, peer.connection, request);
+    protocol::send_message(transport_, peer.connection, request);
   }
 }
 
 void CatchUp::request_chunk(Transfer& transfer) {
   transfer.request_time = context_.now();
-  send_message(transport_, peers_.at(transfer.source).connection, transfer.request);
+  protocol::send_message(transport_, peers_.at(transfer.source).connection, transfer.request);
 }
 
-void CatchUp::handle_reply(ConnectionId connection, const pb::Message& reply, Buffer payload) {
+void CatchUp::handle_reply(net::ConnectionId connection, const pb::Message& reply,
+                           base::Buffer payload) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.connection != connection) continue;
     peer.last_reply_time = context_.now();
@@ -151,7 +154,7 @@ void CatchUp::handle_reply(ConnectionId connection, const pb::Message& reply, Bu
   }
 }
 
-void CatchUp::handle_chunk(Peer& peer, const pb::Message& reply, Buffer payload) {
+void CatchUp::handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer payload) {
   const auto entry = std::ranges::find_if(transfers_, [&](const auto& candidate) {
     const Transfer& transfer = *candidate.second;
     return transfer.request_time && transfer.request.request_id() == reply.request_id();
@@ -200,7 +203,7 @@ void CatchUp::finish_chunk(const std::shared_ptr<Transfer>& transfer,
   request_chunk(*transfer);
 }
 
-void CatchUp::install_snapshot(const Transfer& transfer, LogPosition position) {
+void CatchUp::install_snapshot(const Transfer& transfer, protocol::LogPosition position) {
   const RetainedLog& log = replicas_.get_log();
   Replica& replica = *transfer.replica;
   if (position.index <= replica.get_applied_index() || position.index < log.get_base_index())
@@ -218,13 +221,13 @@ void CatchUp::install_snapshot(const Transfer& transfer, LogPosition position) {
   replicas_.apply_batches();
 }
 
-void CatchUp::handle_close(ConnectionId connection) {
+void CatchUp::handle_close(net::ConnectionId connection) {
   const auto entry = std::ranges::find_if(
       peers_, [&](const auto& candidate) { return candidate.second.connection == connection; });
   if (entry != peers_.end()) drop_peer(entry->first);
 }
 
-void CatchUp::drop_peer(ServerId server_id) {
+void CatchUp::drop_peer(protocol::ServerId server_id) {
   transport_.close(peers_.at(server_id).connection);
   peers_.erase(server_id);
   std::erase_if(transfers_, [&](const auto& entry) {
@@ -239,4 +242,4 @@ pb::Message CatchUp::make_request() {
   return request;
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 // What applying a batch costs without any slice, in bytes of slices.
@@ -12,7 +12,8 @@ constexpr uint64_t kInsertionOverheadBytes = 32;
 
 }  // namespace
 
-Replica::Replica(ShardId shard, const RetainedLog& log, std::shared_ptr<ShardRows> rows)
+Replica::Replica(protocol::ShardId shard, const RetainedLog& log,
+                 std::shared_ptr<table::ShardRows> rows)
     : shard_(shard),
       log_(log),
       rows_(std::move(rows)),
@@ -44,10 +45,12 @@ bool Replica::is_awaiting_sync() const {
   return placement_ && !placement_->synced() && applied_.index >= placement_->join_index();
 }
 
-void Replica::add_slice(AttemptId attempt_id, Slice slice, SegmentNumber segment) {
+void Replica::add_slice(protocol::AttemptId attempt_id, protocol::Slice slice,
+                        SegmentNumber segment) {
   if (is_stalled()) {
     // The slice stays for a while, and must not keep the other shards' part of its request alive.
-    slice = std::move(decode_slices(Buffer::copy_from(slice.bytes.span()))->front());
+    slice =
+        std::move(protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span()))->front());
   }
   const size_t size = slice.bytes.size();
   if (!slices_.try_emplace(attempt_id, StagedSlice{std::move(slice), segment}).second) return;
@@ -55,7 +58,7 @@ void Replica::add_slice(AttemptId attempt_id, Slice slice, SegmentNumber segment
   ++staged_slice_counts_[segment];
 }
 
-void Replica::prune_slice(AttemptId attempt_id) {
+void Replica::prune_slice(protocol::AttemptId attempt_id) {
   if (const auto entry = slices_.find(attempt_id); entry != slices_.end()) prune_entry(entry);
 }
 
@@ -65,13 +68,14 @@ void Replica::prune_slices() {
 
 void Replica::prune_entry(SliceMap::iterator entry) {
   if (!log_.is_decided(entry->first)) return;
-  const std::optional<LogIndex> commit_index = log_.find_commit_index(entry->first);
+  const std::optional<protocol::LogIndex> commit_index = log_.find_commit_index(entry->first);
   if (!commit_index || *commit_index <= applied_.index) erase_slice(entry, commit_index);
 }
 
-void Replica::erase_slice(SliceMap::iterator entry, std::optional<LogIndex> commit_index) {
+void Replica::erase_slice(SliceMap::iterator entry,
+                          std::optional<protocol::LogIndex> commit_index) {
   if (commit_index && *commit_index > checkpoint_index_) {
-    LogIndex& required_index = applied_segments_[entry->second.segment];
+    protocol::LogIndex& required_index = applied_segments_[entry->second.segment];
     required_index = std::max(required_index, *commit_index);
   }
   staged_bytes_ -= entry->second.slice.bytes.size();
@@ -121,7 +125,7 @@ void Replica::apply_batches(uint64_t max_bytes) {
   }
 }
 
-void Replica::install_rows(std::shared_ptr<ShardRows> rows, LogPosition position) {
+void Replica::install_rows(std::shared_ptr<table::ShardRows> rows, protocol::LogPosition position) {
   SPOTPS_CHECK(position.index >= applied_.index && position.index <= log_.get_last_index());
   rows_ = std::move(rows);
   applied_ = position;
@@ -129,7 +133,7 @@ void Replica::install_rows(std::shared_ptr<ShardRows> rows, LogPosition position
   prune_slices();
 }
 
-void Replica::record_checkpoint(LogIndex index) {
+void Replica::record_checkpoint(protocol::LogIndex index) {
   checkpoint_index_ = index;
   absl::erase_if(applied_segments_, [&](const auto& entry) { return entry.second <= index; });
 }
@@ -142,4 +146,4 @@ void Replica::collect_applied_segments(SegmentSet& segments) const {
   for (const auto& [segment, required_index] : applied_segments_) segments.insert(segment);
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

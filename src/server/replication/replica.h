@@ -10,20 +10,20 @@
 #include "server/storage/write_ahead_log.h"
 #include "table/shard_rows.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // One copy of a shard: a deterministic state machine over the commit log and the staged slices.
 // It performs no I/O.
 class Replica {
  public:
   // Starts with empty rows at the job's first log index.
-  Replica(ShardId shard, const RetainedLog& log, std::shared_ptr<ShardRows> rows);
+  Replica(protocol::ShardId shard, const RetainedLog& log, std::shared_ptr<table::ShardRows> rows);
 
-  ShardId get_shard() const { return shard_; }
-  const std::shared_ptr<ShardRows>& get_rows() const { return rows_; }
-  LogPosition get_applied_position() const { return applied_; }
-  LogIndex get_applied_index() const { return applied_.index; }
-  LogIndex get_checkpoint_index() const { return checkpoint_index_; }
+  protocol::ShardId get_shard() const { return shard_; }
+  const std::shared_ptr<table::ShardRows>& get_rows() const { return rows_; }
+  protocol::LogPosition get_applied_position() const { return applied_; }
+  protocol::LogIndex get_applied_index() const { return applied_.index; }
+  protocol::LogIndex get_checkpoint_index() const { return checkpoint_index_; }
   uint64_t get_staged_bytes() const { return staged_bytes_; }
 
   // Its entry in the shard map; nullptr for a retired replica.
@@ -50,10 +50,10 @@ class Replica {
 
   // Adds a slice that is durable in the WAL's segment, unless it is a duplicate. If its attempt
   // is decided, call prune_slice next.
-  void add_slice(AttemptId attempt_id, Slice slice, SegmentNumber segment);
+  void add_slice(protocol::AttemptId attempt_id, protocol::Slice slice, SegmentNumber segment);
 
   // Drops the slice if its attempt lost, or is included in the rows.
-  void prune_slice(AttemptId attempt_id);
+  void prune_slice(protocol::AttemptId attempt_id);
   void prune_slices();
 
   // Returns the estimated cost of the next batch, in bytes of slices that insert no row, or nullopt
@@ -65,9 +65,9 @@ class Replica {
   void apply_batches(uint64_t max_bytes);
 
   // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
-  void install_rows(std::shared_ptr<ShardRows> rows, LogPosition position);
+  void install_rows(std::shared_ptr<table::ShardRows> rows, protocol::LogPosition position);
 
-  void record_checkpoint(LogIndex index);
+  void record_checkpoint(protocol::LogIndex index);
 
   // The WAL segments that hold its unapplied slices, undecided ones included.
   void collect_staged_segments(SegmentSet& segments) const;
@@ -77,20 +77,20 @@ class Replica {
 
  private:
   struct StagedSlice {
-    Slice slice;
+    protocol::Slice slice;
     SegmentNumber segment = 0;
   };
-  using SliceMap = absl::flat_hash_map<AttemptId, StagedSlice>;
+  using SliceMap = absl::flat_hash_map<protocol::AttemptId, StagedSlice>;
 
   std::optional<uint64_t> count_next_batch_bytes();
   void prune_entry(SliceMap::iterator entry);
-  void erase_slice(SliceMap::iterator entry, std::optional<LogIndex> commit_index);
+  void erase_slice(SliceMap::iterator entry, std::optional<protocol::LogIndex> commit_index);
 
-  const ShardId shard_;
+  const protocol::ShardId shard_;
   const RetainedLog& log_;
-  std::shared_ptr<ShardRows> rows_;
-  LogPosition applied_;
-  LogIndex checkpoint_index_;
+  std::shared_ptr<table::ShardRows> rows_;
+  protocol::LogPosition applied_;
+  protocol::LogIndex checkpoint_index_;
   std::optional<pb::ShardMap::Replica> placement_;
   bool is_recovering_ = false;
   bool lacks_slice_ = false;
@@ -100,7 +100,7 @@ class Replica {
   uint64_t staged_bytes_ = 0;
   absl::btree_map<SegmentNumber, size_t> staged_slice_counts_;
   // For each segment, the checkpoint index that includes all its applied slices.
-  absl::btree_map<SegmentNumber, LogIndex> applied_segments_;
+  absl::btree_map<SegmentNumber, protocol::LogIndex> applied_segments_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

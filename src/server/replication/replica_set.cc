@@ -4,44 +4,45 @@
 
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 constexpr size_t kMaxPendingSlabCount = 4;
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, ServerId server_id,
+ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::ServerId server_id,
                        std::function<void()> on_progress)
     : context_(context),
       log_(log),
       server_id_(server_id),
       on_progress_(std::move(on_progress)),
       schema_(log.get_state().get_spec()),
-      pool_(std::make_shared<MemoryPool>(context.get_options().table_segment_bytes)) {
+      pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)) {
   follow_shard_map();
   for (const auto& [shard, replica] : replicas_) replica->set_recovering(true);
 }
 
-Replica* ReplicaSet::find_replica(ShardId shard) const {
+Replica* ReplicaSet::find_replica(protocol::ShardId shard) const {
   const auto found = replicas_.find(shard);
   return found == replicas_.end() ? nullptr : found->second.get();
 }
 
-std::shared_ptr<ShardRows> ReplicaSet::make_empty_rows() {
-  return std::make_shared<ShardRows>(schema_, pool_, context_.generate_random());
+std::shared_ptr<table::ShardRows> ReplicaSet::make_empty_rows() {
+  return std::make_shared<table::ShardRows>(schema_, pool_, context_.generate_random());
 }
 
 void ReplicaSet::follow_shard_map() {
   const auto& shards = log_.get_state().get_shard_map().shards();
-  for (ShardId shard = 0; shard < static_cast<ShardId>(shards.size()); ++shard) {
-    if (std::ranges::count(list_holders(shards[shard]), server_id_) == 0) {
+  for (protocol::ShardId shard = 0; shard < static_cast<protocol::ShardId>(shards.size());
+       ++shard) {
+    if (std::ranges::count(protocol::list_holders(shards[shard]), server_id_) == 0) {
       replicas_.erase(shard);
       continue;
     }
     std::shared_ptr<Replica>& replica = replicas_[shard];
     if (!replica) replica = std::make_shared<Replica>(shard, log_, make_empty_rows());
-    replica->set_placement(spotps::find_replica(shards[shard], server_id_));
+    replica->set_placement(protocol::find_replica(shards[shard], server_id_));
   }
 }
 
@@ -53,7 +54,7 @@ void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
     if (record.has_term_started()) {
       for (const auto& [shard, replica] : replicas_) replica->prune_slices();
     }
-    for (const AttemptId attempt_id : record.attempts_aborted().attempt_ids()) {
+    for (const protocol::AttemptId attempt_id : record.attempts_aborted().attempt_ids()) {
       for (const auto& [shard, replica] : replicas_) replica->prune_slice(attempt_id);
     }
   }
@@ -65,10 +66,10 @@ void ReplicaSet::handle_log_snapshot() {
   for (const auto& [shard, replica] : replicas_) replica->prune_slices();
 }
 
-void ReplicaSet::add_slices(AttemptId attempt_id, std::vector<Slice> slices,
+void ReplicaSet::add_slices(protocol::AttemptId attempt_id, std::vector<protocol::Slice> slices,
                             SegmentNumber segment) {
   const bool is_decided = log_.is_decided(attempt_id);
-  for (Slice& slice : slices) {
+  for (protocol::Slice& slice : slices) {
     if (Replica* replica = find_replica(slice.shard)) {
       replica->add_slice(attempt_id, std::move(slice), segment);
       if (is_decided) replica->prune_slice(attempt_id);
@@ -129,11 +130,11 @@ void ReplicaSet::replenish_memory() {
   }
 }
 
-LogIndex ReplicaSet::get_lowest_applied_index() const {
-  const JobState& state = log_.get_state();
+protocol::LogIndex ReplicaSet::get_lowest_applied_index() const {
+  const protocol::JobState& state = log_.get_state();
   // The replicas of the first map will start at the job's first index.
   if (state.get_shard_map().shards().empty()) return state.get_created_index();
-  LogIndex index = log_.get_last_index();
+  protocol::LogIndex index = log_.get_last_index();
   for (const auto& [shard, replica] : replicas_)
     index = std::min(index, replica->get_applied_index());
   return index;
@@ -161,4 +162,4 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

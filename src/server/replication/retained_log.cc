@@ -1,15 +1,16 @@
 #include "server/replication/retained_log.h"
 
-namespace spotps {
+namespace spotps::server {
 
-std::optional<LogIndex> RetainedLog::find_commit_index(AttemptId attempt_id) const {
+std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
+    protocol::AttemptId attempt_id) const {
   const auto found = commit_indexes_.find(attempt_id);
   if (found == commit_indexes_.end()) return std::nullopt;
   return found->second;
 }
 
 Status RetainedLog::install_snapshot(const pb::JobSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(state_, JobState::restore(snapshot));
+  ASSIGN_OR_RETURN(state_, protocol::JobState::restore(snapshot));
   reset_entries();
   return {};
 }
@@ -30,7 +31,7 @@ Result<pb::LogBatch> RetainedLog::append_batch(std::string_view serialized_batch
   return batch;
 }
 
-void RetainedLog::advance_base(LogIndex index) {
+void RetainedLog::advance_base(protocol::LogIndex index) {
   while (get_base_index() < index) {
     entries_.pop_front();
     for (const auto& commit : entries_.front().commits) commit_indexes_.erase(commit.attempt_id);
@@ -49,4 +50,4 @@ void RetainedLog::reset_entries() {
   commit_indexes_.clear();
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

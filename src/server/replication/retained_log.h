@@ -8,18 +8,18 @@
 
 #include "protocol/job_state.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // What a replica needs of one log batch.
 struct LogEntry {
   struct Commit {
-    AttemptId attempt_id = 0;
+    protocol::AttemptId attempt_id = 0;
     float staleness_fraction = 0;
   };
 
-  LogPosition position;
-  Clock min_clock = 0;    // After the batch.
-  uint64_t progress = 0;  // After the batch.
+  protocol::LogPosition position;
+  protocol::Clock min_clock = 0;  // After the batch.
+  uint64_t progress = 0;          // After the batch.
   std::vector<Commit> commits;
 };
 
@@ -29,25 +29,27 @@ class RetainedLog {
  public:
   RetainedLog() { reset_entries(); }
 
-  const JobState& get_state() const { return state_; }
-  LogIndex get_base_index() const { return entries_.front().position.index; }
-  LogIndex get_last_index() const { return state_.get_log_index(); }
+  const protocol::JobState& get_state() const { return state_; }
+  protocol::LogIndex get_base_index() const { return entries_.front().position.index; }
+  protocol::LogIndex get_last_index() const { return state_.get_log_index(); }
 
   // Requires an index in [get_base_index(), get_last_index()]. The base entry has no commits.
-  const LogEntry& get_entry(LogIndex index) const { return entries_[index - get_base_index()]; }
+  const LogEntry& get_entry(protocol::LogIndex index) const {
+    return entries_[index - get_base_index()];
+  }
 
   // Finds an attempt that was committed after the base index.
-  std::optional<LogIndex> find_commit_index(AttemptId attempt_id) const;
+  std::optional<protocol::LogIndex> find_commit_index(protocol::AttemptId attempt_id) const;
 
   // Returns whether position is not in this log. One below the base cannot be checked.
-  bool conflicts_with(LogPosition position) const {
+  bool conflicts_with(protocol::LogPosition position) const {
     return position.index >= get_base_index() &&
            (position.index > get_last_index() ||
             get_entry(position.index).position.hash != position.hash);
   }
 
-  bool is_decided(AttemptId attempt_id) const {
-    return state_.get_attempt_outcome(attempt_id) != AttemptOutcome::kUndecided;
+  bool is_decided(protocol::AttemptId attempt_id) const {
+    return state_.get_attempt_outcome(attempt_id) != protocol::AttemptOutcome::kUndecided;
   }
 
   Status install_snapshot(const pb::JobSnapshot& snapshot);
@@ -56,15 +58,15 @@ class RetainedLog {
   Result<pb::LogBatch> append_batch(std::string_view serialized_batch);
 
   // Raises the base to index, if that is higher. Requires index <= get_last_index().
-  void advance_base(LogIndex index);
+  void advance_base(protocol::LogIndex index);
 
  private:
   LogEntry make_entry() const;
   void reset_entries();
 
-  JobState state_;
+  protocol::JobState state_;
   std::deque<LogEntry> entries_;
-  absl::flat_hash_map<AttemptId, LogIndex> commit_indexes_;
+  absl::flat_hash_map<protocol::AttemptId, protocol::LogIndex> commit_indexes_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

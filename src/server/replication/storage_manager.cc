@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 
 struct StorageManager::CheckpointWrite {
   std::shared_ptr<Replica> replica;
-  LogPosition position;
-  std::unique_ptr<ShardSnapshot> snapshot;
+  protocol::LogPosition position;
+  std::unique_ptr<table::ShardSnapshot> snapshot;
   RecordWriter writer;
 };
 
@@ -31,7 +31,7 @@ void StorageManager::start_recovery() {
     is_wal_recovered_ = true;
     start_operations();
   });
-  const auto shards = std::make_shared<std::vector<ShardId>>();
+  const auto shards = std::make_shared<std::vector<protocol::ShardId>>();
   context_.run_in_background(
       [this, shards]() -> Status {
         ASSIGN_OR_RETURN(*shards, checkpoints_.open_directory());
@@ -47,7 +47,7 @@ void StorageManager::start_recovery() {
 
 void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment) {
   if (!verify_position(entry.position)) return;
-  Result<std::vector<Slice>> slices = decode_slices(entry.payload);
+  Result<std::vector<protocol::Slice>> slices = protocol::decode_slices(entry.payload);
   if (!slices.ok()) {
     context_.stop_with_error(make_error(ErrorCode::kDataLoss, "WAL segment {} in {}: {}", segment,
                                         job_directory_, slices.status().message()));
@@ -64,7 +64,7 @@ void StorageManager::run_maintenance() {
 
 void StorageManager::measure_capacity() {
   if (!are_checkpoints_listed_ || std::exchange(is_measuring_capacity_, true)) return;
-  const auto space = std::make_shared<DiskSpace>();
+  const auto space = std::make_shared<base::DiskSpace>();
   context_.run_in_background(
       [this, space]() -> Status {
         ASSIGN_OR_RETURN(*space, context_.get_file_system().measure_disk_space(job_directory_));
@@ -94,7 +94,7 @@ WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
 }
 
 void StorageManager::release_wal_segments() {
-  const LogIndex last_index = replicas_.get_log().get_last_index();
+  const protocol::LogIndex last_index = replicas_.get_log().get_last_index();
   SegmentSet segments;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     replica->collect_applied_segments(segments);
@@ -137,7 +137,7 @@ void StorageManager::start_operations() {
     }
   }
   if (has_recovered_replica) replicas_.apply_batches();
-  for (const ShardId shard : stored_shards_) {
+  for (const protocol::ShardId shard : stored_shards_) {
     if (has_capacity() && !busy_shards_.contains(shard) && !replicas_.find_replica(shard)) {
       remove_checkpoint(shard);
     }
@@ -168,18 +168,18 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;
   const ServerOptions& options = context_.get_options();
   const auto last_time = checkpoint_times_.find(replica.get_shard());
-  const Duration age =
+  const base::Duration age =
       context_.now() - (last_time == checkpoint_times_.end() ? start_time_ : last_time->second);
   return batch_count >= options.checkpoint_batch_count || age >= options.checkpoint_interval ||
          replica.get_checkpoint_index() < wal_checkpoint_index_;
 }
 
 void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
-  const ShardId shard = replica->get_shard();
+  const protocol::ShardId shard = replica->get_shard();
   busy_shards_.insert(shard);
   unloaded_shards_.erase(shard);
   const auto rows = replicas_.make_empty_rows();
-  const auto position = std::make_shared<LogPosition>();
+  const auto position = std::make_shared<protocol::LogPosition>();
   context_.run_in_background(
       [this, shard, rows, position]() -> Status {
         ASSIGN_OR_RETURN(*position, checkpoints_.load_checkpoint(shard, *rows));
@@ -193,7 +193,7 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
       });
 }
 
-bool StorageManager::verify_position(LogPosition position) {
+bool StorageManager::verify_position(protocol::LogPosition position) {
   if (context_.is_stopped()) return false;
   if (!replicas_.get_log().conflicts_with(position)) return true;
   on_log_conflict_(make_error(ErrorCode::kDataLoss,
@@ -205,14 +205,14 @@ bool StorageManager::verify_position(LogPosition position) {
 }
 
 void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
-  const ShardId shard = replica->get_shard();
+  const protocol::ShardId shard = replica->get_shard();
   busy_shards_.insert(shard);
   stored_shards_.insert(shard);
   checkpoint_times_[shard] = context_.now();
   const auto write = std::make_shared<CheckpointWrite>();
   write->position = replica->get_applied_position();
-  write->snapshot = std::make_unique<ShardSnapshot>(replica->get_rows(),
-                                                    context_.get_options().snapshot_chunk_bytes);
+  write->snapshot = std::make_unique<table::ShardSnapshot>(
+      replica->get_rows(), context_.get_options().snapshot_chunk_bytes);
   write->replica = std::move(replica);
   if (!idle_writers_.empty()) {
     write->writer = std::move(idle_writers_.back());
@@ -237,7 +237,7 @@ void StorageManager::schedule_next_chunk(std::shared_ptr<CheckpointWrite> write)
 
 void StorageManager::read_next_chunks() {
   const auto writes = std::exchange(scheduled_writes_, {});
-  std::vector<ShardSnapshot::Chunk> chunks(writes.size());
+  std::vector<table::ShardSnapshot::Chunk> chunks(writes.size());
   context_.run_in_parallel(
       writes.size(), writes.size() * context_.get_options().snapshot_chunk_bytes,
       [&](size_t index) { chunks[index] = writes[index]->snapshot->read_chunk(); });
@@ -245,8 +245,8 @@ void StorageManager::read_next_chunks() {
 }
 
 void StorageManager::write_chunk(const std::shared_ptr<CheckpointWrite>& write,
-                                 const ShardSnapshot::Chunk& chunk) {
-  const ShardId shard = write->replica->get_shard();
+                                 const table::ShardSnapshot::Chunk& chunk) {
+  const protocol::ShardId shard = write->replica->get_shard();
   context_.run_in_background(
       [this, shard, write, chunk] { return checkpoints_.write_chunk(shard, chunk, write->writer); },
       [this, shard, write, is_last = chunk.is_last] {
@@ -260,7 +260,7 @@ void StorageManager::write_chunk(const std::shared_ptr<CheckpointWrite>& write,
       });
 }
 
-void StorageManager::remove_checkpoint(ShardId shard) {
+void StorageManager::remove_checkpoint(protocol::ShardId shard) {
   busy_shards_.insert(shard);
   context_.run_in_background([this, shard] { return checkpoints_.remove_checkpoint(shard); },
                              [this, shard] {
@@ -269,9 +269,9 @@ void StorageManager::remove_checkpoint(ShardId shard) {
                              });
 }
 
-void StorageManager::finish_operation(ShardId shard) {
+void StorageManager::finish_operation(protocol::ShardId shard) {
   busy_shards_.erase(shard);
   start_operations();
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -9,7 +9,7 @@
 #include "server/storage/checkpoint_directory.h"
 #include "server/storage/write_ahead_log.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // Keeps the job's files in step with the replicas: recovers them at the start, writes checkpoints,
 // releases WAL segments, and removes the files of removed replicas.
@@ -41,14 +41,14 @@ class StorageManager {
   std::shared_ptr<Replica> select_replica_to_checkpoint() const;
   bool is_checkpoint_due(const Replica& replica) const;
   void load_checkpoint(const std::shared_ptr<Replica>& replica);
-  bool verify_position(LogPosition position);
+  bool verify_position(protocol::LogPosition position);
   void start_checkpoint(std::shared_ptr<Replica> replica);
   void schedule_next_chunk(std::shared_ptr<CheckpointWrite> write);
   void read_next_chunks();
   void write_chunk(const std::shared_ptr<CheckpointWrite>& write,
-                   const ShardSnapshot::Chunk& chunk);
-  void remove_checkpoint(ShardId shard);
-  void finish_operation(ShardId shard);
+                   const table::ShardSnapshot::Chunk& chunk);
+  void remove_checkpoint(protocol::ShardId shard);
+  void finish_operation(protocol::ShardId shard);
 
   NodeContext& context_;
   ReplicaSet& replicas_;
@@ -59,11 +59,11 @@ class StorageManager {
 
   bool is_wal_recovered_ = false;
   bool are_checkpoints_listed_ = false;
-  std::set<ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
-  std::set<ShardId> busy_shards_;      // Each has one operation on its files in progress.
-  std::set<ShardId> stored_shards_;    // They may have files.
-  std::map<ShardId, TimePoint> checkpoint_times_;
-  const TimePoint start_time_;
+  std::set<protocol::ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
+  std::set<protocol::ShardId> busy_shards_;      // Each has one operation on its files in progress.
+  std::set<protocol::ShardId> stored_shards_;    // They may have files.
+  std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
+  const base::TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;
   std::vector<std::shared_ptr<CheckpointWrite>> scheduled_writes_;  // For read_next_chunks.
 
@@ -72,7 +72,7 @@ class StorageManager {
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
   // The WAL exceeded its limit at this log index, so every older checkpoint is due.
-  LogIndex wal_checkpoint_index_ = 0;
+  protocol::LogIndex wal_checkpoint_index_ = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

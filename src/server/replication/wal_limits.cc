@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::server {
 
 WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes) {
   const uint64_t unfinished_checkpoint_bytes =
@@ -21,4 +21,4 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
       .is_limited_by_capacity = usable_bytes < preferred_bytes};
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

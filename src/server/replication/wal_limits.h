@@ -5,7 +5,7 @@
 
 #include "server/server_options.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // The inputs of compute_wal_limits.
 struct StorageSizes {
@@ -29,4 +29,4 @@ struct WalLimits {
 
 WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes);
 
-}  // namespace spotps
+}  // namespace spotps::server

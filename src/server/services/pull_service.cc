@@ -4,29 +4,30 @@
 #include <limits>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 
-PullService::PullService(NodeContext& context, Transport& transport, const ReplicaSet& replicas)
+PullService::PullService(NodeContext& context, net::Transport& transport,
+                         const ReplicaSet& replicas)
     : context_(context), transport_(transport), replicas_(replicas) {}
 
 Status PullService::handle_request(const Request& request) {
   const pb::PullRequest& header = request.message.pull_request();
   const uint32_t staleness_bound = replicas_.get_log().get_state().get_spec().staleness_bound();
   Pull pull{.connection = request.connection,
-            .reply = make_reply(request.message),
-            .required_min_clock = get_required_min_clock(header.clock(), staleness_bound),
+            .reply = protocol::make_reply(request.message),
+            .required_min_clock = protocol::get_required_min_clock(header.clock(), staleness_bound),
             .required_index = header.min_log_index(),
             .deadline = request.arrival_time + context_.get_options().request_timeout};
-  ASSIGN_OR_RETURN(pull.slices, decode_slices(request.payload));
-  for (const Slice& slice : pull.slices) {
+  ASSIGN_OR_RETURN(pull.slices, protocol::decode_slices(request.payload));
+  for (const protocol::Slice& slice : pull.slices) {
     ASSIGN_OR_RETURN(const uint64_t reply_bytes, replicas_.get_schema().validate_read(slice));
     pull.reply_offsets.push_back(pull.reply_bytes);
     pull.reply_bytes += reply_bytes;
   }
-  if (pull.reply_bytes > kMaxFramePayloadBytes) {
+  if (pull.reply_bytes > net::kMaxFramePayloadBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a pull asks one server for {} bytes; the limit is {}", pull.reply_bytes,
-                      kMaxFramePayloadBytes);
+                      net::kMaxFramePayloadBytes);
   }
   const PullState state = check_pull(pull, request.arrival_time);
   if (state == PullState::kRefused) return {};
@@ -45,7 +46,7 @@ void PullService::answer_ready_pulls() {
   if (waiting_pulls_.empty()) return;
   // Most waiting pulls are beyond every replica, which takes only two comparisons to tell.
   const RetainedLog& log = replicas_.get_log();
-  LogIndex highest_index = log.get_base_index();
+  protocol::LogIndex highest_index = log.get_base_index();
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     highest_index = std::max(highest_index, replica->get_applied_index());
   }
@@ -53,11 +54,13 @@ void PullService::answer_ready_pulls() {
 }
 
 void PullService::check_all_pulls() {
-  answer_pulls(std::numeric_limits<LogIndex>::max(), std::numeric_limits<Clock>::max());
+  answer_pulls(std::numeric_limits<protocol::LogIndex>::max(),
+               std::numeric_limits<protocol::Clock>::max());
 }
 
-void PullService::answer_pulls(LogIndex max_required_index, Clock max_required_min_clock) {
-  const TimePoint now = context_.now();
+void PullService::answer_pulls(protocol::LogIndex max_required_index,
+                               protocol::Clock max_required_min_clock) {
+  const base::TimePoint now = context_.now();
   std::vector<Pull> ready_pulls;
   for (auto pull = waiting_pulls_.begin(); pull != waiting_pulls_.end();) {
     const bool is_candidate = pull->required_index <= max_required_index &&
@@ -69,14 +72,14 @@ void PullService::answer_pulls(LogIndex max_required_index, Clock max_required_m
   send_values(ready_pulls);
 }
 
-void PullService::handle_close(ConnectionId connection) {
+void PullService::handle_close(net::ConnectionId connection) {
   std::erase_if(waiting_pulls_, [&](const Pull& pull) { return pull.connection == connection; });
 }
 
-PullService::PullState PullService::check_pull(Pull& pull, TimePoint now) {
+PullService::PullState PullService::check_pull(Pull& pull, base::TimePoint now) {
   pb::PullReply& reply = *pull.reply.mutable_pull_reply();
   PullState state = PullState::kReady;
-  for (const Slice& slice : pull.slices) {
+  for (const protocol::Slice& slice : pull.slices) {
     const Replica* replica = replicas_.find_replica(slice.shard);
     if (replica != nullptr && replica->can_serve_pulls()) {
       if (meets_bound(*replica, pull)) continue;
@@ -87,33 +90,33 @@ PullService::PullState PullService::check_pull(Pull& pull, TimePoint now) {
   }
   if (reply.unready_shards().empty()) return state;
   reply.set_outcome(pb::PullReply::NOT_READY);
-  send_message(transport_, pull.connection, pull.reply);
+  protocol::send_message(transport_, pull.connection, pull.reply);
   return PullState::kRefused;
 }
 
 bool PullService::meets_bound(const Replica& replica, const Pull& pull) const {
-  const LogIndex index = replica.get_applied_index();
+  const protocol::LogIndex index = replica.get_applied_index();
   return index >= pull.required_index &&
          replicas_.get_log().get_entry(index).min_clock >= pull.required_min_clock;
 }
 
 void PullService::send_values(std::span<Pull> pulls) {
   struct Read {
-    const ShardRows* rows;
-    const Slice* slice;
+    const table::ShardRows* rows;
+    const protocol::Slice* slice;
     std::byte* output;
     Status status;
   };
   const RetainedLog& log = replicas_.get_log();
   std::vector<Read> reads;
-  std::vector<Buffer> replies;
+  std::vector<base::Buffer> replies;
   uint64_t total_bytes = 0;
   for (Pull& pull : pulls) {
-    const Buffer& values = replies.emplace_back(pull.reply_bytes);
+    const base::Buffer& values = replies.emplace_back(pull.reply_bytes);
     total_bytes += pull.reply_bytes;
-    LogIndex lowest_index = log.get_last_index();
+    protocol::LogIndex lowest_index = log.get_last_index();
     for (size_t index = 0; index < pull.slices.size(); ++index) {
-      const Slice& slice = pull.slices[index];
+      const protocol::Slice& slice = pull.slices[index];
       const Replica& replica = *replicas_.find_replica(slice.shard);
       reads.push_back(
           {replica.get_rows().get(), &slice, values.data() + pull.reply_offsets[index]});
@@ -134,11 +137,12 @@ void PullService::send_values(std::span<Pull> pulls) {
     remaining_reads = remaining_reads.subspan(pull_reads.size());
     const auto invalid_read = std::ranges::find_if_not(pull_reads, &Status::ok, &Read::status);
     if (invalid_read == pull_reads.end()) {
-      send_message(transport_, pull.connection, pull.reply, {replies[index]});
+      protocol::send_message(transport_, pull.connection, pull.reply, {replies[index]});
     } else {
-      send_message(transport_, pull.connection, make_refusal(pull.reply, invalid_read->status));
+      protocol::send_message(transport_, pull.connection,
+                             protocol::make_refusal(pull.reply, invalid_read->status));
     }
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

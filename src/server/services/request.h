@@ -3,14 +3,14 @@
 #include "base/executor.h"
 #include "protocol/messaging.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // A decoded request from a worker, an operator or another server.
 struct Request {
-  ConnectionId connection = 0;
+  net::ConnectionId connection = 0;
   pb::Message message;
-  Buffer payload;
-  TimePoint arrival_time;
+  base::Buffer payload;
+  base::TimePoint arrival_time;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -4,19 +4,19 @@
 
 #include "base/record_codec.h"
 
-namespace spotps {
+namespace spotps::server {
 
-SnapshotService::SnapshotService(NodeContext& context, Transport& transport,
+SnapshotService::SnapshotService(NodeContext& context, net::Transport& transport,
                                  const ReplicaSet& replicas)
     : context_(context), transport_(transport), replicas_(replicas) {}
 
 void SnapshotService::handle_snapshot_request(const Request& request) {
   const pb::SnapshotRequest& header = request.message.snapshot_request();
-  pb::Message reply = make_reply(request.message);
+  pb::Message reply = protocol::make_reply(request.message);
   Session* const session = header.chunk_index() == 0 ? open_session(header) : find_session(header);
   if (session == nullptr) {
     reply.mutable_snapshot_reply()->set_available(false);
-    send_message(transport_, request.connection, reply);
+    protocol::send_message(transport_, request.connection, reply);
     return;
   }
   session->connection = request.connection;
@@ -24,13 +24,13 @@ void SnapshotService::handle_snapshot_request(const Request& request) {
   if (header.chunk_index() == session->chunk_count)
     read_next_chunk(*session, header.accepts_compression());
   *reply.mutable_snapshot_reply() = session->reply;
-  send_message(transport_, request.connection, reply, {session->payload});
+  protocol::send_message(transport_, request.connection, reply, {session->payload});
 }
 
 SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotRequest& request) {
   const Replica* const replica = replicas_.find_replica(request.shard());
   // Rows from below the base have not been checked against this log.
-  const LogIndex min_index =
+  const protocol::LogIndex min_index =
       std::max(request.min_applied_index(), replicas_.get_log().get_base_index());
   if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index) {
     return nullptr;
@@ -38,8 +38,8 @@ SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotReques
   // Random, so that a request that outlives this process cannot name a snapshot of the next one.
   const uint64_t snapshot_id = context_.generate_random();
   Session& session = sessions_[snapshot_id] = {};
-  session.snapshot = std::make_unique<ShardSnapshot>(replica->get_rows(),
-                                                     context_.get_options().snapshot_chunk_bytes);
+  session.snapshot = std::make_unique<table::ShardSnapshot>(
+      replica->get_rows(), context_.get_options().snapshot_chunk_bytes);
   session.reply.set_available(true);
   session.reply.set_snapshot_id(snapshot_id);
   session.reply.set_applied_index(replica->get_applied_index());
@@ -60,26 +60,27 @@ SnapshotService::Session* SnapshotService::find_session(const pb::SnapshotReques
 }
 
 void SnapshotService::read_next_chunk(Session& session, bool accepts_compression) {
-  const ShardSnapshot::Chunk chunk = session.snapshot->read_chunk();
+  const table::ShardSnapshot::Chunk chunk = session.snapshot->read_chunk();
   if (chunk.is_last) session.snapshot.reset();
   ++session.chunk_count;
   session.payload = chunk.packed_rows;
   if (accepts_compression && !chunk.packed_rows.empty()) {
-    Buffer compressed_rows = compress_records(chunk.packed_rows.span(), chunk.packed_row_bytes);
+    base::Buffer compressed_rows =
+        base::compress_records(chunk.packed_rows.span(), chunk.packed_row_bytes);
     if (compressed_rows.size() < session.payload.size())
       session.payload = std::move(compressed_rows);
   }
   session.reply.set_is_compressed(session.payload.size() < chunk.packed_rows.size());
   session.reply.set_table(chunk.table);
   session.reply.set_is_last_chunk(chunk.is_last);
-  session.reply.set_payload_checksum(hash_bytes(chunk.packed_rows.span()));
+  session.reply.set_payload_checksum(base::hash_bytes(chunk.packed_rows.span()));
 }
 
 void SnapshotService::handle_replica_query(const Request& request) {
   const pb::ReplicaQuery& header = request.message.replica_query();
   auto query = std::make_unique<DigestQuery>();
   query->connection = request.connection;
-  query->reply = make_reply(request.message);
+  query->reply = protocol::make_reply(request.message);
   pb::ReplicaQueryReply& reply = *query->reply.mutable_replica_query_reply();
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     const bool is_selected =
@@ -97,28 +98,28 @@ void SnapshotService::handle_replica_query(const Request& request) {
 }
 
 void SnapshotService::continue_query(std::unique_ptr<DigestQuery> query) {
-  std::deque<ShardSnapshot>& snapshots = query->unread_snapshots;
+  std::deque<table::ShardSnapshot>& snapshots = query->unread_snapshots;
   if (snapshots.empty()) {
-    send_message(transport_, query->connection, query->reply);
+    protocol::send_message(transport_, query->connection, query->reply);
     return;
   }
   pb::ReplicaQueryReply& reply = *query->reply.mutable_replica_query_reply();
   auto& entry = *reply.mutable_replicas(reply.replicas_size() - static_cast<int>(snapshots.size()));
-  const ShardSnapshot::Chunk chunk = snapshots.front().read_chunk();
+  const table::ShardSnapshot::Chunk chunk = snapshots.front().read_chunk();
   entry.set_digest(entry.digest() + snapshots.front().compute_digest(chunk));
   if (chunk.is_last) snapshots.pop_front();
   context_.post([this, query = std::move(query)]() mutable { continue_query(std::move(query)); });
 }
 
-void SnapshotService::handle_close(ConnectionId connection) {
+void SnapshotService::handle_close(net::ConnectionId connection) {
   std::erase_if(sessions_,
                 [&](const auto& entry) { return entry.second.connection == connection; });
 }
 
 void SnapshotService::release_idle_sessions() {
-  const TimePoint oldest_time = context_.now() - context_.get_options().snapshot_idle_timeout;
+  const base::TimePoint oldest_time = context_.now() - context_.get_options().snapshot_idle_timeout;
   std::erase_if(sessions_,
                 [&](const auto& entry) { return entry.second.last_request_time < oldest_time; });
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -7,36 +7,36 @@
 #include "server/replication/replica_set.h"
 #include "server/services/request.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // Serves consistent copies and digests of replicas, to other servers and to the exporter.
 class SnapshotService {
  public:
-  SnapshotService(NodeContext& context, Transport& transport, const ReplicaSet& replicas);
+  SnapshotService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
 
   void handle_snapshot_request(const Request& request);
   void handle_replica_query(const Request& request);
 
-  void handle_close(ConnectionId connection);
+  void handle_close(net::ConnectionId connection);
 
   // Call it periodically.
   void release_idle_sessions();
 
  private:
   struct Session {
-    ConnectionId connection = 0;
-    TimePoint last_request_time;
-    std::unique_ptr<ShardSnapshot> snapshot;  // Null after the last chunk.
+    net::ConnectionId connection = 0;
+    base::TimePoint last_request_time;
+    std::unique_ptr<table::ShardSnapshot> snapshot;  // Null after the last chunk.
     uint32_t chunk_count = 0;
     // The latest chunk, which a repeated request gets again.
     pb::SnapshotReply reply;
-    Buffer payload;
+    base::Buffer payload;
   };
 
   struct DigestQuery {
-    ConnectionId connection = 0;
+    net::ConnectionId connection = 0;
     pb::Message reply;
-    std::deque<ShardSnapshot> unread_snapshots;  // For the last entries of the reply.
+    std::deque<table::ShardSnapshot> unread_snapshots;  // For the last entries of the reply.
   };
 
   Session* open_session(const pb::SnapshotRequest& request);
@@ -45,9 +45,9 @@ class SnapshotService {
   void continue_query(std::unique_ptr<DigestQuery> query);
 
   NodeContext& context_;
-  Transport& transport_;
+  net::Transport& transport_;
   const ReplicaSet& replicas_;
   std::map<uint64_t, Session> sessions_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

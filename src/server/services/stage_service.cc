@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::server {
 
-StageService::StageService(Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal)
+StageService::StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal)
     : transport_(transport), replicas_(replicas), wal_(wal) {}
 
 Status StageService::handle_request(const Request& request) {
@@ -34,11 +34,12 @@ Status StageService::handle_request(const Request& request) {
 
   const auto stage = std::make_shared<PendingStage>(
       PendingStage{.payload = request.payload, .requesters = {requester}});
-  ASSIGN_OR_RETURN(stage->slices, decode_slices(request.payload));
+  ASSIGN_OR_RETURN(stage->slices, protocol::decode_slices(request.payload));
   RETURN_IF_ERROR(validate_shards(stage->slices));
   pending_stages_[key] = stage;
   const auto validate_contents = [&schema = replicas_.get_schema(), stage]() -> Status {
-    for (const Slice& slice : stage->slices) RETURN_IF_ERROR(schema.validate_update(slice));
+    for (const protocol::Slice& slice : stage->slices)
+      RETURN_IF_ERROR(schema.validate_update(slice));
     return {};
   };
   wal_.append_entry(
@@ -47,12 +48,12 @@ Status StageService::handle_request(const Request& request) {
   return {};
 }
 
-Status StageService::validate_shards(const std::vector<Slice>& slices) const {
-  std::vector<ShardId> shards;
+Status StageService::validate_shards(const std::vector<protocol::Slice>& slices) const {
+  std::vector<protocol::ShardId> shards;
   shards.reserve(slices.size());
-  for (const Slice& slice : slices) shards.push_back(slice.shard);
+  for (const protocol::Slice& slice : slices) shards.push_back(slice.shard);
   std::ranges::sort(shards);
-  std::vector<ShardId> expected_shards;
+  std::vector<protocol::ShardId> expected_shards;
   expected_shards.reserve(slices.size());
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (replica->is_current()) expected_shards.push_back(shard);
@@ -85,9 +86,9 @@ void StageService::send_outcome(Requester requester,
   if (outcome.ok()) {
     reply.mutable_stage_reply()->set_outcome(*outcome);
   } else {
-    reply = make_refusal(reply, outcome.status());
+    reply = protocol::make_refusal(reply, outcome.status());
   }
-  send_message(transport_, requester.connection, reply);
+  protocol::send_message(transport_, requester.connection, reply);
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

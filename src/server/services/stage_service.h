@@ -9,12 +9,12 @@
 #include "server/replication/replica_set.h"
 #include "server/services/request.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // Validates staged updates, and acknowledges each after its fdatasync.
 class StageService {
  public:
-  StageService(Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal);
+  StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal);
 
   // Returns an error, without replying, if the request is malformed. Invalid contents are refused
   // later. Requires that the server's map is at least as new as the request's.
@@ -22,26 +22,26 @@ class StageService {
 
  private:
   struct Requester {
-    ConnectionId connection = 0;
+    net::ConnectionId connection = 0;
     uint64_t request_id = 0;
   };
-  using StageKey = std::pair<AttemptId, uint64_t>;  // With the map version.
+  using StageKey = std::pair<protocol::AttemptId, uint64_t>;  // With the map version.
 
   struct PendingStage {
-    Buffer payload;
-    std::vector<Slice> slices;
+    base::Buffer payload;
+    std::vector<protocol::Slice> slices;
     absl::InlinedVector<Requester, 1> requesters;
   };
 
-  Status validate_shards(const std::vector<Slice>& slices) const;
+  Status validate_shards(const std::vector<protocol::Slice>& slices) const;
   void finish_stage(StageKey key, const Result<SegmentNumber>& segment);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
 
-  Transport& transport_;
+  net::Transport& transport_;
   ReplicaSet& replicas_;
   WriteAheadLog& wal_;
   // Stages that are being written. A repeated request waits for the same write.
   absl::flat_hash_map<StageKey, std::shared_ptr<PendingStage>> pending_stages_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

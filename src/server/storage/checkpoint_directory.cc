@@ -4,7 +4,7 @@
 #include <array>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 constexpr std::string_view kPrefix = "shard-";
@@ -30,15 +30,17 @@ Result<Header> read_header(RecordReader& reader, const std::string& path,
 
 }  // namespace
 
-CheckpointDirectory::CheckpointDirectory(FileSystem& file_system, std::string path, uint64_t job_id)
+CheckpointDirectory::CheckpointDirectory(base::FileSystem& file_system, std::string path,
+                                         uint64_t job_id)
     : file_system_(file_system), path_(std::move(path)), job_id_(job_id) {}
 
-CheckpointDirectory::ShardFiles& CheckpointDirectory::get_shard_files(ShardId shard) {
+CheckpointDirectory::ShardFiles& CheckpointDirectory::get_shard_files(protocol::ShardId shard) {
   const std::scoped_lock lock(mutex_);
   return shard_files_[shard];
 }
 
-std::string CheckpointDirectory::get_checkpoint_path(ShardId shard, Generation generation) const {
+std::string CheckpointDirectory::get_checkpoint_path(protocol::ShardId shard,
+                                                     Generation generation) const {
   return fmt::format("{}/{}{:04}-{}{}", path_, kPrefix, shard, generation, kCheckpointSuffix);
 }
 
@@ -46,9 +48,9 @@ std::string CheckpointDirectory::get_temporary_path(Generation generation) const
   return fmt::format("{}/{}{}", path_, generation, kTemporarySuffix);
 }
 
-Result<std::vector<ShardId>> CheckpointDirectory::open_directory() {
+Result<std::vector<protocol::ShardId>> CheckpointDirectory::open_directory() {
   ASSIGN_OR_RETURN(const auto names, open_job_directory(file_system_, path_));
-  std::vector<ShardId> shards;
+  std::vector<protocol::ShardId> shards;
   for (const std::string_view name : names) {
     if (const auto generation = parse_file_number(name, "", kTemporarySuffix)) {
       RETURN_IF_ERROR(file_system_.remove_path(get_temporary_path(*generation)));
@@ -71,13 +73,14 @@ Result<std::vector<ShardId>> CheckpointDirectory::open_directory() {
   return shards;
 }
 
-Result<LogPosition> CheckpointDirectory::load_checkpoint(ShardId shard, ShardRows& rows) {
+Result<protocol::LogPosition> CheckpointDirectory::load_checkpoint(protocol::ShardId shard,
+                                                                   table::ShardRows& rows) {
   const Generation generation = get_shard_files(shard).generation;
   const std::string path = get_checkpoint_path(shard, generation);
   ASSIGN_OR_RETURN(auto reader,
                    RecordReader::open(file_system_, path, get_file_id(shard, generation)));
   std::span<const std::byte> body;
-  ASSIGN_OR_RETURN(const auto position, read_header<LogPosition>(reader, path, body));
+  ASSIGN_OR_RETURN(const auto position, read_header<protocol::LogPosition>(reader, path, body));
   while (true) {
     const uint64_t offset = reader.get_offset();
     ASSIGN_OR_RETURN(const auto header, read_header<ChunkHeader>(reader, path, body));
@@ -87,8 +90,8 @@ Result<LogPosition> CheckpointDirectory::load_checkpoint(ShardId shard, ShardRow
   }
 }
 
-Status CheckpointDirectory::start_checkpoint(ShardId shard, LogPosition position,
-                                             RecordWriter& writer) {
+Status CheckpointDirectory::start_checkpoint(protocol::ShardId shard,
+                                             protocol::LogPosition position, RecordWriter& writer) {
   ShardFiles& files = get_shard_files(shard);
   std::unique_lock lock(mutex_);
   files.unfinished_generation = ++last_generation_;
@@ -97,17 +100,18 @@ Status CheckpointDirectory::start_checkpoint(ShardId shard, LogPosition position
     spare_paths_.pop_back();
   }
   lock.unlock();
-  OpenMode mode = OpenMode::kUpdate;
+  base::OpenMode mode = base::OpenMode::kUpdate;
   if (files.unfinished_path.empty()) {
     files.unfinished_path = get_temporary_path(files.unfinished_generation);
-    mode = OpenMode::kCreate;
+    mode = base::OpenMode::kCreate;
   }
   ASSIGN_OR_RETURN(auto file, file_system_.open_file(files.unfinished_path, mode));
   writer.start_file(std::move(file), get_file_id(shard, files.unfinished_generation));
   return writer.append_record(std::array{encode_struct(position)});
 }
 
-Status CheckpointDirectory::write_chunk(ShardId shard, const ShardSnapshot::Chunk& chunk,
+Status CheckpointDirectory::write_chunk(protocol::ShardId shard,
+                                        const table::ShardSnapshot::Chunk& chunk,
                                         RecordWriter& writer) {
   RETURN_IF_ERROR(writer.append_record(
       std::array{encode_struct(ChunkHeader{chunk.table, chunk.is_last}), chunk.packed_rows}));
@@ -119,7 +123,7 @@ Status CheckpointDirectory::write_chunk(ShardId shard, const ShardSnapshot::Chun
 
 // Each rename is durable before the next step, so a checkpoint's name never leads to a file that is
 // being overwritten.
-Status CheckpointDirectory::replace_checkpoint(ShardId shard) {
+Status CheckpointDirectory::replace_checkpoint(protocol::ShardId shard) {
   ShardFiles& files = get_shard_files(shard);
   const Generation old_generation = std::exchange(files.generation, files.unfinished_generation);
   RETURN_IF_ERROR(file_system_.rename_path(std::exchange(files.unfinished_path, {}),
@@ -134,7 +138,7 @@ Status CheckpointDirectory::replace_checkpoint(ShardId shard) {
   return {};
 }
 
-Status CheckpointDirectory::remove_checkpoint(ShardId shard) {
+Status CheckpointDirectory::remove_checkpoint(protocol::ShardId shard) {
   const ShardFiles files = std::exchange(get_shard_files(shard), {});
   if (!files.unfinished_path.empty()) {
     RETURN_IF_ERROR(file_system_.remove_path(files.unfinished_path));
@@ -142,4 +146,4 @@ Status CheckpointDirectory::remove_checkpoint(ShardId shard) {
   return file_system_.remove_path(get_checkpoint_path(shard, files.generation));
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -8,29 +8,31 @@
 #include "server/storage/record_file.h"
 #include "table/shard_rows.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // The checkpoint files of one job, one for each shard. A replaced file is kept for the next
 // checkpoint to overwrite, which is faster than freeing and allocating blocks. Blocking, and
 // thread-safe across shards.
 class CheckpointDirectory {
  public:
-  CheckpointDirectory(FileSystem& file_system, std::string path, uint64_t job_id);
+  CheckpointDirectory(base::FileSystem& file_system, std::string path, uint64_t job_id);
 
   // Creates the directory if needed, removes unfinished and replaced files, and returns the shards
   // present. Precedes the other calls.
-  Result<std::vector<ShardId>> open_directory();
+  Result<std::vector<protocol::ShardId>> open_directory();
 
   // Inserts the checkpoint's rows into the empty rows. Returns kDataLoss if the file is corrupt.
-  Result<LogPosition> load_checkpoint(ShardId shard, ShardRows& rows);
+  Result<protocol::LogPosition> load_checkpoint(protocol::ShardId shard, table::ShardRows& rows);
 
   // A checkpoint is written by start_checkpoint and then write_chunk for each chunk of a snapshot.
   // The last chunk durably replaces the shard's previous checkpoint.
-  Status start_checkpoint(ShardId shard, LogPosition position, RecordWriter& writer);
-  Status write_chunk(ShardId shard, const ShardSnapshot::Chunk& chunk, RecordWriter& writer);
+  Status start_checkpoint(protocol::ShardId shard, protocol::LogPosition position,
+                          RecordWriter& writer);
+  Status write_chunk(protocol::ShardId shard, const table::ShardSnapshot::Chunk& chunk,
+                     RecordWriter& writer);
 
   // Removes the shard's checkpoint, finished or not.
-  Status remove_checkpoint(ShardId shard);
+  Status remove_checkpoint(protocol::ShardId shard);
 
  private:
   // Numbers the directory's checkpoints from 1, so that a file's earlier records are invalid.
@@ -42,22 +44,22 @@ class CheckpointDirectory {
     std::string unfinished_path;  // Empty if there is none.
   };
 
-  ShardFiles& get_shard_files(ShardId shard);
-  std::string get_checkpoint_path(ShardId shard, Generation generation) const;
+  ShardFiles& get_shard_files(protocol::ShardId shard);
+  std::string get_checkpoint_path(protocol::ShardId shard, Generation generation) const;
   std::string get_temporary_path(Generation generation) const;
-  uint64_t get_file_id(ShardId shard, Generation generation) const {
-    return mix64(mix64(~job_id_) + shard) + generation;
+  uint64_t get_file_id(protocol::ShardId shard, Generation generation) const {
+    return base::mix64(base::mix64(~job_id_) + shard) + generation;
   }
-  Status replace_checkpoint(ShardId shard);
+  Status replace_checkpoint(protocol::ShardId shard);
 
-  FileSystem& file_system_;
+  base::FileSystem& file_system_;
   const std::string path_;
   const uint64_t job_id_;
 
   std::mutex mutex_;  // Guards the members below, but not the values in shard_files_.
-  std::map<ShardId, ShardFiles> shard_files_;
+  std::map<protocol::ShardId, ShardFiles> shard_files_;
   Generation last_generation_ = 0;
   std::vector<std::string> spare_paths_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

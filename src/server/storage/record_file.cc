@@ -6,7 +6,7 @@
 
 #include "base/streaming_copy.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
@@ -24,9 +24,9 @@ struct RecordHeader {
 };
 
 uint64_t compute_header_checksum(const RecordHeader& header, uint64_t file_id, uint64_t offset) {
-  return hash_bytes(
+  return base::hash_bytes(
       std::as_bytes(std::span(&header, 1)).first(offsetof(RecordHeader, header_checksum)),
-      mix64(file_id) + offset);
+      base::mix64(file_id) + offset);
 }
 
 std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64_t file_id,
@@ -39,28 +39,28 @@ std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64
 }
 
 size_t get_record_bytes(size_t payload_bytes) {
-  return round_up(sizeof(RecordHeader) + payload_bytes, kPageBytes);
+  return base::round_up(sizeof(RecordHeader) + payload_bytes, base::kPageBytes);
 }
 
-std::span<std::byte> reserve_bytes(AlignedBuffer& buffer, size_t size) {
-  if (buffer.size() < size) buffer = AlignedBuffer(std::bit_ceil(size));
+std::span<std::byte> reserve_bytes(base::AlignedBuffer& buffer, size_t size) {
+  if (buffer.size() < size) buffer = base::AlignedBuffer(std::bit_ceil(size));
   return buffer.span().first(size);
 }
 
 }  // namespace
 
-void RecordWriter::start_file(std::unique_ptr<File> file, uint64_t file_id) {
+void RecordWriter::start_file(std::unique_ptr<base::File> file, uint64_t file_id) {
   file_ = std::move(file);
   file_->bypass_page_cache();
   file_id_ = file_id;
   offset_ = 0;
 }
 
-Status RecordWriter::append_record(std::span<const Buffer> parts) {
+Status RecordWriter::append_record(std::span<const base::Buffer> parts) {
   size_t payload_bytes = 0;
-  for (const Buffer& part : parts) payload_bytes += part.size();
+  for (const base::Buffer& part : parts) payload_bytes += part.size();
   start_record(payload_bytes);
-  for (const Buffer& part : parts) add_part(part.span());
+  for (const base::Buffer& part : parts) add_part(part.span());
   return finish_record();
 }
 
@@ -74,7 +74,7 @@ void RecordWriter::add_part(std::span<const std::byte> part) {
   SPOTPS_CHECK(get_record_bytes(payload_bytes_ + part.size()) <= buffer_.size());
   while (!part.empty()) {
     const auto chunk = part.first(std::min(kCopyChunkBytes, part.size()));
-    copy_bypassing_cache(chunk, buffer_.data() + sizeof(RecordHeader) + payload_bytes_);
+    base::copy_bypassing_cache(chunk, buffer_.data() + sizeof(RecordHeader) + payload_bytes_);
     payload_hash_.add_bytes(chunk);
     payload_bytes_ += chunk.size();
     part = part.subspan(chunk.size());
@@ -95,17 +95,17 @@ Status RecordWriter::finish_record() {
   return {};
 }
 
-RecordReader::RecordReader(std::unique_ptr<File> file, std::string path, uint64_t file_id,
+RecordReader::RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id,
                            uint64_t size)
     : file_(std::move(file)), path_(std::move(path)), file_id_(file_id), size_(size) {}
 
-Result<RecordReader> RecordReader::open(FileSystem& file_system, const std::string& path,
+Result<RecordReader> RecordReader::open(base::FileSystem& file_system, const std::string& path,
                                         uint64_t file_id) {
-  ASSIGN_OR_RETURN(auto file, file_system.open_file(path, OpenMode::kUpdate));
+  ASSIGN_OR_RETURN(auto file, file_system.open_file(path, base::OpenMode::kUpdate));
   RETURN_IF_ERROR(file->sync());
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   file->bypass_page_cache();
-  return RecordReader(std::move(file), path, file_id, size / kPageBytes * kPageBytes);
+  return RecordReader(std::move(file), path, file_id, size / base::kPageBytes * base::kPageBytes);
 }
 
 Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t size) {
@@ -116,7 +116,7 @@ Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t si
 
 Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   if (offset_ == size_) return std::nullopt;
-  ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, kPageBytes));
+  ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
   if (!header) return std::nullopt;
   if (header->format_version != kFormatVersion) {
@@ -125,19 +125,19 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);
-  if (record_bytes > kPageBytes) {
+  if (record_bytes > base::kPageBytes) {
     ASSIGN_OR_RETURN(record, read_pages(offset_, record_bytes));
   }
   record = record.subspan(sizeof(RecordHeader));
-  if (hash_bytes(record) != header->payload_checksum) return std::nullopt;
+  if (base::hash_bytes(record) != header->payload_checksum) return std::nullopt;
   offset_ += record_bytes;
   return record.first(header->payload_bytes);
 }
 
 Result<bool> RecordReader::has_later_record() {
-  for (uint64_t offset = offset_ + kPageBytes; offset < size_; offset += kScanBytes) {
+  for (uint64_t offset = offset_ + base::kPageBytes; offset < size_; offset += kScanBytes) {
     ASSIGN_OR_RETURN(const auto pages, read_pages(offset, std::min(kScanBytes, size_ - offset)));
-    for (size_t page_offset = 0; page_offset < pages.size(); page_offset += kPageBytes) {
+    for (size_t page_offset = 0; page_offset < pages.size(); page_offset += base::kPageBytes) {
       if (parse_header(pages.subspan(page_offset), file_id_, offset + page_offset)) return true;
     }
   }
@@ -151,7 +151,7 @@ Status make_corruption_error(const std::string& path, uint64_t offset, std::stri
                     path, offset, problem);
 }
 
-Result<std::vector<std::string>> open_job_directory(FileSystem& file_system,
+Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,
                                                     const std::string& path) {
   RETURN_IF_ERROR(file_system.create_directories(path));
   RETURN_IF_ERROR(file_system.sync_directory(path));
@@ -168,4 +168,4 @@ std::optional<uint64_t> parse_file_number(std::string_view name, std::string_vie
   return number;
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

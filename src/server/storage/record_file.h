@@ -15,16 +15,16 @@
 // cover the record's offset and a file_id, so a record is invalid anywhere but where it was
 // written.
 
-namespace spotps {
+namespace spotps::server {
 
 // Blocking; not thread-safe.
 class RecordWriter {
  public:
   // Subsequent records go to the start of file.
-  void start_file(std::unique_ptr<File> file, uint64_t file_id);
+  void start_file(std::unique_ptr<base::File> file, uint64_t file_id);
 
   // Writes one record whose payload is the concatenation of parts.
-  Status append_record(std::span<const Buffer> parts);
+  Status append_record(std::span<const base::Buffer> parts);
 
   // The steps of append_record. The added parts total at most max_payload_bytes.
   void start_record(size_t max_payload_bytes);
@@ -37,19 +37,19 @@ class RecordWriter {
   uint64_t get_offset() const { return offset_; }
 
  private:
-  std::unique_ptr<File> file_;
+  std::unique_ptr<base::File> file_;
   uint64_t file_id_ = 0;
   uint64_t offset_ = 0;
-  AlignedBuffer buffer_;
+  base::AlignedBuffer buffer_;
   size_t payload_bytes_ = 0;
-  IncrementalHash payload_hash_;
+  base::IncrementalHash payload_hash_;
 };
 
 // Blocking; not thread-safe.
 class RecordReader {
  public:
   // Syncs the file first: after a process crash its contents can be readable and not yet durable.
-  static Result<RecordReader> open(FileSystem& file_system, const std::string& path,
+  static Result<RecordReader> open(base::FileSystem& file_system, const std::string& path,
                                    uint64_t file_id);
 
   // Returns the next record's payload, valid until the next call, or nullopt if the file has no
@@ -62,16 +62,16 @@ class RecordReader {
   uint64_t get_offset() const { return offset_; }
 
  private:
-  RecordReader(std::unique_ptr<File> file, std::string path, uint64_t file_id, uint64_t size);
+  RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id, uint64_t size);
 
   Result<std::span<std::byte>> read_pages(uint64_t offset, size_t size);
 
-  std::unique_ptr<File> file_;
+  std::unique_ptr<base::File> file_;
   std::string path_;
   uint64_t file_id_;
   uint64_t size_;
   uint64_t offset_ = 0;
-  AlignedBuffer buffer_;
+  base::AlignedBuffer buffer_;
 };
 
 // Returns "<path> is corrupt at byte <offset>: <problem>", and what the operator can do.
@@ -79,7 +79,7 @@ Status make_corruption_error(const std::string& path, uint64_t offset, std::stri
 
 // Creates the directory if needed and returns its entries' names. It makes the directory and its
 // entries durable, because the previous process may have died between a change and its sync.
-Result<std::vector<std::string>> open_job_directory(FileSystem& file_system,
+Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,
                                                     const std::string& path);
 
 // Returns the number in a name of the form <prefix><decimal digits><suffix>.
@@ -87,8 +87,8 @@ std::optional<uint64_t> parse_file_number(std::string_view name, std::string_vie
                                           std::string_view suffix);
 
 template <typename Value>
-Buffer encode_struct(const Value& value) {
-  return Buffer::copy_from(std::as_bytes(std::span(&value, 1)));
+base::Buffer encode_struct(const Value& value) {
+  return base::Buffer::copy_from(std::as_bytes(std::span(&value, 1)));
 }
 
 // Removes a Value from the front of bytes. Returns nullopt if bytes is too short.
@@ -101,4 +101,4 @@ std::optional<Value> consume_struct(std::span<const std::byte>& bytes) {
   return value;
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 constexpr std::string_view kSegmentSuffix = ".wal";
@@ -11,14 +11,15 @@ constexpr std::string_view kSpareSuffix = ".spare";
 struct EntryHeader {
   uint64_t attempt_id = 0;
   uint64_t payload_bytes = 0;
-  LogPosition position;
+  protocol::LogPosition position;
 };
 
 bool decode_entries(std::span<const std::byte> record, std::vector<WalEntry>& entries) {
   while (!record.empty()) {
     const std::optional<EntryHeader> header = consume_struct<EntryHeader>(record);
     if (!header || header->payload_bytes > record.size()) return false;
-    entries.push_back({header->attempt_id, Buffer::copy_from(record.first(header->payload_bytes)),
+    entries.push_back({header->attempt_id,
+                       base::Buffer::copy_from(record.first(header->payload_bytes)),
                        header->position});
     record = record.subspan(header->payload_bytes);
   }
@@ -27,7 +28,7 @@ bool decode_entries(std::span<const std::byte> record, std::vector<WalEntry>& en
 
 }  // namespace
 
-WalDirectory::WalDirectory(FileSystem& file_system, std::string path, uint64_t job_id)
+WalDirectory::WalDirectory(base::FileSystem& file_system, std::string path, uint64_t job_id)
     : file_system_(file_system), path_(std::move(path)), job_id_(job_id) {}
 
 std::string WalDirectory::get_file_path(SegmentNumber segment, std::string_view suffix) const {
@@ -127,12 +128,12 @@ Status WalDirectory::start_segment(WalStream& stream) {
   lock.unlock();
   const std::string path = get_file_path(stream.segment, kSegmentSuffix);
   if (spare) RETURN_IF_ERROR(file_system_.rename_path(get_file_path(*spare, kSpareSuffix), path));
-  ASSIGN_OR_RETURN(auto file,
-                   file_system_.open_file(path, spare ? OpenMode::kUpdate : OpenMode::kCreate));
+  ASSIGN_OR_RETURN(auto file, file_system_.open_file(
+                                  path, spare ? base::OpenMode::kUpdate : base::OpenMode::kCreate));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
   stream.writer.start_file(std::move(file), get_file_id(stream.segment));
   stream.has_open_segment = true;
   return {};
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

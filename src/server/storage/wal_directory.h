@@ -9,16 +9,16 @@
 #include "protocol/slice.h"
 #include "server/storage/record_file.h"
 
-namespace spotps {
+namespace spotps::server {
 
 // Numbers the files of the write-ahead log (WAL), from 1. Never reused.
 using SegmentNumber = uint64_t;
 
 // One stage request.
 struct WalEntry {
-  AttemptId attempt_id = 0;
-  Buffer payload;
-  LogPosition position;  // The last batch that the server had received.
+  protocol::AttemptId attempt_id = 0;
+  base::Buffer payload;
+  protocol::LogPosition position;  // The last batch that the server had received.
 };
 
 // A sequence of segments with at most one write in flight.
@@ -31,7 +31,7 @@ struct WalStream {
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
 class WalDirectory {
  public:
-  WalDirectory(FileSystem& file_system, std::string path, uint64_t job_id);
+  WalDirectory(base::FileSystem& file_system, std::string path, uint64_t job_id);
 
   // Creates the directory if needed, and returns its segments in order. New records never go there.
   Result<std::vector<SegmentNumber>> open_directory();
@@ -61,10 +61,10 @@ class WalDirectory {
 
  private:
   std::string get_file_path(SegmentNumber segment, std::string_view suffix) const;
-  uint64_t get_file_id(SegmentNumber segment) const { return mix64(job_id_) + segment; }
+  uint64_t get_file_id(SegmentNumber segment) const { return base::mix64(job_id_) + segment; }
   Status start_segment(WalStream& stream);
 
-  FileSystem& file_system_;
+  base::FileSystem& file_system_;
   const std::string path_;
   const uint64_t job_id_;
   mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
@@ -72,4 +72,4 @@ class WalDirectory {
   std::vector<SegmentNumber> spare_segments_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

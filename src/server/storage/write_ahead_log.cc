@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 // Larger writes are no faster, and delay their first entry.
@@ -17,7 +17,7 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t jo
       directory_(context.get_file_system(), std::move(path), job_id),
       streams_(context.get_options().wal_stream_count) {}
 
-void WriteAheadLog::start_recovery(EntryCallback on_entry, Task on_finished) {
+void WriteAheadLog::start_recovery(EntryCallback on_entry, base::Task on_finished) {
   on_recovered_entry_ = std::move(on_entry);
   on_recovery_finished_ = std::move(on_finished);
   open_start_time_ = context_.now();
@@ -102,9 +102,9 @@ uint64_t WriteAheadLog::count_closed_bytes(const SegmentSet& segments) const {
   return total_bytes;
 }
 
-Duration WriteAheadLog::get_stall_duration() const {
-  const TimePoint now = context_.now();
-  TimePoint start_time = open_start_time_.value_or(now);
+base::Duration WriteAheadLog::get_stall_duration() const {
+  const base::TimePoint now = context_.now();
+  base::TimePoint start_time = open_start_time_.value_or(now);
   for (const Stream& stream : streams_) {
     start_time = std::min(start_time, stream.write_start_time.value_or(now));
   }
@@ -164,4 +164,4 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   }
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

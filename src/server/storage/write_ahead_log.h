@@ -10,7 +10,7 @@
 #include "server/node_context.h"
 #include "server/storage/wal_directory.h"
 
-namespace spotps {
+namespace spotps::server {
 
 using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 
@@ -26,7 +26,7 @@ class WriteAheadLog {
 
   // Passes each entry of earlier incarnations to on_entry, and then calls on_finished. Entries can
   // be appended meanwhile.
-  void start_recovery(EntryCallback on_entry, Task on_finished);
+  void start_recovery(EntryCallback on_entry, base::Task on_finished);
 
   // Runs validate on the writer's thread, whose copy then finds the payload in the cache. Calls
   // on_finished with its error, or with the entry's segment after fdatasync. Entries finish in any
@@ -47,7 +47,7 @@ class WriteAheadLog {
   uint64_t get_queued_bytes() const { return queued_bytes_; }
 
   // Returns the age of the oldest unfinished write, if any.
-  Duration get_stall_duration() const;
+  base::Duration get_stall_duration() const;
 
  private:
   struct Callbacks {
@@ -69,7 +69,8 @@ class WriteAheadLog {
   };
 
   struct Stream : WalStream {
-    std::optional<TimePoint> write_start_time;  // Set while a background thread uses the stream.
+    std::optional<base::TimePoint>
+        write_start_time;  // Set while a background thread uses the stream.
     bool needs_marker = false;
   };
 
@@ -86,7 +87,7 @@ class WriteAheadLog {
   uint64_t waiting_bytes_ = 0;  // In queue_.
   uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
   std::vector<Stream> streams_;
-  std::optional<TimePoint> open_start_time_;  // Set until the directory is open.
+  std::optional<base::TimePoint> open_start_time_;  // Set until the directory is open.
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;
   std::vector<SegmentNumber> released_segments_;
   size_t max_spare_count_ = SIZE_MAX;
@@ -95,7 +96,7 @@ class WriteAheadLog {
   std::vector<SegmentNumber> unrecovered_segments_;
   size_t recovering_segment_count_ = 0;
   EntryCallback on_recovered_entry_;
-  Task on_recovery_finished_;
+  base::Task on_recovery_finished_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // In shuffled input the mean squared difference of adjacent labels is twice the variance.
@@ -43,7 +43,7 @@ double estimate_redundancy(const SampledRows& sample, size_t max_row_length) {
   std::vector<uint32_t> rows(sample.labels.size());
   std::iota(rows.begin(), rows.end(), 0);
   std::erase_if(rows, [&](size_t row) { return sample.get_row(row).size() > max_row_length; });
-  std::ranges::sort(rows, {}, mix64);
+  std::ranges::sort(rows, {}, base::mix64);
   const size_t key_count = sample.key_count;
   std::vector<int64_t> last_rows(key_count, -1);
   std::vector<uint32_t> counts(key_count);  // Occurrences in the current row.
@@ -58,7 +58,8 @@ double estimate_redundancy(const SampledRows& sample, size_t max_row_length) {
   for (size_t index = 1; index < rows.size(); ++index) {
     for (const uint32_t key : sample.get_row(rows[index - 1])) last_rows[key] = rows[index - 1];
     const std::span<const uint32_t> keys = sample.get_row(rows[index]);
-    const int64_t related_row = keys.empty() ? -1 : last_rows[keys[mix64(~index) % keys.size()]];
+    const int64_t related_row =
+        keys.empty() ? -1 : last_rows[keys[base::mix64(~index) % keys.size()]];
     if (related_row < 0) continue;
     for (const uint32_t key : keys) ++counts[key];
     excess_overlap_sum +=
@@ -143,4 +144,4 @@ InputProfile profile_input(const SampledRows& sample, pb::LabelType label_type) 
   return profile;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -3,7 +3,7 @@
 #include "submit/planning/sampled_rows.h"
 #include "submit/planning/value_profile.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Estimates from short runs of rows across the input.
 struct InputProfile {
@@ -34,4 +34,4 @@ double get_drift_sensitivity(const InputProfile& profile);
 
 InputProfile profile_input(const SampledRows& sample, pb::LabelType label_type);
 
-}  // namespace spotps
+}  // namespace spotps::submit

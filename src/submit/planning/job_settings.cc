@@ -7,7 +7,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // The jobs that an option applies to.
@@ -23,7 +23,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   const Scope any = {true, ""};
   const Scope with_input = {has_input, "--data"};
   const Scope without_input = {!has_input, "a job without --data"};
-  const Scope predictive = {is_predictive(kind), "--model lr, fm or mf"};
+  const Scope predictive = {models::is_predictive(kind), "--model lr, fm or mf"};
   const Scope factorized = {kind == pb::MODEL_FM || kind == pb::MODEL_MF, "--model fm or mf"};
   const Scope ftrl = {options.optimizer == "ftrl", "--optimizer ftrl"};
   const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
@@ -32,7 +32,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("compute-time-ms", std::optional(options.compute_time_ms), any, 0, 86'400'000);
   visit("max-bad-rows", std::optional(options.input.max_bad_row_count), any, 0, UINT64_MAX);
   visit("partitions", options.partition_count, any, 1, 100'000);
-  visit("shards", options.shard_count, any, 1, kMaxShardCount);
+  visit("shards", options.shard_count, any, 1, protocol::kMaxShardCount);
   visit("clocks", options.clock_count, without_input, 1, 1'000'000'000);
   visit("unit-size", options.unit_size, with_input, 1, UINT32_MAX);
   visit("epochs", options.epoch_count, with_input, 1, 10'000);
@@ -40,8 +40,8 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("damping", options.damping, predictive, 0, 1e6);
   visit("l1", options.l1, ftrl, 0, 1e12);
   visit("l2", options.l2, ftrl, 0, 1e12);
-  visit("admission-count", options.admission_count, predictive, 1, kMaxAdmissionCount);
-  visit("expiry-runs", options.expiry_run_count, predictive, 1, kMaxExpiryRunCount);
+  visit("admission-count", options.admission_count, predictive, 1, protocol::kMaxAdmissionCount);
+  visit("expiry-runs", options.expiry_run_count, predictive, 1, protocol::kMaxExpiryRunCount);
   visit("factors", options.factor_count, factorized, 1, 256);
   visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
   visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
@@ -63,7 +63,7 @@ Status require(bool condition, std::string_view message) {
 Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   const bool has_input = !options.input.locations.empty();
   const bool is_custom = kind == pb::MODEL_CUSTOM;
-  RETURN_IF_ERROR(require(has_input || !is_predictive(kind),
+  RETURN_IF_ERROR(require(has_input || !models::is_predictive(kind),
                           fmt::format("--model {} requires --data", options.model)));
   RETURN_IF_ERROR(require(!has_input || !is_custom,
                           "--data does not apply to --model custom, whose workers read their own "
@@ -71,18 +71,18 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   RETURN_IF_ERROR(require(is_custom || options.tables.empty(), "--table requires --model custom"));
   RETURN_IF_ERROR(
       require(!is_custom || !options.tables.empty(), "--model custom requires --table"));
-  RETURN_IF_ERROR(require(is_predictive(kind) || !options.optimizer,
+  RETURN_IF_ERROR(require(models::is_predictive(kind) || !options.optimizer,
                           "--optimizer requires --model lr, fm or mf"));
-  return options.optimizer ? parse_optimizer_name(*options.optimizer).status() : Status();
+  return options.optimizer ? protocol::parse_optimizer_name(*options.optimizer).status() : Status();
 }
 
 // Identifies the input by its contents' metadata, so that a changed file is a changed setting.
 std::string describe_input(const pb::Manifest& manifest) {
-  uint64_t hash = hash_bytes(manifest.synthetic().SerializeAsString());
+  uint64_t hash = base::hash_bytes(manifest.synthetic().SerializeAsString());
   uint64_t byte_count = 0;
   for (const pb::InputFile& file : manifest.files()) {
-    hash = hash_bytes(fmt::format("{} {} {}", file.location(), file.byte_count(), file.version()),
-                      hash);
+    hash = base::hash_bytes(
+        fmt::format("{} {} {}", file.location(), file.byte_count(), file.version()), hash);
     byte_count += file.byte_count();
   }
   return fmt::format("{} files, {} bytes, fingerprint {:016x}", manifest.files_size(), byte_count,
@@ -100,7 +100,8 @@ Result<pb::ModelKind> validate_job_options(const JobOptions& options) {
   }
   RETURN_IF_ERROR(check_model_inputs(options, kind));
   RETURN_IF_ERROR(check_range("workers", options.worker_count, 0, 50'000));
-  RETURN_IF_ERROR(check_range("servers", options.server_count, kReplicaCount, kMaxServerCount));
+  RETURN_IF_ERROR(check_range("servers", options.server_count, protocol::kReplicaCount,
+                              protocol::kMaxServerCount));
   Status status;
   visit_numeric_settings(
       options, kind,
@@ -130,4 +131,4 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
   return settings;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

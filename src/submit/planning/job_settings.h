@@ -6,7 +6,7 @@
 #include "models/workload.pb.h"
 #include "submit/planning/plan_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Checks that each option that is set applies to the model and is in range, and returns the model.
 Result<pb::ModelKind> validate_job_options(const JobOptions& options);
@@ -15,4 +15,4 @@ Result<pb::ModelKind> validate_job_options(const JobOptions& options);
 std::map<std::string, std::string> describe_job_settings(const JobOptions& options,
                                                          const pb::Workload& workload);
 
-}  // namespace spotps
+}  // namespace spotps::submit

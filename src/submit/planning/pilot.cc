@@ -11,7 +11,7 @@
 #include "protocol/update_rules.h"
 #include "submit/planning/small_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // Candidate i multiplies the rate by 2^(i + kMinExponent).
@@ -30,7 +30,8 @@ std::vector<uint32_t> order_rows(const SampledRows& sample, bool is_grouped_by_l
   std::iota(rows.begin(), rows.end(), 0);
   for (size_t probe = 1; probe < sample.probe_offsets.size(); ++probe) {
     for (size_t row = sample.probe_offsets[probe - 1]; row < sample.probe_offsets[probe]; ++row) {
-      sort_keys[row] = is_grouped_by_label ? (probe % 2 << 63) + (mix64(row) >> 1) : mix64(probe);
+      sort_keys[row] =
+          is_grouped_by_label ? (probe % 2 << 63) + (base::mix64(row) >> 1) : base::mix64(probe);
     }
   }
   std::ranges::stable_sort(rows, {}, [&](size_t row) { return sort_keys[row]; });
@@ -39,9 +40,9 @@ std::vector<uint32_t> order_rows(const SampledRows& sample, bool is_grouped_by_l
 
 // A unit's keys are the sample's key indexes, and the intercept's key is sample.key_count.
 // unit_indexes maps the sample's key indexes to the unit's, and may hold stale entries.
-UnitExamples make_unit(const SampledRows& sample, std::span<const uint32_t> rows,
-                       std::vector<uint32_t>& unit_indexes) {
-  UnitExamples unit;
+models::UnitExamples make_unit(const SampledRows& sample, std::span<const uint32_t> rows,
+                               std::vector<uint32_t>& unit_indexes) {
+  models::UnitExamples unit;
   unit.row_offsets = {0};
   for (const uint32_t row : rows) {
     for (const uint32_t key : sample.get_row(row)) {
@@ -63,11 +64,11 @@ UnitExamples make_unit(const SampledRows& sample, std::span<const uint32_t> rows
   return unit;
 }
 
-std::vector<UnitExamples> make_units(const SampledRows& sample, bool is_grouped_by_label,
-                                     size_t rows_per_unit) {
+std::vector<models::UnitExamples> make_units(const SampledRows& sample, bool is_grouped_by_label,
+                                             size_t rows_per_unit) {
   const std::vector<uint32_t> rows = order_rows(sample, is_grouped_by_label);
   std::vector<uint32_t> unit_indexes(sample.key_count);
-  std::vector<UnitExamples> units;
+  std::vector<models::UnitExamples> units;
   for (size_t first_row = 0; first_row < rows.size(); first_row += rows_per_unit) {
     const size_t row_count = std::min(rows_per_unit, rows.size() - first_row);
     units.push_back(make_unit(sample, std::span(rows).subspan(first_row, row_count), unit_indexes));
@@ -77,27 +78,28 @@ std::vector<UnitExamples> make_units(const SampledRows& sample, bool is_grouped_
 
 // Returns the loss of the second half of the units, each from before its own update. The first half
 // would reward the fastest start, not the best final model.
-double train_candidate(std::span<const UnitExamples> units, bool is_grouped_by_label,
+double train_candidate(std::span<const models::UnitExamples> units, bool is_grouped_by_label,
                        const pb::JobSpec& spec, const pb::Workload& workload,
                        float rate_multiplier) {
   constexpr float kStalenessFraction = 0.1F;  // Damps the frequent keys as in the job.
   const pb::TableSpec& table = spec.tables(0);
   const pb::ColumnGroup& weights = table.column_groups(0);
-  const ColumnGroupParameters group = {.learning_rate = weights.learning_rate() * rate_multiplier,
-                                       .initial_accumulator = weights.initial_accumulator(),
-                                       .damping = weights.damping()};
+  const protocol::ColumnGroupParameters group = {
+      .learning_rate = weights.learning_rate() * rate_multiplier,
+      .initial_accumulator = weights.initial_accumulator(),
+      .damping = weights.damping()};
   struct Row {
     float weight = 0;
     float accumulator = 0;
   };
   std::vector<Row> rows(units.front().keys.back() + 1);
   rows.back().weight = table.intercept().initial_value();
-  GradientComputer gradient(spec, workload);
+  models::GradientComputer gradient(spec, workload);
   std::vector<float> pulled_weights;
   std::vector<float> updates;
   double loss_sum = 0;
   for (size_t index = 0; index < units.size(); ++index) {
-    const UnitExamples& unit = units[index];
+    const models::UnitExamples& unit = units[index];
     pulled_weights.resize(unit.keys.size());
     std::ranges::transform(unit.keys, pulled_weights.begin(),
                            [&](uint64_t key) { return rows[key].weight; });
@@ -109,11 +111,12 @@ double train_candidate(std::span<const UnitExamples> units, bool is_grouped_by_l
     const float* update = updates.data();
     for (const uint64_t key : unit.keys) {
       const float key_gradient = *update++;
-      const ColumnGroupParameters key_group =
-          table.has_rate_multiplier() ? apply_rate_multiplier(group, *update++) : group;
+      const protocol::ColumnGroupParameters key_group =
+          table.has_rate_multiplier() ? protocol::apply_rate_multiplier(group, *update++) : group;
       Row& row = rows[key];
-      AdagradRule::apply(key_group, {&row.weight, &row.accumulator, nullptr, 1}, &key_gradient,
-                         std::max(kStalenessFraction, table.min_staleness_fraction()));
+      protocol::AdagradRule::apply(key_group, {&row.weight, &row.accumulator, nullptr, 1},
+                                   &key_gradient,
+                                   std::max(kStalenessFraction, table.min_staleness_fraction()));
     }
   }
   return loss_sum;
@@ -169,16 +172,17 @@ PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb
   pb::JobSpec spec;
   *spec.add_tables() = std::move(table);
   const double input_row_count = workload.manifest().estimated_row_count();
-  const std::vector<UnitExamples> units =
+  const std::vector<models::UnitExamples> units =
       make_units(sample, profile.is_grouped_by_label,
                  std::min(get_unit_size_limit(input_row_count, spec.tables(0)), kMaxRowsPerUnit));
   Losses losses;
-  BackgroundThreads().run_in_parallel(kCandidateCount, kCandidateCount, [&](size_t candidate) {
-    const double exponent = kMinExponent + static_cast<double>(candidate);
-    losses[candidate] =
-        train_candidate(units, profile.is_grouped_by_label, spec, workload, std::exp2(exponent)) +
-        compute_prior_loss(sample, profile, exponent);
-  });
+  base::BackgroundThreads().run_in_parallel(
+      kCandidateCount, kCandidateCount, [&](size_t candidate) {
+        const double exponent = kMinExponent + static_cast<double>(candidate);
+        losses[candidate] = train_candidate(units, profile.is_grouped_by_label, spec, workload,
+                                            std::exp2(exponent)) +
+                            compute_prior_loss(sample, profile, exponent);
+      });
   const double sample_exponent = kMinExponent + locate_minimum(losses);
   const float exponent = extrapolate_exponent(
       sample_exponent, input_row_count / sample.get_row_count(), profile, workload.model().kind());
@@ -187,4 +191,4 @@ PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb
           .loss = std::ranges::min(losses)};
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

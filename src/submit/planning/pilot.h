@@ -4,7 +4,7 @@
 #include "protocol/table.pb.h"
 #include "submit/planning/input_profile.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 struct PilotResult {
   float rate_multiplier = 1;         // For the table's learning rate.
@@ -17,4 +17,4 @@ struct PilotResult {
 PilotResult run_pilot(const SampledRows& sample, const InputProfile& profile, pb::TableSpec table,
                       pb::Workload workload);
 
-}  // namespace spotps
+}  // namespace spotps::submit

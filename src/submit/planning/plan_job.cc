@@ -12,7 +12,7 @@
 #include "submit/planning/plan_units.h"
 #include "submit/planning/small_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 constexpr uint32_t kShardsPerServer = 6;
@@ -29,12 +29,12 @@ constexpr size_t kRareValueRowsPerProbe = 1024;
 uint32_t choose_shard_count(uint32_t server_count) {
   const uint32_t shards_per_server =
       std::max(kShardsPerServer, (kMinShardCount + server_count - 1) / server_count);
-  return std::min(shards_per_server, kMaxShardCount / server_count) * server_count;
+  return std::min(shards_per_server, protocol::kMaxShardCount / server_count) * server_count;
 }
 
 pb::JobSpec make_base_spec(const JobOptions& options) {
   pb::JobSpec spec;
-  spec.set_job_id(std::max<uint64_t>(generate_system_random(), 1));  // 0 means no job.
+  spec.set_job_id(std::max<uint64_t>(base::generate_system_random(), 1));  // 0 means no job.
   spec.set_model(options.model);
   spec.set_staleness_bound(options.staleness_bound);
   spec.set_server_count(options.server_count);
@@ -51,7 +51,7 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
 Status add_custom_tables(const JobOptions& options, pb::JobSpec& spec) {
   std::set<std::string> names;
   for (const std::string& text : options.tables) {
-    ASSIGN_OR_RETURN(pb::TableSpec table, parse_table_spec(text));
+    ASSIGN_OR_RETURN(pb::TableSpec table, protocol::parse_table_spec(text));
     if (!names.insert(table.name()).second) {
       return make_error(ErrorCode::kInvalidArgument, "--table defines \"{}\" twice", table.name());
     }
@@ -64,18 +64,18 @@ pb::TableSpec make_integer_table() {
   pb::TableSpec table;
   table.set_name("sums");
   table.set_value_type(pb::INT64);
-  table.set_dimension(kIntegerDimension);
+  table.set_dimension(models::kIntegerDimension);
   return table;
 }
 
 Status plan_input(const JobOptions& options, const std::string& scratch_directory,
                   pb::Workload& workload, pb::JobSpec& spec) {
   const pb::ModelKind kind = workload.model().kind();
-  InputOptions input = options.input;
-  input.label_type = get_label_type(kind);
-  ASSIGN_OR_RETURN(*workload.mutable_manifest(), make_manifest(input, scratch_directory));
+  data::InputOptions input = options.input;
+  input.label_type = models::get_label_type(kind);
+  ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
   InputProfile profile;
-  if (is_predictive(kind)) {
+  if (models::is_predictive(kind)) {
     ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), kRowsPerProbe));
     profile = profile_input(sample, input.label_type);
     if (has_rare_values(profile.values)) {
@@ -125,4 +125,4 @@ void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec) {
                                              spec.estimated_example_count());
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -8,12 +8,12 @@
 #include "data/manifest.h"
 #include "protocol/job.pb.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.
 struct JobOptions {
   std::string model = "lr";
-  InputOptions input;  // plan_job sets its label_type.
+  data::InputOptions input;  // plan_job sets its label_type.
   uint64_t seed = 1;
 
   // The expected fleet. It guides the plan, and is not a setting that a resumed job must match.
@@ -59,4 +59,4 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
 // examples. Idempotent.
 void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -8,7 +8,7 @@
 #include "submit/planning/pilot.h"
 #include "submit/planning/small_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 constexpr double kMinPlainRowLength = 32;
@@ -270,7 +270,7 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const SampledRows& s
   table.set_name("weights");
   table.set_dimension(1 + workload.model().factor_count());
   ASSIGN_OR_RETURN(const pb::OptimizerKind optimizer,
-                   parse_optimizer_name(options.optimizer.value_or("damped-adagrad")));
+                   protocol::parse_optimizer_name(options.optimizer.value_or("damped-adagrad")));
   if (optimizer == pb::OPTIMIZER_ADD) {
     return make_error(ErrorCode::kInvalidArgument, "--optimizer add requires --model custom");
   }
@@ -285,18 +285,18 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const SampledRows& s
   const double mean = profile.label_mean;
   table.set_bfloat16_wire(!has_ratings ||
                           std::abs(mean) <= kMaxBfloat16MeanToStddev * profile.label_stddev);
-  table.mutable_intercept()->set_key(kInterceptKey);
+  table.mutable_intercept()->set_key(models::kInterceptKey);
   table.mutable_intercept()->set_initial_value(has_ratings ? mean : std::log(mean / (1 - mean)));
   table.set_has_rate_multiplier(workload.training().long_row_length() > 0 ||
                                 profile.values.has_real_values);
   table.set_admission_count(options.admission_count.value_or(0));
   table.set_expiry_run_count(options.expiry_run_count.value_or(0));
   add_column_groups(options, profile, workload, table);
-  RETURN_IF_ERROR(validate_table_spec(table));
+  RETURN_IF_ERROR(protocol::validate_table_spec(table));
   if (has_ratings || !is_damped(optimizer)) return table;
   adapt_to_small_job(options, profile, table, workload);
   if (!options.learning_rate) apply_pilot(options, sample, profile, table, workload);
   return table;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

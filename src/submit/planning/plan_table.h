@@ -4,11 +4,11 @@
 #include "submit/planning/input_profile.h"
 #include "submit/planning/plan_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Chooses the hyperparameters of lr, fm or mf: sets workload's training settings and returns the
 // model's table. Requires workload's model and manifest.
 Result<pb::TableSpec> plan_table(const JobOptions& options, const SampledRows& sample,
                                  InputProfile profile, pb::Workload& workload);
 
-}  // namespace spotps
+}  // namespace spotps::submit

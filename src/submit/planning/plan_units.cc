@@ -7,7 +7,7 @@
 #include "models/training/unit_examples.h"
 #include "submit/planning/small_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // journal/unit-schedule.md has the measurements behind these values.
@@ -68,7 +68,7 @@ UnitSizes choose_unit_sizes(const JobOptions& options, const InputProfile& profi
       std::min(get_min_full_row_count(workload.model(), profile), max_small_row_count);
   const double full_row_count = options.unit_size.value_or(
       std::clamp(clock_row_count / partition_count, min_row_count, max_row_count));
-  if (!is_predictive(workload.model().kind())) return {full_row_count, full_row_count};
+  if (!models::is_predictive(workload.model().kind())) return {full_row_count, full_row_count};
   return {std::min(kRampStartRowCount / get_coupling_sensitivity(profile), max_small_row_count),
           full_row_count};
 }
@@ -118,7 +118,7 @@ bool tolerates_delay(const pb::JobSpec& spec) {
 Status check_unit_size(const JobOptions& options, const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
   const auto max_unit_size = static_cast<uint32_t>(
-      std::min(kMaxUnitRowCount / 2.0, kMaxUnitFeatureCount / 2.0 / feature_count));
+      std::min(models::kMaxUnitRowCount / 2.0, models::kMaxUnitFeatureCount / 2.0 / feature_count));
   if (options.unit_size.value_or(0) <= std::max(max_unit_size, 1U)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "--unit-size is {}; expected at most {} for rows of {:.0f} features",
@@ -150,22 +150,23 @@ Status plan_units(const JobOptions& options, const InputProfile& profile, pb::Wo
                                             total_row_count, clock_row_count, partition_count);
   if (!options.partition_count) {
     // Integer sums do not depend on the delay, so even a small input can use the whole fleet.
-    const double max_clock_row_count = is_predictive(kind) ? clock_row_count : total_row_count / 4;
+    const double max_clock_row_count =
+        models::is_predictive(kind) ? clock_row_count : total_row_count / 4;
     partition_count = std::clamp<double>(std::round(max_clock_row_count / sizes.full_row_count), 1,
                                          partition_count);
   }
   spec.set_partition_count(partition_count);
-  if (kind == pb::MODEL_MF || (is_predictive(kind) && profile.is_grouped_by_label)) {
-    layout.set_shuffle_block_size(
-        estimate_position_count(manifest, choose_block_row_count(workload, profile, sizes)));
+  if (kind == pb::MODEL_MF || (models::is_predictive(kind) && profile.is_grouped_by_label)) {
+    layout.set_shuffle_block_size(models::estimate_position_count(
+        manifest, choose_block_row_count(workload, profile, sizes)));
   }
 
   const uint64_t work_length =
-      get_epoch_length(layout, manifest.position_count()) * layout.epoch_count();
+      models::get_epoch_length(layout, manifest.position_count()) * layout.epoch_count();
   const uint64_t full_clock_length =
-      estimate_position_count(manifest, sizes.full_row_count * partition_count);
+      models::estimate_position_count(manifest, sizes.full_row_count * partition_count);
   uint64_t clock_length =
-      estimate_position_count(manifest, sizes.initial_row_count * partition_count);
+      models::estimate_position_count(manifest, sizes.initial_row_count * partition_count);
   const double ramp_growth = choose_ramp_growth(kind, profile);
   uint64_t offset = 0;
   while (clock_length < full_clock_length && offset + 2 * clock_length <= work_length) {
@@ -176,10 +177,10 @@ Status plan_units(const JobOptions& options, const InputProfile& profile, pb::Wo
   clock_length = std::min(clock_length, full_clock_length);
   spec.set_clock_count(layout.ramp_end_offsets_size() +
                        (work_length - offset + clock_length - 1) / clock_length);
-  if (is_predictive(kind)) {
+  if (models::is_predictive(kind)) {
     limit_units_in_flight(kind, profile, total_row_count, *spec.mutable_scheduling());
   }
   return {};
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

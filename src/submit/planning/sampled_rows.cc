@@ -3,10 +3,11 @@
 #include "models/input_sample.h"
 #include "models/training/key_indexer.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
-void append_probe(const ExampleBatch& probe, KeyIndexer& indexer, SampledRows& sample) {
+void append_probe(const data::ExampleBatch& probe, models::KeyIndexer& indexer,
+                  SampledRows& sample) {
   if (probe.get_row_count() == 0) return;
   const size_t first_feature = sample.key_indexes.size();
   sample.key_indexes.resize(first_feature + probe.keys.size());
@@ -27,12 +28,12 @@ void append_probe(const ExampleBatch& probe, KeyIndexer& indexer, SampledRows& s
 
 Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe) {
   SampledRows sample;
-  KeyIndexer indexer;
-  RETURN_IF_ERROR(
-      read_probes(manifest, {0, manifest.position_count()}, kSampleProbeCount, rows_per_probe,
-                  [&](const ExampleBatch& probe) { append_probe(probe, indexer, sample); }));
+  models::KeyIndexer indexer;
+  RETURN_IF_ERROR(models::read_probes(
+      manifest, {0, manifest.position_count()}, kSampleProbeCount, rows_per_probe,
+      [&](const data::ExampleBatch& probe) { append_probe(probe, indexer, sample); }));
   sample.key_count = indexer.get_distinct_keys().size();
   return sample;
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

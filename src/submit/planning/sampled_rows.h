@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "data/manifest.pb.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 constexpr size_t kSampleProbeCount = 128;
 
@@ -30,4 +30,4 @@ struct SampledRows {
 // Reads kSampleProbeCount probes. Very long rows lower rows_per_probe, as in read_probes.
 Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -6,7 +6,7 @@
 // Each adjustment parameter runs from 0 (none) to 1 (full). journal/small-inputs.md has the
 // measurements behind the constants.
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 // Of the linear weights' learning rate and the square root of their initial accumulator.
@@ -110,4 +110,4 @@ void remove_min_staleness(pb::TableSpec& table) {
   table.clear_min_staleness_fraction();
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

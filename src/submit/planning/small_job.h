@@ -4,7 +4,7 @@
 #include "submit/planning/input_profile.h"
 #include "submit/planning/plan_job.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // Returns the limit on a unit's row count that gives a small job enough units.
 double get_unit_size_limit(double total_row_count, const pb::TableSpec& table);
@@ -18,4 +18,4 @@ void adapt_to_small_job(const JobOptions& options, const InputProfile& profile,
 // Idempotent.
 void remove_min_staleness(pb::TableSpec& table);
 
-}  // namespace spotps
+}  // namespace spotps::submit

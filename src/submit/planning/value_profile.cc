@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using Eigen::ArrayXd;
@@ -113,4 +113,4 @@ ValueProfile profile_values(const SampledRows& sample) {
           .rare_value_fraction = rare_count / nonzero_count};
 }
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -2,7 +2,7 @@
 
 #include "submit/planning/sampled_rows.h"
 
-namespace spotps {
+namespace spotps::submit {
 
 // The defaults describe input whose values are all 1.
 struct ValueProfile {
@@ -29,4 +29,4 @@ bool has_rare_values(const ValueProfile& profile);
 
 ValueProfile profile_values(const SampledRows& sample);
 
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 TEST(BackgroundThreadsTest, RunInParallelFinishesEachTaskOnceBeforeReturning) {
@@ -18,4 +18,4 @@ TEST(BackgroundThreadsTest, RunInParallelFinishesEachTaskOnceBeforeReturning) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::base

@@ -19,7 +19,7 @@ extern "C" int fsync(int descriptor) {
   return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 using testing::ElementsAre;
@@ -52,4 +52,4 @@ TEST(PosixFileSystemTest, TreatsOnlyAFileSystemWithoutASizeAsUnlimited) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::base

@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::base {
 namespace {
 
 // Returns records with keys of 5 bytes and random words.
@@ -44,4 +44,4 @@ TEST(RecordCodecTest, RefusesTruncatedPaddedAndOversizedInput) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::base

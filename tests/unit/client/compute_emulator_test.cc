@@ -8,7 +8,7 @@
 
 #include "unit/client/scripted_network.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -20,15 +20,15 @@ class ComputeEmulatorTest : public testing::Test {
 
   void add_computation() {
     emulator_.add_computation(
-        {[this](Duration wait_time) { wait_times_.push_back(wait_time); },
+        {[this](base::Duration wait_time) { wait_times_.push_back(wait_time); },
          [this] { finish_times_.push_back(executor_.now().time_since_epoch()); }});
   }
 
   const std::string speed_path_ = testing::TempDir() + "spotps-speed-" + std::to_string(getpid());
   ScriptedNetwork executor_;
   ComputeEmulator emulator_{executor_, 250ms, speed_path_, [] {}};
-  std::vector<Duration> wait_times_;
-  std::vector<Duration> finish_times_;
+  std::vector<base::Duration> wait_times_;
+  std::vector<base::Duration> finish_times_;
 };
 
 TEST_F(ComputeEmulatorTest, AdmitsTheNextUnitEarlyAndComputesOneAtATime) {
@@ -54,4 +54,4 @@ TEST_F(ComputeEmulatorTest, SpeedFileHangsAndSlowsAComputation) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::client

@@ -9,7 +9,7 @@
 #include "protocol/table_spec.h"
 #include "unit/protocol/block_keys.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using testing::ElementsAre;
@@ -21,7 +21,7 @@ using Keys = std::vector<uint64_t>;
 JobLayout make_layout(const std::string& table, uint32_t shard_count = 7) {
   pb::JobSpec spec;
   spec.set_shard_count(shard_count);
-  *spec.add_tables() = *parse_table_spec(table);
+  *spec.add_tables() = *protocol::parse_table_spec(table);
   return JobLayout(spec);
 }
 
@@ -35,18 +35,18 @@ Keys generate_keys(std::mt19937_64& generator, size_t key_count) {
 // Checks that each key occurs once, in its own shard.
 template <typename Wire>
 std::map<uint64_t, std::vector<Wire>> decode_rows(UpdateBatch batch) {
-  const std::vector<Buffer> slices = *std::move(batch).encode_slices();
+  const std::vector<base::Buffer> slices = *std::move(batch).encode_slices();
   std::map<uint64_t, std::vector<Wire>> rows;
-  for (ShardId shard = 0; shard < slices.size(); ++shard) {
-    const Slice slice = decode_slices(slices[shard])->at(0);
-    EXPECT_TRUE(verify_checksum(slice).ok());
+  for (protocol::ShardId shard = 0; shard < slices.size(); ++shard) {
+    const protocol::Slice slice = protocol::decode_slices(slices[shard])->at(0);
+    EXPECT_TRUE(protocol::verify_checksum(slice).ok());
     EXPECT_EQ(slice.shard, shard);
-    for (const Block& block : slice.blocks) {
-      const std::vector<uint64_t> keys = list_keys(block);
+    for (const protocol::Block& block : slice.blocks) {
+      const std::vector<uint64_t> keys = protocol::list_keys(block);
       const size_t dimension = block.row_bytes / sizeof(Wire);
       for (size_t index = 0; index < block.key_count; ++index) {
         const Wire* row = reinterpret_cast<const Wire*>(block.values) + index * dimension;
-        EXPECT_EQ(get_shard(keys[index], slices.size()), shard);
+        EXPECT_EQ(protocol::get_shard(keys[index], slices.size()), shard);
         EXPECT_TRUE(rows.try_emplace(keys[index], row, row + dimension).second);
       }
     }
@@ -59,13 +59,13 @@ template <typename MakeValue>
 PulledValues answer_reads(const PullPlan& plan, size_t dimension, MakeValue make_value) {
   PulledValues pulled;
   for (const ShardRead& read : plan.encode_reads()) {
-    const Block block = decode_slices(read.slice)->at(0).blocks.at(0);
-    const std::vector<uint64_t> keys = list_keys(block);
+    const protocol::Block block = protocol::decode_slices(read.slice)->at(0).blocks.at(0);
+    const std::vector<uint64_t> keys = protocol::list_keys(block);
     std::vector<decltype(make_value(0, 0))> values;
     for (size_t index = 0; index < block.key_count * dimension; ++index) {
       values.push_back(make_value(keys[index / dimension], index % dimension));
     }
-    pulled.values.push_back(Buffer::copy_from(as_bytes(std::span(values))));
+    pulled.values.push_back(base::Buffer::copy_from(as_bytes(std::span(values))));
     EXPECT_EQ(pulled.values.back().size(), read.value_bytes);
   }
   return pulled;
@@ -74,7 +74,7 @@ PulledValues answer_reads(const PullPlan& plan, size_t dimension, MakeValue make
 TEST(PullPlanTest, ReturnsRowsInTheOrderOfTheKeys) {
   std::mt19937_64 generator(1);
   const auto make_value = [](uint64_t key, size_t column) {
-    return static_cast<int64_t>(mix64(key + column));
+    return static_cast<int64_t>(base::mix64(key + column));
   };
   for (const size_t dimension : {1, 2, 3, 4, 8}) {
     for (const uint32_t shard_count : {1, 7, 4096}) {
@@ -94,8 +94,9 @@ TEST(PullPlanTest, ReturnsRowsInTheOrderOfTheKeys) {
 TEST(PullPlanTest, WidensBfloat16AndRefusesAWrongOutput) {
   const JobLayout layout = make_layout("t:float32:1:add:wire=bfloat16");
   const PullPlan plan = *PullPlan::create(layout, 0, Keys{9, 2, 9});
-  const PulledValues pulled = answer_reads(
-      plan, 1, [](uint64_t key, size_t) { return encode_bfloat16(static_cast<float>(key) / 2); });
+  const PulledValues pulled = answer_reads(plan, 1, [](uint64_t key, size_t) {
+    return base::encode_bfloat16(static_cast<float>(key) / 2);
+  });
   std::vector<float> values(3);
   ASSERT_TRUE(plan.decode_values(pulled, std::span(values)).ok());
   EXPECT_THAT(values, ElementsAre(4.5, 1, 4.5));
@@ -139,7 +140,7 @@ TEST(UpdateBatchTest, SumsBeforeRoundingToBfloat16) {
   UpdateBatch batch(layout);
   ASSERT_TRUE(batch.add_updates<float>(0, Keys(512, 5), std::vector<float>(512, 1)).ok());
   EXPECT_THAT(decode_rows<uint16_t>(std::move(batch)),
-              ElementsAre(Pair(5, ElementsAre(encode_bfloat16(512)))));
+              ElementsAre(Pair(5, ElementsAre(base::encode_bfloat16(512)))));
 }
 
 TEST(UpdateBatchTest, PulledUpdateIsTheOnlyUpdateOfItsTable) {
@@ -181,7 +182,7 @@ TEST(UpdateBatchTest, PushesPulledRowsBackAtEveryKeyWidthAndRowSize) {
   std::mt19937_64 generator(3);
   // Finite bfloat16 values.
   const auto make_value = [](uint64_t key, size_t column) {
-    return static_cast<uint16_t>(mix64(mix64(key) + column) & 0xbfff);
+    return static_cast<uint16_t>(base::mix64(base::mix64(key) + column) & 0xbfff);
   };
   for (const size_t dimension : {1, 3, 4, 16, 17, 40}) {
     const JobLayout layout = make_layout(fmt::format("t:float32:{}:add:wire=bfloat16", dimension));
@@ -215,12 +216,13 @@ TEST(UpdateBatchTest, MergesAssignmentsBeforeUpdatesIntoOneSlice) {
   UpdateBatch batch(layout);
   ASSERT_TRUE(batch.add_pulled_updates<float>(*PullPlan::create(layout, 0, Keys{9, 4}), rows).ok());
   ASSERT_TRUE(batch.add_assignments(0, Keys{70'000, 4}, as_bytes(std::span(rows))).ok());
-  const Slice slice = decode_slices(std::move(batch).encode_slices()->at(0))->at(0);
-  EXPECT_TRUE(verify_checksum(slice).ok());
+  const protocol::Slice slice =
+      protocol::decode_slices(std::move(batch).encode_slices()->at(0))->at(0);
+  EXPECT_TRUE(protocol::verify_checksum(slice).ok());
   ASSERT_EQ(slice.blocks.size(), 2);
-  EXPECT_EQ(slice.blocks[0].operation, Operation::kAssign);
-  EXPECT_THAT(list_keys(slice.blocks[0]), ElementsAre(70'000, 4));
-  EXPECT_THAT(list_keys(slice.blocks[1]), ElementsAre(9, 4));
+  EXPECT_EQ(slice.blocks[0].operation, protocol::Operation::kAssign);
+  EXPECT_THAT(protocol::list_keys(slice.blocks[0]), ElementsAre(70'000, 4));
+  EXPECT_THAT(protocol::list_keys(slice.blocks[1]), ElementsAre(9, 4));
   EXPECT_TRUE(std::ranges::equal(slice.blocks[1].get_values(), as_bytes(std::span(rows))));
 }
 
@@ -235,4 +237,4 @@ TEST(UpdateBatchTest, AssignsWholeStoredRows) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::client

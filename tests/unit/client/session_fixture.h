@@ -6,7 +6,7 @@
 #include "client/worker_session.h"
 #include "unit/client/scripted_network.h"
 
-namespace spotps {
+namespace spotps::client {
 
 // A WorkerSession with coordinators c0 to c2, and one shard whose replicas are on s0 and s1.
 class SessionFixture : public testing::Test {
@@ -70,29 +70,29 @@ class SessionFixture : public testing::Test {
   }
 
   // Advances the time while the coordinator sends heartbeats.
-  void run_with_heartbeats(Duration duration) {
-    constexpr Duration kStep = std::chrono::milliseconds(250);
-    for (; duration > Duration(0); duration -= kStep) {
+  void run_with_heartbeats(base::Duration duration) {
+    constexpr base::Duration kStep = std::chrono::milliseconds(250);
+    for (; duration > base::Duration(0); duration -= kStep) {
       network_.run_for(kStep);
       send_update("phase: PHASE_RUNNING");
     }
   }
 
-  void start_attempt(AttemptId attempt_id) {
+  void start_attempt(protocol::AttemptId attempt_id) {
     send_update(fmt::format("grants {{ attempt_id: {} clock: 4 }}", attempt_id));
     EXPECT_EQ(session_.start_next_attempt().value_or(Grant()).attempt_id, attempt_id);
   }
 
-  void start_pull(AttemptId attempt_id) {
-    session_.pull(attempt_id, {{0, Buffer::copy_from("keys"), 4}},
+  void start_pull(protocol::AttemptId attempt_id) {
+    session_.pull(attempt_id, {{0, base::Buffer::copy_from("keys"), 4}},
                   [this](const Result<PulledValues>& result) {
                     pulled_text_ =
                         result.ok() ? result->values[0].view() : result.status().message();
                   });
   }
 
-  void start_push(AttemptId attempt_id) {
-    session_.push(attempt_id, {Buffer::copy_from("slice")}, {},
+  void start_push(protocol::AttemptId attempt_id) {
+    session_.push(attempt_id, {base::Buffer::copy_from("slice")}, {},
                   [this](const Result<PushOutcome>& outcome) {
                     push_status_ = outcome.status();
                     if (outcome.ok()) outcomes_.push_back(*outcome);
@@ -110,7 +110,7 @@ class SessionFixture : public testing::Test {
     return addresses;
   }
 
-  SentMessage run_until_commit(AttemptId attempt_id) {
+  SentMessage run_until_commit(protocol::AttemptId attempt_id) {
     start_attempt(attempt_id);
     start_push(attempt_id);
     acknowledge_stages();
@@ -136,10 +136,10 @@ class SessionFixture : public testing::Test {
   WorkerSession session_{{.coordinators = {"c0", "c1", "c2"}}, network_, network_};
   SentMessage coordinator_;  // The hello of the current session.
   std::optional<Status> end_status_;
-  Duration compute_cpu_time_{};
+  base::Duration compute_cpu_time_{};
   std::string pulled_text_;
   Status push_status_;
   std::vector<PushOutcome> outcomes_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::client

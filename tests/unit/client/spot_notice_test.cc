@@ -8,7 +8,7 @@
 #include "client/spot_notice/notice_poller.h"
 #include "client/spot_notice/notice_source.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -222,4 +222,4 @@ TEST_F(SpotNoticeTest, PollerRefusesAnUnknownProviderOrAddress) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::client

@@ -1,6 +1,6 @@
 #include "unit/client/session_fixture.h"
 
-namespace spotps {
+namespace spotps::client {
 namespace {
 
 using namespace std::chrono_literals;
@@ -34,9 +34,9 @@ TEST_F(CoordinatorLinkTest, EndsWhenEveryCoordinatorRefusesTheCredentials) {
 
 TEST_F(CoordinatorLinkTest, KeepsASilentSessionUntilAnotherCoordinatorAccepts) {
   join_job();
-  const ConnectionId first_connection = coordinator_.connection;
+  const net::ConnectionId first_connection = coordinator_.connection;
   const SentMessage first_probe = wait_for_hello();
-  EXPECT_LT(network_.now(), TimePoint(2100ms));
+  EXPECT_LT(network_.now(), base::TimePoint(2100ms));
   EXPECT_NE(first_probe.address, coordinator_.address);
   send_reply(first_probe, "not_leader {}");
   EXPECT_TRUE(network_.is_open(first_connection));
@@ -57,7 +57,7 @@ TEST_F(CoordinatorLinkTest, ReplacesASilentSessionOnlyWhenItsCoordinatorAcceptsA
     return hello;
   };
   network_.break_connection(wait_for_hello_to_session_address().connection);
-  EXPECT_GE(network_.now(), TimePoint(4s));
+  EXPECT_GE(network_.now(), base::TimePoint(4s));
   network_.take_messages(Message::kWorkerReport);
   const SentMessage hello = wait_for_hello_to_session_address();
   EXPECT_THAT(network_.take_messages(Message::kWorkerReport), IsEmpty());
@@ -70,7 +70,7 @@ TEST_F(CoordinatorLinkTest, KeepsAnUnansweredHelloOpenWhileItAsksTheOthers) {
   const SentMessage first_hello = wait_for_hello();
   const SentMessage second_hello = wait_for_hello();
   EXPECT_NE(second_hello.address, first_hello.address);
-  EXPECT_LT(network_.now(), TimePoint(2s));
+  EXPECT_LT(network_.now(), base::TimePoint(2s));
   network_.run_for(5s);
   EXPECT_EQ(network_.get_connection_count(), 3);
   welcome_worker(first_hello, /*term=*/1);
@@ -146,7 +146,7 @@ TEST_F(WorkerSessionTest, PullsAvoidASlowReplicaAndReturnWhenItRecovers) {
   start_attempt(1);
   start_pull(1);
   send_reply(take_message(Message::kPullRequest), "pull_reply { outcome: NOT_READY }");
-  const auto count_pulls_of_first_server = [&](Duration first_server_latency) {
+  const auto count_pulls_of_first_server = [&](base::Duration first_server_latency) {
     int pull_count = 0;
     for (int index = 0; index < 100; ++index) {
       const SentMessage pull = take_message(Message::kPullRequest);
@@ -242,7 +242,7 @@ TEST_F(WorkerSessionTest, ReportsAnUnresponsiveServerUntilAProbeIsAnswered) {
 }
 
 TEST_F(WorkerSessionTest, ReportsTheTimeSinceTheProcessUsedCpuOrWaitedForAServer) {
-  const auto measure_inactive_seconds = [&](Duration cpu_time) {
+  const auto measure_inactive_seconds = [&](base::Duration cpu_time) {
     compute_cpu_time_ += cpu_time;
     run_with_heartbeats(2s);
     return take_last_report().attempts(0).inactive_us() / 1e6;
@@ -315,4 +315,4 @@ TEST_F(WorkerSessionTest, FailedJobEndsTheSessionAndItsPulls) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::client

@@ -4,7 +4,7 @@
 
 #include "unit/coordinator/test_maps.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
@@ -12,9 +12,9 @@ using namespace std::chrono_literals;
 class EvictionPolicyTest : public testing::Test {
  protected:
   // Returns the servers that are evicted within duration.
-  std::vector<ServerId> run_for(Duration duration) {
-    std::vector<ServerId> evicted_ids;
-    for (const TimePoint end_time = now + duration; now < end_time; now += 200ms) {
+  std::vector<protocol::ServerId> run_for(base::Duration duration) {
+    std::vector<protocol::ServerId> evicted_ids;
+    for (const base::TimePoint end_time = now + duration; now < end_time; now += 200ms) {
       const auto server_id =
           policy.update(test.map, servers, test.availability, failure_reports, now);
       if (!server_id) continue;
@@ -31,13 +31,13 @@ class EvictionPolicyTest : public testing::Test {
   TestMap test{7, 1, 28};
   std::vector<ServerHealth> servers{7};
   ServerFailureReports failure_reports{.busy_worker_count = 100};
-  TimePoint now;
+  base::TimePoint now;
 };
 
 TEST_F(EvictionPolicyTest, EvictsAfterMostWorkersHaveReportedForTheTimeout) {
   failure_reports.worker_counts_by_server[2] = 51;
   EXPECT_TRUE(run_for(options.eviction_timeout).empty());
-  EXPECT_EQ(run_for(200ms), std::vector<ServerId>{2});
+  EXPECT_EQ(run_for(200ms), std::vector<protocol::ServerId>{2});
   EXPECT_TRUE(policy.is_evicted(2, test.map, now));
   EXPECT_FALSE(policy.is_evicted(2, test.map, now + options.eviction_duration));
   test.start_server(2, "machine-2");
@@ -51,7 +51,7 @@ TEST_F(EvictionPolicyTest, IgnoresAMinorityOfWorkers) {
 
 TEST_F(EvictionPolicyTest, AStalledDiskIsEvictedForAsLongAsItStalls) {
   servers[4].report.set_sync_stall_ms(5000);
-  EXPECT_EQ(run_for(10 * options.eviction_duration), std::vector<ServerId>{4});
+  EXPECT_EQ(run_for(10 * options.eviction_duration), std::vector<protocol::ServerId>{4});
   EXPECT_TRUE(policy.is_evicted(4, test.map, now));
 }
 
@@ -62,18 +62,18 @@ TEST_F(EvictionPolicyTest, LimitsTheRate) {
 }
 
 TEST_F(EvictionPolicyTest, EvictsNoneWhenMostServersFail) {
-  for (ServerId server_id = 0; server_id < 4; ++server_id) {
+  for (protocol::ServerId server_id = 0; server_id < 4; ++server_id) {
     servers[server_id].report.set_sync_stall_ms(5000);
   }
   EXPECT_TRUE(run_for(60s).empty());
 }
 
 TEST_F(EvictionPolicyTest, KeepsTheOnlySyncedReplica) {
-  const ServerId failing_id = test.map.shards(0).replicas(0).server_id();
+  const protocol::ServerId failing_id = test.map.shards(0).replicas(0).server_id();
   test.map.mutable_shards(0)->mutable_replicas(1)->set_synced(false);
   failure_reports.worker_counts_by_server[failing_id] = 100;
   EXPECT_TRUE(run_for(60s).empty());
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::coordinator

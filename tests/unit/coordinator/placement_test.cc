@@ -7,7 +7,7 @@
 
 #include "unit/coordinator/test_maps.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 int compute_spread(std::span<const int> counts) {
@@ -47,7 +47,7 @@ TEST(PlacementTest, FirstMapIsBalancedAndSeparatesMachines) {
 
 TEST(PlacementTest, FirstMapSpreadsEachServersPartners) {
   const TestMap test(24, 1, 384);
-  std::vector<std::set<ServerId>> partners(24);
+  std::vector<std::set<protocol::ServerId>> partners(24);
   for (const auto& shard : test.map.shards()) {
     partners[shard.replicas(0).server_id()].insert(shard.replicas(1).server_id());
     partners[shard.replicas(1).server_id()].insert(shard.replicas(0).server_id());
@@ -121,7 +121,7 @@ TEST(PlacementTest, RandomLossesAndRestartsKeepReplicasSeparateAndEndBalanced) {
     const int servers_per_machine = 1 + generator() % 2;
     TestMap test(machine_count * servers_per_machine, servers_per_machine, 1 + generator() % 60);
     for (int step = 0; step < 6; ++step) {
-      const ServerId server_id = generator() % test.availability.size();
+      const protocol::ServerId server_id = generator() % test.availability.size();
       test.availability[server_id] = Availability::kLost;
       test.apply(plan_replacements(test.map, test.availability));
       ASSERT_EQ(test.count_replicas()[server_id], 0);
@@ -135,4 +135,4 @@ TEST(PlacementTest, RandomLossesAndRestartsKeepReplicasSeparateAndEndBalanced) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -7,7 +7,7 @@
 #include "coordinator/cluster/placement.h"
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // A shard map and its servers' availability, changed through log records.
 struct TestMap {
@@ -19,11 +19,11 @@ struct TestMap {
     apply(plan_first_map(map, shard_count, availability));
   }
 
-  void start_server(ServerId server_id, const std::string& machine) {
+  void start_server(protocol::ServerId server_id, const std::string& machine) {
     pb::ServerStarted record;
     record.set_server_id(server_id);
     record.set_machine(machine);
-    apply_server_started(record, ++log_index, map);
+    protocol::apply_server_started(record, ++log_index, map);
     availability.resize(map.servers_size());
     availability[server_id] = Availability::kStable;
   }
@@ -31,7 +31,7 @@ struct TestMap {
   // Returns the number of changed shards.
   int apply(const pb::ShardMapChanged& change) {
     if (!change.placements().empty()) {
-      apply_shard_map_changed(change, ++log_index, shard_count, map);
+      protocol::apply_shard_map_changed(change, ++log_index, shard_count, map);
     }
     return change.placements_size();
   }
@@ -44,7 +44,7 @@ struct TestMap {
   }
 
   // Counts each server's replicas among the first replica_count of each shard.
-  std::vector<int> count_replicas(int replica_count = kReplicaCount) const {
+  std::vector<int> count_replicas(int replica_count = protocol::kReplicaCount) const {
     std::vector<int> counts(map.servers_size());
     for (const auto& shard : map.shards()) {
       for (int index = 0; index < replica_count; ++index) {
@@ -57,7 +57,7 @@ struct TestMap {
   uint32_t shard_count;
   pb::ShardMap map;
   std::vector<Availability> availability;
-  LogIndex log_index = 0;
+  protocol::LogIndex log_index = 0;
 };
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

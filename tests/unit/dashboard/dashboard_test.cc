@@ -7,7 +7,7 @@
 #include "dashboard/metrics.h"
 #include "dashboard/status_poller.h"
 
-namespace spotps {
+namespace spotps::dashboard {
 namespace {
 
 using testing::HasSubstr;
@@ -84,4 +84,4 @@ TEST(StatusHistoryTest, CoversALongJobInBoundedMemory) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::dashboard

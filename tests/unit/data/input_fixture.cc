@@ -9,7 +9,7 @@
 
 #include "data/parallel_scan.h"
 
-namespace spotps {
+namespace spotps::data {
 
 void Contents::add_batch(const ExampleBatch& batch) {
   bad_row_count += batch.bad_row_count;
@@ -121,4 +121,4 @@ std::string InputTest::get_text_error(const std::string& text) const {
   return get_location_error(write_file("input", text));
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -9,7 +9,7 @@
 #include "data/example_reader.h"
 #include "data/manifest.h"
 
-namespace spotps {
+namespace spotps::data {
 
 struct Row {
   float label = 0;
@@ -68,4 +68,4 @@ class InputTest : public testing::Test {
   std::string directory_;
 };
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -11,7 +11,7 @@
 #include "data/text/criteo_fast_path.h"
 #include "data/text/text_decoder.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 // Checks batch, and appends its labels, row lengths, keys and values to words.
@@ -115,4 +115,4 @@ void check_block_properties(std::string_view payload) {
     flatten_batch(decoder.get_rows(0, decoder.get_header().row_count), words);
 }
 
-}  // namespace spotps
+}  // namespace spotps::data

@@ -8,7 +8,7 @@
 #include "unit/data/input_fixture.h"
 #include "unit/data/parser_properties.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using Random = std::mt19937_64;
@@ -112,4 +112,4 @@ TEST_F(InputTest, MutatedFilesReadAlikeInAnyRanges) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::data

@@ -6,7 +6,7 @@
 #include "data/conversion.h"
 #include "unit/data/input_fixture.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using testing::ElementsAre;
@@ -160,7 +160,7 @@ TEST_F(RangeTest, AFileThatChangesIsAnError) {
 }
 
 TEST_F(RangeTest, EveryFlippedOrMissingByteOfABinaryFileIsAnError) {
-  const std::string bytes = *get_posix_file_system().read_file(
+  const std::string bytes = *base::get_posix_file_system().read_file(
       convert_to_binary(write_file("text", make_libsvm_rows(0, 20))));
   options_.schema.set_format(pb::FORMAT_BINARY);
   for (size_t index = 0; index < bytes.size(); ++index) {
@@ -192,16 +192,17 @@ TEST_F(RangeTest, ABinaryFileKeepsItsSchemaAndItsRawLabels) {
 
 TEST(OrderedTasksTest, ReturnsTheFirstErrorInTaskOrder) {
   uint64_t completed_count = 0;
-  const Status status = run_ordered_tasks(10000, 8, [&](uint64_t index, int) -> Result<Completion> {
-    if (index >= 5000) return make_error(ErrorCode::kIoError, "task {}", index);
-    return Completion([&completed_count, index] {
-      EXPECT_EQ(completed_count++, index);
-      return Status();
-    });
-  });
+  const Status status =
+      base::run_ordered_tasks(10000, 8, [&](uint64_t index, int) -> Result<base::Completion> {
+        if (index >= 5000) return make_error(ErrorCode::kIoError, "task {}", index);
+        return base::Completion([&completed_count, index] {
+          EXPECT_EQ(completed_count++, index);
+          return Status();
+        });
+      });
   EXPECT_EQ(status.message(), "task 5000");
   EXPECT_EQ(completed_count, 5000);
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::data

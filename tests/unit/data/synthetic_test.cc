@@ -5,7 +5,7 @@
 #include "data/synthetic/text_export.h"
 #include "unit/data/input_fixture.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using testing::HasSubstr;
@@ -44,7 +44,7 @@ std::set<uint64_t> collect_keys(std::span<const Row> rows, size_t field_index) {
 TEST_F(SyntheticTest, RowsAreStable) {
   uint64_t digest = 0;
   for (const Row& row : generate_rows("rows=10000,seed=1,click_rate=0.03,scale=45")) {
-    digest = hash_bytes(std::as_bytes(std::span(row.keys)), digest + (row.label == 1));
+    digest = base::hash_bytes(std::as_bytes(std::span(row.keys)), digest + (row.label == 1));
   }
   EXPECT_EQ(digest, 10799379895169810454U);
 }
@@ -122,4 +122,4 @@ TEST_F(SyntheticTest, NamesAnInvalidParameter) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::data

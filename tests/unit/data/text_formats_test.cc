@@ -2,7 +2,7 @@
 #include "data/text/columns.h"
 #include "unit/data/input_fixture.h"
 
-namespace spotps {
+namespace spotps::data {
 namespace {
 
 using testing::AllOf;
@@ -15,7 +15,7 @@ using LibsvmTest = InputTest;
 using CsvTest = InputTest;
 
 uint64_t get_csv_key(std::string_view column, std::string_view cell) {
-  return make_text_key(hash_bytes(column), cell);
+  return make_text_key(base::hash_bytes(column), cell);
 }
 
 std::string make_criteo_header() {
@@ -182,8 +182,8 @@ TEST_F(CsvTest, AppliesColumnOptions) {
   options_.schema.add_real_columns("price");
   EXPECT_THAT(read_text("id,count,y,price\n1,260,1,2.5\n2,NA,0,\n"),
               ElementsAre(Row{1,
-                              {make_bucket_key(hash_bytes("count"), 260),
-                               make_hashed_key(hash_bytes("price"))},
+                              {make_bucket_key(base::hash_bytes("count"), 260),
+                               make_hashed_key(base::hash_bytes("price"))},
                               {1, 2.5}},
                           Row{0, {}}));
   EXPECT_THAT(get_text_error("id,count,y,price\n1,2,1,inf\n"),
@@ -259,4 +259,4 @@ TEST_F(InputTest, NamesTheCauseOfAnUnreadableFile) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::data

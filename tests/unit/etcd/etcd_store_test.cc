@@ -13,7 +13,7 @@
 #include "etcd/raft_wal.h"
 #include "net/event_loop.h"
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 using namespace std::chrono_literals;
@@ -102,7 +102,7 @@ class EtcdTest : public testing::Test {
   std::string endpoint_;
   MemberOptions member_;
   std::unique_ptr<MemberProcess> process_;
-  EventLoop loop_;
+  net::EventLoop loop_;
   std::unique_ptr<KeyValueStore> store_;
 };
 
@@ -194,4 +194,4 @@ TEST_F(EtcdTest, FlippedBitIsDataLoss) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace spotps {
+namespace spotps::etcd {
 namespace {
 
 pb::MemberReport make_empty_report() {
@@ -53,4 +53,4 @@ TEST(SelectSeedTest, NeverBootstrapsWithoutEveryCoordinator) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::etcd

@@ -9,7 +9,7 @@
 #include "models/training/principal_component.h"
 #include "models/training/residual_centering.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 constexpr size_t kKeyCount = 7;  // With the intercept.
@@ -275,4 +275,4 @@ TEST(ResidualCenteringTest, ShrinksTheFittedComponentAndKeepsTheRest) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::models

@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 TEST(KeyIndexerTest, NumbersKeysConsecutivelyThroughGrowthAndReuse) {
@@ -38,7 +38,7 @@ TEST(KeyIndexerTest, NumbersKeysConsecutivelyThroughGrowthAndReuse) {
 TEST(KeyIndexerTest, DistinguishesKeysWithEqualTags) {
   std::vector<uint64_t> keys;
   for (uint64_t value = 0; value < 900; ++value) {
-    const uint64_t bits = mix64(value) << 52;
+    const uint64_t bits = base::mix64(value) << 52;
     keys.push_back(bits ^ (bits >> 29) ^ (bits >> 58));
   }
   KeyIndexer indexer;
@@ -53,4 +53,4 @@ TEST(KeyIndexerTest, DistinguishesKeysWithEqualTags) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::models

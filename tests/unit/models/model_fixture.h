@@ -11,15 +11,15 @@
 #include "table/part_format.h"
 #include "unit/server/test_helpers.h"
 
-namespace spotps {
+namespace spotps::models {
 
 // Returns a record whose row is zero except for its leading values.
 template <typename Value>
 std::vector<std::byte> make_record(const pb::TableSpec& spec, uint64_t key,
                                    const std::vector<Value>& values) {
-  std::vector<std::byte> record(get_record_bytes(make_row_layout(spec)));
-  std::memcpy(record.data(), &key, kKeyBytes);
-  std::memcpy(record.data() + kKeyBytes, values.data(), values.size() * sizeof(Value));
+  std::vector<std::byte> record(table::get_record_bytes(protocol::make_row_layout(spec)));
+  std::memcpy(record.data(), &key, table::kKeyBytes);
+  std::memcpy(record.data() + table::kKeyBytes, values.data(), values.size() * sizeof(Value));
   return record;
 }
 
@@ -30,18 +30,18 @@ class ModelTest : public DirectoryTest {
   void write_model(const std::string& table_text, uint32_t shard_count,
                    const std::map<uint64_t, std::vector<Value>>& rows) {
     ShardWriter::TableSpecs specs;
-    *specs.Add() = *parse_table_spec(table_text);
+    *specs.Add() = *protocol::parse_table_spec(table_text);
     std::vector<std::vector<std::byte>> shard_records(shard_count);
     for (const auto& [key, values] : rows) {
       std::ranges::copy(make_record(specs[0], key, values),
-                        std::back_inserter(shard_records[get_shard(key, shard_count)]));
+                        std::back_inserter(shard_records[protocol::get_shard(key, shard_count)]));
     }
     pb::ModelMetadata metadata;
     metadata.set_shard_count(shard_count);
     pb::ModelTable& table = *metadata.add_tables();
     *table.mutable_spec() = specs[0];
     table.set_row_count(rows.size());
-    for (ShardId shard = 0; shard < shard_count; ++shard) {
+    for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
       ShardWriter writer(directory_, specs, shard);
       ASSERT_TRUE(writer.append_records(0, shard_records[shard]).ok());
       const pb::ModelPart part = writer.finish()->front();
@@ -51,4 +51,4 @@ class ModelTest : public DirectoryTest {
   }
 };
 
-}  // namespace spotps
+}  // namespace spotps::models

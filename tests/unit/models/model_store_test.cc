@@ -12,7 +12,7 @@
 #include "protocol/table_spec.h"
 #include "unit/models/model_fixture.h"
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 using testing::HasSubstr;
@@ -94,7 +94,7 @@ TEST_F(ModelTest, BlocksCoverEveryRowOnce) {
       const size_t first_index = keys.size();
       for (const auto records : block.ranges) {
         for (size_t offset = 0; offset < records.size(); offset += kRecordBytes) {
-          keys.push_back(load_unaligned<uint64_t>(&records[offset]));
+          keys.push_back(table::load_unaligned<uint64_t>(&records[offset]));
         }
       }
       EXPECT_EQ(keys.size() - first_index, block.row_count);
@@ -111,9 +111,9 @@ TEST_F(ModelTest, RefusesDamagedParts) {
     std::function<void()> damage;
     const char* expected_text;
   } test_cases[] = {
-      {[&] { flip_bit(path, kPartHeaderBytes + 9); }, "is corrupt"},
+      {[&] { flip_bit(path, table::kPartHeaderBytes + 9); }, "is corrupt"},
       {[&] { flip_bit(path, 30); }, "the header of"},
-      {[&] { std::filesystem::resize_file(path, kPartHeaderBytes); },
+      {[&] { std::filesystem::resize_file(path, table::kPartHeaderBytes); },
        "has 256 bytes; expected 268"},
       {[&] { std::filesystem::remove(path); }, "cannot open"},
   };
@@ -128,7 +128,7 @@ TEST_F(ModelTest, RefusesDamagedParts) {
 TEST_F(ModelTest, RefusesInvalidMetadata) {
   write_model<float>("w:float32:1:add", 1, {{1, {2}}});
   const std::string path = directory_ + "/model.json";
-  const std::string text = *get_posix_file_system().read_file(path);
+  const std::string text = *base::get_posix_file_system().read_file(path);
   const struct {
     const char* original;
     const char* replacement;
@@ -152,7 +152,7 @@ TEST_F(ModelTest, RefusesInvalidMetadata) {
 
 TEST_F(ModelTest, WriterRefusesValuesAndStateThatAreNotFinite) {
   ShardWriter::TableSpecs specs;
-  *specs.Add() = *parse_table_spec("w:float32:1:adagrad");
+  *specs.Add() = *protocol::parse_table_spec("w:float32:1:adagrad");
   for (const std::vector<float>& row : {std::vector{NAN, 0.0F}, {-INFINITY, 0}, {1, INFINITY}}) {
     {
       ShardWriter writer(directory_, specs, 0);
@@ -182,4 +182,4 @@ TEST(ModelInputTest, RefusesInputWhoseKeysDiffer) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::models

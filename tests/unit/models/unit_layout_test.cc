@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace spotps {
+namespace spotps::models {
 namespace {
 
 TEST(UnitLayoutTest, UnitsCoverEachPositionOncePerEpoch) {
@@ -55,4 +55,4 @@ TEST(UnitLayoutTest, ShuffledUnitsSampleTheEndOfTheInputEvenly) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::models

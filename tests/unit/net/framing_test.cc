@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 using DecodedFrames = std::vector<std::pair<std::string, std::string>>;
@@ -70,4 +70,4 @@ TEST(FrameDecoderTest, KeepsTheFramesBeforeACorruptedByte) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::net

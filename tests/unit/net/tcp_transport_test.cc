@@ -9,7 +9,7 @@
 #include "net/certificates.h"
 #include "net/threaded_transport.h"
 
-namespace spotps {
+namespace spotps::net {
 namespace {
 
 struct RecordingHandler : TransportHandler {
@@ -63,13 +63,13 @@ void TcpTransportTest::expect_delivery_before_close(uint16_t port) {
   const std::string address = format_address({"localhost", port});
   const ConnectionId connection = client->connect(address, PeerRole::kServer);
   client->send(connection, "hello", {});
-  for (const TimePoint deadline = loop.now() + std::chrono::seconds(30);
+  for (const base::TimePoint deadline = loop.now() + std::chrono::seconds(30);
        server_handler.frames.empty() && loop.now() < deadline;) {
     loop.run_once(std::chrono::milliseconds(10));
   }
   ASSERT_THAT(std::exchange(server_handler.frames, {}), testing::ElementsAre("hello"));
   const std::string part(100'000, 'x');
-  client->send(connection, "first", std::vector<Buffer>(200, Buffer::copy_from(part)));
+  client->send(connection, "first", std::vector<base::Buffer>(200, base::Buffer::copy_from(part)));
   client->send(connection, "second", {});
   client->close(connection);
   loop.run();
@@ -123,4 +123,4 @@ TEST(ParseAddressTest, AcceptsOnlyHostAndPort) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::net

@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-namespace spotps {
+namespace spotps::object_store {
 namespace {
 
 TEST(S3RequestsTest, UsesPathStyleForABucketThatIsNotAHostLabel) {
@@ -23,4 +23,4 @@ TEST(S3RequestsTest, UsesPathStyleForABucketThatIsNotAHostLabel) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::object_store

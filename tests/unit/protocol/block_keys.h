@@ -6,7 +6,7 @@
 
 #include "protocol/slice.h"
 
-namespace spotps {
+namespace spotps::protocol {
 
 inline std::vector<uint64_t> list_keys(const Block& block) {
   std::vector<uint64_t> keys;
@@ -17,4 +17,4 @@ inline std::vector<uint64_t> list_keys(const Block& block) {
   return keys;
 }
 
-}  // namespace spotps
+}  // namespace spotps::protocol

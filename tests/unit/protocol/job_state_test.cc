@@ -8,7 +8,7 @@
 
 #include "protocol/shard_map.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 void append_record(JobState& state, const std::string& record_text) {
@@ -110,4 +110,4 @@ TEST(JobStateTest, KeepsARetiredReplicaUntilBothCurrentIncarnationsAreSynced) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 TEST(MessagingTest, AFailureReasonIsBoundedUtf8) {
@@ -14,4 +14,4 @@ TEST(MessagingTest, AFailureReasonIsBoundedUtf8) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -6,7 +6,7 @@
 
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 using testing::HasSubstr;
@@ -85,4 +85,4 @@ TEST(RowLayoutTest, WarmStartRequiresTheSameValuesAndState) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::protocol

@@ -6,12 +6,12 @@
 
 #include "unit/protocol/block_keys.h"
 
-namespace spotps {
+namespace spotps::protocol {
 namespace {
 
 using testing::HasSubstr;
 
-Buffer make_two_block_slice() {
+base::Buffer make_two_block_slice() {
   const std::vector<uint64_t> keys = {1, 70'000, 3};
   const BlockHeader headers[] = {{2, 3, 6, Operation::kUpdate, 3}, {0, 3, 0, Operation::kRead, 8}};
   SliceWriter writer(7, headers);
@@ -21,7 +21,7 @@ Buffer make_two_block_slice() {
   return std::move(writer).finish_with_checksum();
 }
 
-bool is_intact(const Buffer& payload) {
+bool is_intact(const base::Buffer& payload) {
   const Result<std::vector<Slice>> slices = decode_slices(payload);
   return slices.ok() && slices->size() == 1 && verify_checksum(slices->front()).ok();
 }
@@ -37,7 +37,7 @@ TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
       std::vector<uint16_t> values(key_count);
       for (uint16_t& value : values) value = generator();
 
-      const Buffer bytes =
+      const base::Buffer bytes =
           encode_slice(4095, 9, Operation::kAssign, keys, as_bytes(std::span(values)));
       ASSERT_TRUE(is_intact(bytes));
       const Slice slice = decode_slices(bytes)->front();
@@ -53,9 +53,9 @@ TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
 }
 
 TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {
-  const Buffer empty_slice = SliceWriter(3, {}).finish_with_checksum();
+  const base::Buffer empty_slice = SliceWriter(3, {}).finish_with_checksum();
   const std::string payload = std::string(empty_slice.view()).append(make_two_block_slice().view());
-  const std::vector<Slice> slices = *decode_slices(Buffer::copy_from(payload));
+  const std::vector<Slice> slices = *decode_slices(base::Buffer::copy_from(payload));
   ASSERT_EQ(slices.size(), 2);
   EXPECT_EQ(slices[0].shard, 3);
   EXPECT_TRUE(slices[0].blocks.empty());
@@ -64,9 +64,9 @@ TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {
 }
 
 TEST(SliceTest, DetectsEveryFlippedBitAndTruncation) {
-  const Buffer bytes = make_two_block_slice();
+  const base::Buffer bytes = make_two_block_slice();
   for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
-    const Buffer corrupt_bytes = Buffer::copy_from(bytes.span());
+    const base::Buffer corrupt_bytes = base::Buffer::copy_from(bytes.span());
     corrupt_bytes.data()[bit / 8] ^= std::byte{1} << (bit % 8);
     EXPECT_FALSE(is_intact(corrupt_bytes)) << "bit " << bit;
   }
@@ -76,11 +76,11 @@ TEST(SliceTest, DetectsEveryFlippedBitAndTruncation) {
 }
 
 TEST(SliceTest, FuzzedBlocksStayWithinTheirSlice) {
-  const Buffer original = make_two_block_slice();
+  const base::Buffer original = make_two_block_slice();
   std::mt19937_64 generator(2);
   size_t accepted_count = 0;
   for (int iteration = 0; iteration < 200'000; ++iteration) {
-    const Buffer bytes = Buffer::copy_from(original.span());
+    const base::Buffer bytes = base::Buffer::copy_from(original.span());
     for (uint64_t count = generator() % 4; count < 4; ++count) {
       const uint32_t word = static_cast<uint32_t>(generator()) >> (generator() % 32);
       const size_t size = size_t{1} << (generator() % 3);
@@ -103,4 +103,4 @@ TEST(SliceTest, FuzzedBlocksStayWithinTheirSlice) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::protocol

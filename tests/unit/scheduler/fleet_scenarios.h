@@ -2,12 +2,13 @@
 
 #include "fleet_simulation.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 // Revokes a random worker every interval and starts its replacement after boot_time. A share of
 // silent_fraction goes silent; the others are warned.
-inline void schedule_revocations(FleetSimulation& fleet, Duration interval, double silent_fraction,
-                                 Duration boot_time, double silent_credit = 0.5) {
+inline void schedule_revocations(FleetSimulation& fleet, base::Duration interval,
+                                 double silent_fraction, base::Duration boot_time,
+                                 double silent_credit = 0.5) {
   fleet.schedule(interval, [=, &fleet] {
     FleetSimulation::Worker& worker = fleet.choose_live_worker();
     const bool is_silent = silent_credit + silent_fraction >= 1;
@@ -24,7 +25,7 @@ inline void schedule_revocations(FleetSimulation& fleet, Duration interval, doub
 
 // Every interval, gives each of the first worker_count workers the speed with that probability.
 inline void schedule_slow_sets(FleetSimulation& fleet, size_t worker_count, double probability,
-                               double speed, Duration interval) {
+                               double speed, base::Duration interval) {
   for (size_t index = 0; index < worker_count; ++index) {
     const bool is_slow = std::bernoulli_distribution(probability)(fleet.get_generator());
     fleet.get_worker(index).speed = is_slow ? speed : 1;
@@ -34,4 +35,4 @@ inline void schedule_slow_sets(FleetSimulation& fleet, size_t worker_count, doub
   });
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -4,18 +4,18 @@
 
 #include "client/runtime/compute_emulator.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kUnitTime = 250ms;
-constexpr Duration kNetworkDelay = 250us;
-constexpr Duration kPullTime = 2ms;
-constexpr Duration kStageTime = 10ms;
-constexpr Duration kAppendTime = 5ms;
-constexpr Duration kRetryInterval = 50ms;
-constexpr Duration kHeartbeatInterval = 500ms;
+constexpr base::Duration kUnitTime = 250ms;
+constexpr base::Duration kNetworkDelay = 250us;
+constexpr base::Duration kPullTime = 2ms;
+constexpr base::Duration kStageTime = 10ms;
+constexpr base::Duration kAppendTime = 5ms;
+constexpr base::Duration kRetryInterval = 50ms;
+constexpr base::Duration kHeartbeatInterval = 500ms;
 
 pb::JobSpec make_spec(const FleetOptions& options) {
   pb::JobSpec spec;
@@ -27,7 +27,8 @@ pb::JobSpec make_spec(const FleetOptions& options) {
   return spec;
 }
 
-FleetSimulation::Worker::Attempt* find_attempt(FleetSimulation::Worker& worker, AttemptId id) {
+FleetSimulation::Worker::Attempt* find_attempt(FleetSimulation::Worker& worker,
+                                               protocol::AttemptId id) {
   const auto attempt =
       std::ranges::find(worker.attempts, id, &FleetSimulation::Worker::Attempt::id);
   return attempt == worker.attempts.end() ? nullptr : &*attempt;
@@ -35,8 +36,8 @@ FleetSimulation::Worker::Attempt* find_attempt(FleetSimulation::Worker& worker, 
 
 }  // namespace
 
-JobState make_running_job(const pb::JobSpec& spec) {
-  JobState state;
+protocol::JobState make_running_job(const pb::JobSpec& spec) {
+  protocol::JobState state;
   pb::LogRecord record;
   record.mutable_term_started()->set_term(1);
   state.apply_record(record);
@@ -45,9 +46,9 @@ JobState make_running_job(const pb::JobSpec& spec) {
   return state;
 }
 
-std::function<Duration(UnitId)> make_log_normal_times(double sigma) {
-  return [sigma](UnitId unit) {
-    return scale_duration(kUnitTime, compute_unit_time_factor(unit, sigma));
+std::function<base::Duration(protocol::UnitId)> make_log_normal_times(double sigma) {
+  return [sigma](protocol::UnitId unit) {
+    return base::scale_duration(kUnitTime, client::compute_unit_time_factor(unit, sigma));
   };
 }
 
@@ -63,7 +64,7 @@ FleetSimulation::FleetSimulation(FleetOptions options)
 FleetSimulation::Worker& FleetSimulation::add_worker() {
   Worker& worker = workers_.emplace_back();
   worker.id = workers_.size();
-  schedule(Duration(generator_() % kUnitTime.count()), [this, &worker] {
+  schedule(base::Duration(generator_() % kUnitTime.count()), [this, &worker] {
     send_to_coordinator([this, &worker] {
       pb::WorkerHello hello;
       hello.set_name(fmt::format("worker-{}", worker.id - 1));
@@ -97,12 +98,12 @@ void FleetSimulation::warn_worker(Worker& worker) {
   receive_update(worker, {});
 }
 
-void FleetSimulation::schedule(Duration delay, std::function<void()> action) {
+void FleetSimulation::schedule(base::Duration delay, std::function<void()> action) {
   events_.emplace(now_ + delay, std::move(action));
 }
 
-void FleetSimulation::run_for(Duration duration) {
-  const TimePoint end_time = now_ + duration;
+void FleetSimulation::run_for(base::Duration duration) {
+  const base::TimePoint end_time = now_ + duration;
   while (events_.begin()->first <= end_time && !is_complete() && !failure_reason_) {
     const auto event = events_.extract(events_.begin());
     now_ = event.key();
@@ -143,10 +144,10 @@ void FleetSimulation::run_on_coordinator(const std::function<void()>& handler) {
 }
 
 void FleetSimulation::tick() {
-  const Duration interval = options_.scheduler.tick_interval;
+  const base::Duration interval = options_.scheduler.tick_interval;
   for (const Worker& worker : workers_) {
     if (!worker.is_alive || worker.is_silent || !worker.reaches_servers) continue;
-    capacity_seconds_ += worker.speed * to_seconds(interval);
+    capacity_seconds_ += worker.speed * base::to_seconds(interval);
   }
   if (now_ >= coordinator_resumes_at_) run_on_coordinator([this] { scheduler_.tick(now_); });
   schedule(now_ < coordinator_resumes_at_ ? std::min(interval, coordinator_resumes_at_ - now_)
@@ -166,7 +167,7 @@ void FleetSimulation::apply_effects() {
       receive_update(worker, update);
     });
   }
-  for (const AttemptId attempt_id : effects.aborted_attempt_ids) {
+  for (const protocol::AttemptId attempt_id : effects.aborted_attempt_ids) {
     SPOTPS_CHECK(undecided_attempts_.erase(attempt_id) == 1);
   }
   for (const WorkerId worker_id : effects.timed_out_worker_ids) {
@@ -177,7 +178,8 @@ void FleetSimulation::apply_effects() {
       std::max(measurements_.max_leased_count, undecided_attempts_.size());
 }
 
-void FleetSimulation::handle_commit(Worker& worker, AttemptId attempt_id, Duration compute_time) {
+void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_id,
+                                    base::Duration compute_time) {
   const std::optional<Lease> lease = scheduler_.find_lease(attempt_id);
   if (!lease) return drop_attempt(worker, attempt_id);
   scheduler_.accept_commit(attempt_id, now_);
@@ -192,8 +194,8 @@ void FleetSimulation::handle_commit(Worker& worker, AttemptId attempt_id, Durati
       state_.apply_record(record);
       scheduler_.handle_durable_state(state_, now_);
       ++worker.committed_unit_count;
-      acknowledged_seconds_ += to_seconds(get_unit_time(unit));
-      useful_seconds_ += to_seconds(compute_time);
+      acknowledged_seconds_ += base::to_seconds(get_unit_time(unit));
+      useful_seconds_ += base::to_seconds(compute_time);
       std::erase_if(worker.attempts, [&](const auto& attempt) { return attempt.id == attempt_id; });
       if (worker.is_draining && worker.attempts.empty()) kill_worker(worker);
     });
@@ -212,7 +214,7 @@ void FleetSimulation::send_report(Worker& worker) {
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
   for (const Worker::Attempt& attempt : worker.attempts) {
-    const Duration phase_time = now_ - attempt.phase_started_at;
+    const base::Duration phase_time = now_ - attempt.phase_started_at;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
     auto& reported_attempt = *report.add_attempts();
     reported_attempt.set_attempt_id(attempt.id);
@@ -267,7 +269,7 @@ void FleetSimulation::start_next_attempt(Worker& worker) {
 }
 
 // Ends the attempt's current phase, or tries again later if a fault prevents that.
-void FleetSimulation::advance_attempt(Worker& worker, AttemptId attempt_id) {
+void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attempt_id) {
   Worker::Attempt* attempt = find_attempt(worker, attempt_id);
   if (attempt == nullptr) return;
   const bool is_computing = attempt->phase == pb::ATTEMPT_COMPUTING;
@@ -279,7 +281,7 @@ void FleetSimulation::advance_attempt(Worker& worker, AttemptId attempt_id) {
   if (attempt->phase == pb::ATTEMPT_PULLING) {
     const double slowdown = worker.speed > 0 ? 1 / worker.speed : 1;
     return enter_phase(worker, *attempt, pb::ATTEMPT_COMPUTING,
-                       scale_duration(get_unit_time(attempt->unit), slowdown));
+                       base::scale_duration(get_unit_time(attempt->unit), slowdown));
   }
   if (!is_computing) {
     return send_to_coordinator([=, this, &worker, compute_time = attempt->compute_time] {
@@ -303,31 +305,31 @@ void FleetSimulation::advance_attempt(Worker& worker, AttemptId attempt_id) {
 }
 
 void FleetSimulation::enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
-                                  Duration duration) {
+                                  base::Duration duration) {
   attempt.phase = phase;
   attempt.phase_started_at = now_;
   schedule(duration, [this, &worker, id = attempt.id] { advance_attempt(worker, id); });
   send_report(worker);
 }
 
-void FleetSimulation::drop_attempt(Worker& worker, AttemptId attempt_id) {
+void FleetSimulation::drop_attempt(Worker& worker, protocol::AttemptId attempt_id) {
   const Worker::Attempt* attempt = find_attempt(worker, attempt_id);
   if (attempt == nullptr) return;
   const bool is_computing = attempt->phase == pb::ATTEMPT_COMPUTING;
   if (!worker.is_silent && worker.speed > 0) {
     repeated_seconds_ +=
-        to_seconds(is_computing ? now_ - attempt->phase_started_at : attempt->compute_time);
+        base::to_seconds(is_computing ? now_ - attempt->phase_started_at : attempt->compute_time);
   }
   std::erase_if(worker.attempts, [&](const auto& other) { return other.id == attempt_id; });
 }
 
-Duration FleetSimulation::get_unit_time(UnitId unit) const {
+base::Duration FleetSimulation::get_unit_time(protocol::UnitId unit) const {
   return options_.get_unit_time ? options_.get_unit_time(unit) : kUnitTime;
 }
 
-Duration FleetSimulation::draw_server_delay() {
-  if (options_.server_delay == Duration{0}) return Duration{0};
-  return scale_duration(options_.server_delay, std::exponential_distribution()(generator_));
+base::Duration FleetSimulation::draw_server_delay() {
+  if (options_.server_delay == base::Duration{0}) return base::Duration{0};
+  return base::scale_duration(options_.server_delay, std::exponential_distribution()(generator_));
 }
 
 bool FleetSimulation::is_message_lost() {
@@ -335,4 +337,4 @@ bool FleetSimulation::is_message_lost() {
          std::bernoulli_distribution(options_.loss_probability)(generator_);
 }
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

@@ -6,21 +6,21 @@
 
 #include "coordinator/scheduler/scheduler.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 
 struct FleetOptions {
   uint32_t worker_count = 32;
   uint32_t partition_count = 64;
-  Clock clock_count = 1'000'000;
+  protocol::Clock clock_count = 1'000'000;
   uint32_t staleness_bound = 3;
   pb::SchedulingSpec scheduling;
   SchedulerOptions scheduler;
   // A unit's compute time at speed 1, the same on every worker. Unset means 250 ms.
-  std::function<Duration(UnitId)> get_unit_time;
+  std::function<base::Duration(protocol::UnitId)> get_unit_time;
   // Otherwise units sleep, or wait for another process.
   bool uses_cpu = true;
   // The mean of an exponential delay that each pull and each stage takes in addition.
-  Duration server_delay{0};
+  base::Duration server_delay{0};
   // Of grants and reports.
   double loss_probability = 0;
   uint64_t seed = 1;
@@ -36,19 +36,19 @@ class FleetSimulation {
     double speed = 1;  // 0 hangs the compute thread.
     bool is_silent = false;
     bool reaches_servers = true;
-    std::function<bool(UnitId)> fails_unit;
+    std::function<bool(protocol::UnitId)> fails_unit;
 
     bool is_alive = true;
     bool is_draining = false;
-    std::optional<TimePoint> blocked_at;
+    std::optional<base::TimePoint> blocked_at;
     uint64_t committed_unit_count = 0;
 
     struct Attempt {
-      AttemptId id = 0;
-      UnitId unit;
+      protocol::AttemptId id = 0;
+      protocol::UnitId unit;
       pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
-      TimePoint phase_started_at;
-      Duration compute_time{0};
+      base::TimePoint phase_started_at;
+      base::Duration compute_time{0};
       bool is_revoked = false;
     };
     WorkerId id = kNoWorker;
@@ -74,12 +74,12 @@ class FleetSimulation {
   // Hangs the compute thread without using CPU time.
   void block_worker(Worker& worker) const;
   void warn_worker(Worker& worker);
-  void pause_servers(Duration duration) { servers_resume_at_ = now_ + duration; }
-  void pause_coordinator(Duration duration) { coordinator_resumes_at_ = now_ + duration; }
+  void pause_servers(base::Duration duration) { servers_resume_at_ = now_ + duration; }
+  void pause_coordinator(base::Duration duration) { coordinator_resumes_at_ = now_ + duration; }
 
-  void schedule(Duration delay, std::function<void()> action);
+  void schedule(base::Duration delay, std::function<void()> action);
   // Stops early when the job is complete or has failed.
-  void run_for(Duration duration);
+  void run_for(base::Duration duration);
   // Returns the measurements since the last call.
   Measurements take_measurements();
 
@@ -95,33 +95,33 @@ class FleetSimulation {
   void run_on_coordinator(const std::function<void()>& handler);
   void tick();
   void apply_effects();
-  void handle_commit(Worker& worker, AttemptId attempt_id, Duration compute_time);
+  void handle_commit(Worker& worker, protocol::AttemptId attempt_id, base::Duration compute_time);
 
   // The workers.
   void send_heartbeat(Worker& worker);
   void send_report(Worker& worker);
   void receive_update(Worker& worker, const pb::WorkerUpdate& update);
   void start_next_attempt(Worker& worker);
-  void advance_attempt(Worker& worker, AttemptId attempt_id);
+  void advance_attempt(Worker& worker, protocol::AttemptId attempt_id);
   void enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
-                   Duration duration);
-  void drop_attempt(Worker& worker, AttemptId attempt_id);
+                   base::Duration duration);
+  void drop_attempt(Worker& worker, protocol::AttemptId attempt_id);
 
-  Duration get_unit_time(UnitId unit) const;
-  Duration draw_server_delay();
+  base::Duration get_unit_time(protocol::UnitId unit) const;
+  base::Duration draw_server_delay();
   bool is_message_lost();
 
   FleetOptions options_;
   std::mt19937_64 generator_;
-  TimePoint now_;
-  std::multimap<TimePoint, std::function<void()>> events_;
-  TimePoint servers_resume_at_;
-  TimePoint coordinator_resumes_at_;
+  base::TimePoint now_;
+  std::multimap<base::TimePoint, std::function<void()>> events_;
+  base::TimePoint servers_resume_at_;
+  base::TimePoint coordinator_resumes_at_;
 
-  JobState state_;
+  protocol::JobState state_;
   Scheduler scheduler_;
   std::deque<Worker> workers_;  // Worker ID i is at index i - 1.
-  std::set<AttemptId> undecided_attempts_;
+  std::set<protocol::AttemptId> undecided_attempts_;
   std::optional<std::string> failure_reason_;
 
   Measurements measurements_;
@@ -132,9 +132,9 @@ class FleetSimulation {
 };
 
 // Returns the state of a job that has just been created in term 1.
-JobState make_running_job(const pb::JobSpec& spec);
+protocol::JobState make_running_job(const pb::JobSpec& spec);
 
 // Returns a get_unit_time with a log-normal distribution whose mean is 250 ms.
-std::function<Duration(UnitId)> make_log_normal_times(double sigma);
+std::function<base::Duration(protocol::UnitId)> make_log_normal_times(double sigma);
 
-}  // namespace spotps
+}  // namespace spotps::coordinator

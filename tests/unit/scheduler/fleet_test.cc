@@ -2,13 +2,13 @@
 
 #include "fleet_scenarios.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
-FleetSimulation::Measurements measure_after_warm_up(FleetSimulation& fleet, Duration duration,
+FleetSimulation::Measurements measure_after_warm_up(FleetSimulation& fleet, base::Duration duration,
                                                     const std::function<void()>& inject_faults) {
   fleet.run_for(5s);
   fleet.take_measurements();
@@ -56,7 +56,7 @@ TEST(FleetTest, ReassignmentOutrunsFixedPartitionsAndBarrier) {
 }
 
 TEST(FleetTest, ReplacementInheritsFixedPartitionsWheneverItJoins) {
-  for (const Duration boot_time : {1s, 10s}) {
+  for (const base::Duration boot_time : {1s, 10s}) {
     FleetOptions options = make_options_with_policy(pb::POLICY_FIXED_PARTITIONS);
     options.clock_count = 60;
     FleetSimulation fleet(options);
@@ -113,7 +113,7 @@ TEST(FleetTest, KillIsReassignedInTimeWhicheverOtherWorkerHasJustGoneSilent) {
   for (size_t silent_index = 1; silent_index < worker_count; ++silent_index) {
     FleetSimulation fleet({});
     fleet.run_for(2s);
-    const UnitId unit = fleet.get_worker(0).attempts.back().unit;
+    const protocol::UnitId unit = fleet.get_worker(0).attempts.back().unit;
     const auto is_unit_running = [&] {
       for (size_t index = 0; index < worker_count; ++index) {
         for (const auto& attempt : fleet.get_worker(index).attempts) {
@@ -124,9 +124,9 @@ TEST(FleetTest, KillIsReassignedInTimeWhicheverOtherWorkerHasJustGoneSilent) {
     };
     fleet.get_worker(silent_index).is_silent = true;
     fleet.kill_worker(fleet.get_worker(0));
-    Duration latency{0};
+    base::Duration latency{0};
     for (; latency < 2s && !is_unit_running(); latency += 10ms) fleet.run_for(10ms);
-    EXPECT_LT(to_seconds(latency), 0.5) << "silent_index " << silent_index;
+    EXPECT_LT(base::to_seconds(latency), 0.5) << "silent_index " << silent_index;
   }
 }
 
@@ -193,7 +193,7 @@ TEST(FleetTest, ServerOutageMakesNoWorkerAStraggler) {
 TEST(FleetTest, OverloadedServersCauseFewBackupsAndShortQueues) {
   FleetSimulation fleet({.worker_count = 200,
                          .partition_count = 400,
-                         .get_unit_time = [](UnitId) { return 20ms; },
+                         .get_unit_time = [](protocol::UnitId) { return 20ms; },
                          .server_delay = 1s});
   const auto result = measure_after_warm_up(fleet, 300s, [] {});
   EXPECT_LT(result.counters.reassignment_count(), 0.01 * fleet.get_status().committed_unit_count());
@@ -211,9 +211,10 @@ TEST(FleetTest, FleetWideSlowdownCausesFewBackups) {
 }
 
 TEST(FleetTest, UnitThatIsSlowEverywhereFinishesWithFewAttempts) {
-  FleetSimulation fleet({.clock_count = 20, .get_unit_time = [](UnitId unit) -> Duration {
-                           return unit == UnitId{10, 3} ? 100s : 250ms;
-                         }});
+  FleetSimulation fleet(
+      {.clock_count = 20, .get_unit_time = [](protocol::UnitId unit) -> base::Duration {
+         return unit == protocol::UnitId{10, 3} ? 100s : 250ms;
+       }});
   fleet.run_for(115s);
   EXPECT_TRUE(fleet.is_complete());
   EXPECT_LE(fleet.take_measurements().counters.backup_attempt_count(), 5);
@@ -221,7 +222,8 @@ TEST(FleetTest, UnitThatIsSlowEverywhereFinishesWithFewAttempts) {
 
 TEST(FleetTest, LongUnitsGetNoBackupsOnceTheirDurationIsKnown) {
   for (const bool uses_cpu : {true, false}) {
-    FleetSimulation fleet({.get_unit_time = [](UnitId) { return 30s; }, .uses_cpu = uses_cpu});
+    FleetSimulation fleet(
+        {.get_unit_time = [](protocol::UnitId) { return 30s; }, .uses_cpu = uses_cpu});
     fleet.run_for(100s);
     EXPECT_LT(fleet.take_measurements().repeated_fraction, 0.01);
     fleet.run_for(600s);
@@ -230,8 +232,9 @@ TEST(FleetTest, LongUnitsGetNoBackupsOnceTheirDurationIsKnown) {
 }
 
 TEST(FleetTest, BlockedThreadGetsABackupSoonAlthoughUnitsAreLong) {
-  FleetSimulation fleet(
-      {.partition_count = 16, .staleness_bound = 0, .get_unit_time = [](UnitId) { return 30s; }});
+  FleetSimulation fleet({.partition_count = 16,
+                         .staleness_bound = 0,
+                         .get_unit_time = [](protocol::UnitId) { return 30s; }});
   fleet.run_for(100s);
   fleet.take_measurements();
   for (size_t index = 0; index < FleetOptions().worker_count; ++index) {
@@ -247,7 +250,9 @@ TEST(FleetTest, UnitThatFailsEverywhereFailsTheJob) {
   for (const uint32_t worker_count : {1, 2, 32}) {
     FleetSimulation fleet({.worker_count = worker_count, .partition_count = 8});
     for (size_t index = 0; index < worker_count; ++index) {
-      fleet.get_worker(index).fails_unit = [](UnitId unit) { return unit == UnitId{2, 5}; };
+      fleet.get_worker(index).fails_unit = [](protocol::UnitId unit) {
+        return unit == protocol::UnitId{2, 5};
+      };
     }
     fleet.run_for(30s);
     EXPECT_THAT(fleet.get_failure_reason().value_or(""),
@@ -259,7 +264,7 @@ TEST(FleetTest, UnitThatFailsEverywhereFailsTheJob) {
 TEST(FleetTest, BrokenWorkersDoNotFailTheJob) {
   FleetSimulation fleet({.worker_count = 8, .partition_count = 16, .clock_count = 20});
   for (size_t index = 1; index < 8; ++index) {
-    fleet.get_worker(index).fails_unit = [](UnitId) { return true; };
+    fleet.get_worker(index).fails_unit = [](protocol::UnitId) { return true; };
   }
   fleet.run_for(200s);
   EXPECT_EQ(fleet.get_failure_reason(), std::nullopt);
@@ -312,4 +317,4 @@ TEST(FleetTest, FinishesUnderRandomFaultsAndMessageLoss) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::coordinator

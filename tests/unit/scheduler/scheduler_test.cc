@@ -2,7 +2,7 @@
 
 #include "fleet_simulation.h"
 
-namespace spotps {
+namespace spotps::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
@@ -35,9 +35,9 @@ class SchedulerTest : public ::testing::Test {
     scheduler_->add_worker(worker_id, hello, now_);
   }
 
-  std::vector<UnitId> take_grants(WorkerId worker_id) {
+  std::vector<protocol::UnitId> take_grants(WorkerId worker_id) {
     SchedulerEffects effects = scheduler_->take_effects(now_);
-    std::vector<UnitId> units;
+    std::vector<protocol::UnitId> units;
     for (const auto& grant : effects.updates[worker_id].grants()) {
       units.push_back({grant.clock(), grant.partition()});
       attempt_ids_[units.back()] = grant.attempt_id();
@@ -45,7 +45,7 @@ class SchedulerTest : public ::testing::Test {
     return units;
   }
 
-  void log_commit(UnitId unit, AttemptId attempt_id) {
+  void log_commit(protocol::UnitId unit, protocol::AttemptId attempt_id) {
     pb::LogRecord record;
     record.mutable_unit_committed()->set_attempt_id(attempt_id);
     record.mutable_unit_committed()->set_partition(unit.partition);
@@ -53,12 +53,13 @@ class SchedulerTest : public ::testing::Test {
     state_.apply_record(record);
   }
 
-  void accept_commit(UnitId unit) {
+  void accept_commit(protocol::UnitId unit) {
     scheduler_->accept_commit(attempt_ids_.at(unit), now_);
     log_commit(unit, attempt_ids_.at(unit));
   }
 
-  void report_push(WorkerId worker_id, UnitId unit, Duration compute_time, Duration blocked_time) {
+  void report_push(WorkerId worker_id, protocol::UnitId unit, base::Duration compute_time,
+                   base::Duration blocked_time) {
     pb::WorkerReport report;
     pb::WorkerReport::Attempt& attempt = *report.add_attempts();
     attempt.set_attempt_id(attempt_ids_.at(unit));
@@ -69,9 +70,9 @@ class SchedulerTest : public ::testing::Test {
   }
 
   // Keeps worker 1's push of unit blocked for up to 3 s, and returns worker 2's first grants.
-  std::vector<UnitId> wait_for_backup(UnitId unit) {
-    std::vector<UnitId> backup_units;
-    for (const TimePoint start_time = now_; backup_units.empty() && now_ - start_time < 3s;) {
+  std::vector<protocol::UnitId> wait_for_backup(protocol::UnitId unit) {
+    std::vector<protocol::UnitId> backup_units;
+    for (const base::TimePoint start_time = now_; backup_units.empty() && now_ - start_time < 3s;) {
       now_ += SchedulerOptions().tick_interval;
       report_push(1, unit, {}, now_ - start_time);
       scheduler_->handle_report(2, {}, now_);
@@ -81,44 +82,44 @@ class SchedulerTest : public ::testing::Test {
     return backup_units;
   }
 
-  TimePoint now_;
-  JobState state_;
+  base::TimePoint now_;
+  protocol::JobState state_;
   std::unique_ptr<Scheduler> scheduler_;
-  std::map<UnitId, AttemptId> attempt_ids_;
+  std::map<protocol::UnitId, protocol::AttemptId> attempt_ids_;
 };
 
 TEST_F(SchedulerTest, OnlyDurableCommitsOpenAClock) {
   start_job(make_spec(1, 1));
   add_worker(1, 8);
-  EXPECT_THAT(take_grants(1), ElementsAre(UnitId{0, 0}, UnitId{1, 0}));
+  EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 0}, protocol::UnitId{1, 0}));
   accept_commit({0, 0});
   EXPECT_THAT(take_grants(1), IsEmpty());
   scheduler_->handle_durable_state(state_, now_);
-  EXPECT_THAT(take_grants(1), ElementsAre(UnitId{2, 0}));
+  EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{2, 0}));
 }
 
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
-  ASSERT_THAT(take_grants(1), ElementsAre(UnitId{0, 0}));
+  ASSERT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 0}));
   report_push(1, {0, 0}, {}, {});
   add_worker(2, 1);
-  EXPECT_THAT(wait_for_backup({0, 0}), ElementsAre(UnitId{0, 0}));
+  EXPECT_THAT(wait_for_backup({0, 0}), ElementsAre(protocol::UnitId{0, 0}));
 }
 
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughTheOnlyIdleWorkerIsSlow) {
   start_job(make_spec(16, 0));
   add_worker(2, 3);
-  const std::vector<UnitId> slow_units = take_grants(2);
+  const std::vector<protocol::UnitId> slow_units = take_grants(2);
   add_worker(1, 1);
   for (int count = 0; count < 12; ++count) {
-    const UnitId unit = take_grants(1).at(0);
+    const protocol::UnitId unit = take_grants(1).at(0);
     report_push(1, unit, 200ms, {});
     accept_commit(unit);
   }
-  const UnitId blocked_unit = take_grants(1).at(0);
+  const protocol::UnitId blocked_unit = take_grants(1).at(0);
   report_push(1, blocked_unit, 200ms, {});
-  for (const UnitId unit : slow_units) {
+  for (const protocol::UnitId unit : slow_units) {
     report_push(2, unit, 1s, {});
     accept_commit(unit);
   }
@@ -127,16 +128,17 @@ TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughTheOnlyIdleWorkerIsSlow) {
 
 TEST_F(SchedulerTest, NewTermGrantsExactlyTheUncommittedUnits) {
   state_ = make_running_job(make_spec(2, 2));
-  log_commit({0, 0}, make_attempt_id(1, 1));
-  log_commit({2, 0}, make_attempt_id(1, 2));
-  log_commit({1, 1}, make_attempt_id(1, 3));
+  log_commit({0, 0}, protocol::make_attempt_id(1, 1));
+  log_commit({2, 0}, protocol::make_attempt_id(1, 2));
+  log_commit({1, 1}, protocol::make_attempt_id(1, 3));
   pb::LogRecord record;
   record.mutable_term_started()->set_term(2);
   state_.apply_record(record);
   start_term();
   add_worker(1, 8);
-  EXPECT_THAT(take_grants(1), ElementsAre(UnitId{0, 1}, UnitId{1, 0}, UnitId{2, 1}));
-  EXPECT_EQ(attempt_ids_.at({0, 1}), make_attempt_id(2, 1));
+  EXPECT_THAT(take_grants(1),
+              ElementsAre(protocol::UnitId{0, 1}, protocol::UnitId{1, 0}, protocol::UnitId{2, 1}));
+  EXPECT_EQ(attempt_ids_.at({0, 1}), protocol::make_attempt_id(2, 1));
 }
 
 TEST_F(SchedulerTest, ClosedConnectionAbortsAllButAcceptedAttempts) {
@@ -149,7 +151,7 @@ TEST_F(SchedulerTest, ClosedConnectionAbortsAllButAcceptedAttempts) {
               ElementsAre(attempt_ids_.at({0, 1})));
   EXPECT_FALSE(scheduler_->find_lease(attempt_ids_.at({0, 1})));
   add_worker(2, 2);
-  EXPECT_THAT(take_grants(2), ElementsAre(UnitId{0, 1}));
+  EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{0, 1}));
 }
 
 TEST_F(SchedulerTest, LoadersTakeTheLoadUnitsAndNoOthers) {
@@ -159,9 +161,10 @@ TEST_F(SchedulerTest, LoadersTakeTheLoadUnitsAndNoOthers) {
   add_worker(1, 1);
   EXPECT_THAT(take_grants(1), IsEmpty());
   add_worker(2, 8, true);
-  EXPECT_THAT(take_grants(2), ElementsAre(UnitId{kLoadClock, 0}, UnitId{kLoadClock, 1}));
-  accept_commit({kLoadClock, 0});
-  accept_commit({kLoadClock, 1});
+  EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{protocol::kLoadClock, 0},
+                                          protocol::UnitId{protocol::kLoadClock, 1}));
+  accept_commit({protocol::kLoadClock, 0});
+  accept_commit({protocol::kLoadClock, 1});
   scheduler_->handle_durable_state(state_, now_);
   const SchedulerEffects effects = scheduler_->take_effects(now_);
   EXPECT_THAT(effects.updates, ElementsAre(testing::Key(1)));
@@ -181,7 +184,7 @@ TEST_F(SchedulerTest, PauseStopsGrantsButNotAborts) {
   scheduler_->fill_status(false, status);
   EXPECT_EQ(status.wait_reason(), "server-1 is overloaded");
   scheduler_->set_pause_reason("");
-  EXPECT_THAT(take_grants(2), ElementsAre(UnitId{0, 0}));
+  EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{0, 0}));
 }
 
 TEST_F(SchedulerTest, PauseSparesTheBackupOfAStuckAttempt) {
@@ -196,14 +199,14 @@ TEST_F(SchedulerTest, PauseSparesTheBackupOfAStuckAttempt) {
   stuck_report.mutable_attempts(0)->set_compute_us(5'000'000);
   scheduler_->handle_report(1, stuck_report, now_);
   scheduler_->tick(now_);
-  EXPECT_THAT(take_grants(2), ElementsAre(UnitId{0, 0}));
+  EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{0, 0}));
 }
 
 TEST_F(SchedulerTest, RegrantsAnAttemptThatIsNeverReported) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
   ASSERT_EQ(take_grants(1).size(), 1);
-  const AttemptId lost_attempt_id = attempt_ids_.at({0, 0});
+  const protocol::AttemptId lost_attempt_id = attempt_ids_.at({0, 0});
   for (int step = 0; step < 16; ++step) {
     now_ += 100ms;
     scheduler_->handle_report(1, {}, now_);
@@ -211,7 +214,7 @@ TEST_F(SchedulerTest, RegrantsAnAttemptThatIsNeverReported) {
   }
   scheduler_->tick(now_);
   EXPECT_FALSE(scheduler_->find_lease(lost_attempt_id));
-  EXPECT_THAT(take_grants(1), ElementsAre(UnitId{0, 0}));
+  EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 0}));
 }
 
 TEST_F(SchedulerTest, PermanentFailureStopsTheJobAtOnce) {
@@ -237,7 +240,7 @@ TEST(PartitionTableTest, PrefersOwnThenUnownedThenTheLargestOwner) {
   table.set_owner(2, 3);
   table.set_owner(3, 3);
   for (const uint32_t expected_partition : {0, 4, 2}) {
-    ASSERT_EQ(table.find_lowest_unit(1), (UnitId{0, expected_partition}));
+    ASSERT_EQ(table.find_lowest_unit(1), (protocol::UnitId{0, expected_partition}));
     table.mark_granted({0, expected_partition});
   }
   EXPECT_EQ(table.count_ungranted_units(0), 2);
@@ -245,4 +248,4 @@ TEST(PartitionTableTest, PrefersOwnThenUnownedThenTheLargestOwner) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::coordinator

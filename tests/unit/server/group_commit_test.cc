@@ -3,7 +3,7 @@
 #include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 using namespace std::chrono_literals;
@@ -12,8 +12,8 @@ using testing::HasSubstr;
 class GroupCommitTest : public ServerFixture {
  protected:
   // Stages the values 1, 2, 4 and so on while the disk is paused, and then resumes the disk.
-  std::vector<AttemptId> stage_backlog(int stage_count) {
-    std::vector<AttemptId> attempt_ids;
+  std::vector<protocol::AttemptId> stage_backlog(int stage_count) {
+    std::vector<protocol::AttemptId> attempt_ids;
     std::vector<uint64_t> request_ids;
     replies_.clear();
     is_disk_paused_ = true;
@@ -31,7 +31,7 @@ class GroupCommitTest : public ServerFixture {
   }
 
   size_t count_segments() const {
-    return std::ranges::count_if(*get_posix_file_system().list_directory(get_job_directory()),
+    return std::ranges::count_if(*base::get_posix_file_system().list_directory(get_job_directory()),
                                  [](const std::string& name) { return name.ends_with(".wal"); });
   }
 };
@@ -45,9 +45,9 @@ TEST_F(GroupCommitTest, SmallBacklogSharesOneSegment) {
 TEST_F(GroupCommitTest, RestartReplaysEveryOpenSegment) {
   options_.wal_backlog_bytes = 1;
   start_server();
-  const std::vector<AttemptId> attempt_ids = stage_backlog(6);
+  const std::vector<protocol::AttemptId> attempt_ids = stage_backlog(6);
   EXPECT_EQ(count_segments(), options_.wal_stream_count);
-  for (const AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
+  for (const protocol::AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
   start_server();
   EXPECT_EQ(pull_latest_value(), 63);
 }
@@ -66,12 +66,12 @@ TEST_F(GroupCommitTest, MarkerExposesCorruptionInAnIdleStream) {
 
 TEST_F(GroupCommitTest, InvalidStageIsRefusedAndLeftOutOfItsGroup) {
   start_server();
-  const AttemptId attempt_id = make_attempt();
+  const protocol::AttemptId attempt_id = make_attempt();
   pb::Message message;
   message.mutable_stage_request()->set_attempt_id(attempt_id);
   message.mutable_stage_request()->set_map_version(state_.get_shard_map().version());
-  const Buffer corrupt_slice =
-      encode_slice(0, 0, Operation::kUpdate, std::array{kKey}, std::array<std::byte, 8>{});
+  const base::Buffer corrupt_slice = protocol::encode_slice(
+      0, 0, protocol::Operation::kUpdate, std::array{kKey}, std::array<std::byte, 8>{});
   corrupt_slice.span().back() = std::byte{1};
 
   is_disk_paused_ = true;
@@ -80,7 +80,7 @@ TEST_F(GroupCommitTest, InvalidStageIsRefusedAndLeftOutOfItsGroup) {
   const uint64_t repeated_request = deliver_message(kWorkerConnection, message, corrupt_slice);
   EXPECT_THAT(replies_.at(send_stage(attempt_id, 1)).message.refusal().reason(),
               HasSubstr("expected identical bytes"));
-  const AttemptId valid_attempt_id = make_attempt();
+  const protocol::AttemptId valid_attempt_id = make_attempt();
   send_stage(valid_attempt_id, 2);
   is_disk_paused_ = false;
   run_for({});
@@ -96,4 +96,4 @@ TEST_F(GroupCommitTest, InvalidStageIsRefusedAndLeftOutOfItsGroup) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::server

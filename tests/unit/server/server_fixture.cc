@@ -4,7 +4,7 @@
 
 #include "protocol/slice.h"
 
-namespace spotps {
+namespace spotps::server {
 
 ServerFixture::ServerFixture()
     : options_{.name = "tested",
@@ -18,9 +18,9 @@ ServerFixture::ServerFixture()
 void ServerFixture::start_server(uint32_t staleness_bound) {
   tasks_.clear();
   disk_tasks_.clear();
-  node_ = std::make_unique<ServerNode>(options_, static_cast<Executor&>(*this),
-                                       static_cast<Transport&>(*this), get_posix_file_system(),
-                                       [this](const Status& status) { exit_status_ = status; });
+  node_ = std::make_unique<ServerNode>(
+      options_, static_cast<base::Executor&>(*this), static_cast<net::Transport&>(*this),
+      base::get_posix_file_system(), [this](const Status& status) { exit_status_ = status; });
   node_->start();
   if (batches_.empty()) {
     create_job(staleness_bound);
@@ -44,7 +44,7 @@ void ServerFixture::create_job(uint32_t staleness_bound) {
   append_to_log(record);
   log_server_start(0, options_.name, last_hello_.process_nonce());
   log_server_start(1, "partner", 1);
-  for (ShardId shard = 0; shard < spec_.shard_count(); ++shard) {
+  for (protocol::ShardId shard = 0; shard < spec_.shard_count(); ++shard) {
     auto& placement = *record.mutable_shard_map_changed()->add_placements();
     placement.set_shard(shard);
     placement.add_server_ids(0);
@@ -53,7 +53,7 @@ void ServerFixture::create_job(uint32_t staleness_bound) {
   append_to_log(record);
 }
 
-void ServerFixture::log_server_start(ServerId server_id, const std::string& name,
+void ServerFixture::log_server_start(protocol::ServerId server_id, const std::string& name,
                                      uint64_t process_nonce) {
   pb::LogRecord record;
   pb::ServerStarted& started = *record.mutable_server_started();
@@ -81,13 +81,13 @@ void ServerFixture::append_record(const pb::LogRecord& record) {
   run_for({});
 }
 
-void ServerFixture::roll_back_log(LogIndex index) {
+void ServerFixture::roll_back_log(protocol::LogIndex index) {
   batches_.resize(index);
   state_ = {};
   for (const std::string& batch : batches_) ASSERT_TRUE(state_.apply_batch(batch).ok());
 }
 
-void ServerFixture::commit_attempt(AttemptId attempt_id) {
+void ServerFixture::commit_attempt(protocol::AttemptId attempt_id) {
   pb::LogRecord record;
   record.mutable_unit_committed()->set_attempt_id(attempt_id);
   record.mutable_unit_committed()->set_clock(state_.get_min_clock());
@@ -101,7 +101,7 @@ void ServerFixture::send_log_update(const pb::LogUpdate& update) {
   deliver_message(coordinator_connection_, message);
 }
 
-uint64_t ServerFixture::send_stage(AttemptId attempt_id, int64_t value,
+uint64_t ServerFixture::send_stage(protocol::AttemptId attempt_id, int64_t value,
                                    int64_t map_version_offset) {
   pb::Message message;
   message.mutable_stage_request()->set_attempt_id(attempt_id);
@@ -109,24 +109,25 @@ uint64_t ServerFixture::send_stage(AttemptId attempt_id, int64_t value,
                                                    map_version_offset);
   const uint64_t request_id =
       deliver_message(kWorkerConnection, message,
-                      encode_slice(0, 0, Operation::kUpdate, std::array{kKey},
-                                   std::as_bytes(std::span(&value, 1))));
+                      protocol::encode_slice(0, 0, protocol::Operation::kUpdate, std::array{kKey},
+                                             std::as_bytes(std::span(&value, 1))));
   run_for({});
   return request_id;
 }
 
-uint64_t ServerFixture::send_pull(Clock clock, LogIndex min_log_index) {
+uint64_t ServerFixture::send_pull(protocol::Clock clock, protocol::LogIndex min_log_index) {
   pb::Message message;
   message.mutable_pull_request()->set_clock(clock);
   message.mutable_pull_request()->set_min_log_index(min_log_index);
-  const uint64_t request_id = deliver_message(
-      kWorkerConnection, message, encode_slice(0, 0, Operation::kRead, std::array{kKey}));
+  const uint64_t request_id =
+      deliver_message(kWorkerConnection, message,
+                      protocol::encode_slice(0, 0, protocol::Operation::kRead, std::array{kKey}));
   run_for({});
   return request_id;
 }
 
 void ServerFixture::push_value(int64_t value) {
-  const AttemptId attempt_id = make_attempt();
+  const protocol::AttemptId attempt_id = make_attempt();
   ASSERT_EQ(find_stage_outcome(send_stage(attempt_id, value)), pb::StageReply::DURABLE);
   commit_attempt(attempt_id);
 }
@@ -148,20 +149,20 @@ std::optional<int64_t> ServerFixture::pull_latest_value() {
   return find_pulled_value(send_pull(0, state_.get_log_index()));
 }
 
-uint64_t ServerFixture::deliver_message(ConnectionId connection, pb::Message message,
-                                        Buffer payload) {
+uint64_t ServerFixture::deliver_message(net::ConnectionId connection, pb::Message message,
+                                        base::Buffer payload) {
   message.set_job_id(state_.get_spec().job_id());
   message.set_request_id(++request_count_);
-  deliver_frame(connection, PeerRole::kUnrestricted,
+  deliver_frame(connection, net::PeerRole::kUnrestricted,
                 {message.SerializeAsString(), std::move(payload)});
   return message.request_id();
 }
 
-void ServerFixture::run_for(Duration duration) {
-  const TimePoint end_time = now_ + duration;
+void ServerFixture::run_for(base::Duration duration) {
+  const base::TimePoint end_time = now_ + duration;
   while (true) {
     if (!is_disk_paused_) {
-      for (Task& task : std::exchange(disk_tasks_, {})) post(std::move(task));
+      for (base::Task& task : std::exchange(disk_tasks_, {})) post(std::move(task));
     }
     if (tasks_.empty() || tasks_.begin()->first > end_time) break;
     auto task = tasks_.extract(tasks_.begin());
@@ -171,33 +172,33 @@ void ServerFixture::run_for(Duration duration) {
   now_ = end_time;
 }
 
-void ServerFixture::post_after(Duration delay, Task task) {
+void ServerFixture::post_after(base::Duration delay, base::Task task) {
   tasks_.emplace(now_ + delay, std::move(task));
 }
 
-void ServerFixture::run_in_background(Task work, Task completion) {
+void ServerFixture::run_in_background(base::Task work, base::Task completion) {
   disk_tasks_.emplace_back([work = std::move(work), completion = std::move(completion)]() mutable {
     work();
     completion();
   });
 }
 
-ConnectionId ServerFixture::connect(const std::string& address, PeerRole expected_role) {
+net::ConnectionId ServerFixture::connect(const std::string& address, net::PeerRole expected_role) {
   dialed_addresses_.push_back(address);
   ++connection_count_;
-  if (expected_role == PeerRole::kCoordinator) coordinator_connection_ = connection_count_;
+  if (expected_role == net::PeerRole::kCoordinator) coordinator_connection_ = connection_count_;
   return connection_count_;
 }
 
-void ServerFixture::send(ConnectionId connection, std::string header,
-                         std::vector<Buffer> payload_parts) {
+void ServerFixture::send(net::ConnectionId connection, std::string header,
+                         std::vector<base::Buffer> payload_parts) {
   pb::Message message;
   ASSERT_TRUE(message.ParseFromString(header));
   if (message.has_server_hello()) last_hello_ = message.server_hello();
   if (message.has_server_report()) last_report_ = message.server_report();
   if (connection != kWorkerConnection) return;
   replies_[message.request_id()] = {message,
-                                    payload_parts.empty() ? Buffer() : payload_parts.front()};
+                                    payload_parts.empty() ? base::Buffer() : payload_parts.front()};
 }
 
-}  // namespace spotps
+}  // namespace spotps::server

@@ -2,7 +2,7 @@
 
 #include "unit/server/server_fixture.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 using namespace std::chrono_literals;
@@ -25,7 +25,7 @@ class ServerNodeTest : public ServerFixture {
   }
 
   size_t count_job_files() const {
-    return get_posix_file_system().list_directory(get_job_directory())->size();
+    return base::get_posix_file_system().list_directory(get_job_directory())->size();
   }
 
   void expect_exit_with_error(const std::string& text) {
@@ -38,8 +38,8 @@ class ServerNodeTest : public ServerFixture {
 
 TEST_F(ServerNodeTest, AppliesOnlyTheWinner) {
   start_server();
-  const AttemptId loser = make_attempt();
-  const AttemptId winner = make_attempt();
+  const protocol::AttemptId loser = make_attempt();
+  const protocol::AttemptId winner = make_attempt();
   send_stage(loser, 100);
   send_stage(winner, 7);
   send_stage(winner, 7);
@@ -71,7 +71,7 @@ TEST_F(ServerNodeTest, NewTermReleasesOrphansAndEndsOverload) {
 TEST_F(ServerNodeTest, RepeatedStageWaitsForTheSync) {
   start_server();
   is_disk_paused_ = true;
-  const AttemptId attempt_id = make_attempt();
+  const protocol::AttemptId attempt_id = make_attempt();
   const uint64_t first_request = send_stage(attempt_id, 1);
   const uint64_t second_request = send_stage(attempt_id, 1);
   run_for(3s);
@@ -138,7 +138,7 @@ TEST_F(ServerNodeTest, RestartReplaysTheWalAndReportsSynced) {
 TEST_F(ServerNodeTest, UndecidedSliceSurvivesCheckpointAndRestart) {
   use_tiny_thresholds();
   start_server();
-  const AttemptId undecided = make_attempt();
+  const protocol::AttemptId undecided = make_attempt();
   send_stage(undecided, 100);
   push_value(1);
   run_for(500ms);
@@ -175,12 +175,12 @@ TEST_F(ServerNodeTest, SegmentsRetainedByAStalledReplicaCauseOverload) {
 TEST_F(ServerNodeTest, SegmentsOfUndecidedSlicesCauseNoOverloadAndAreDeletedLater) {
   use_tiny_wal_limits();
   start_server();
-  std::vector<AttemptId> attempt_ids(50);
-  for (AttemptId& attempt_id : attempt_ids) send_stage(attempt_id = make_attempt(), 1);
+  std::vector<protocol::AttemptId> attempt_ids(50);
+  for (protocol::AttemptId& attempt_id : attempt_ids) send_stage(attempt_id = make_attempt(), 1);
   run_for(300ms);
   EXPECT_FALSE(last_report_.overloaded());
   EXPECT_EQ(count_job_files(), 50);
-  for (const AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
+  for (const protocol::AttemptId attempt_id : attempt_ids) commit_attempt(attempt_id);
   run_for(100ms);
   EXPECT_TRUE(last_report_.overloaded());
   run_for(300ms);
@@ -205,7 +205,7 @@ TEST_F(ServerNodeTest, CorruptCheckpointStopsTheNode) {
   push_value(1);
   run_for(200ms);
   const std::vector<std::string> names =
-      *get_posix_file_system().list_directory(get_job_directory());
+      *base::get_posix_file_system().list_directory(get_job_directory());
   const auto name = std::ranges::find_if(
       names, [](const std::string& candidate) { return candidate.starts_with("shard-0000-"); });
   ASSERT_NE(name, names.end());
@@ -234,7 +234,7 @@ TEST_F(ServerNodeTest, DivergingLogStopsTheNode) {
 
 TEST_F(ServerNodeTest, WalOfARolledBackLogFailsTheJob) {
   start_server();
-  const LogIndex backup_index = state_.get_log_index();
+  const protocol::LogIndex backup_index = state_.get_log_index();
   push_value(1);
   push_value(2);
   roll_back_log(backup_index);
@@ -246,7 +246,7 @@ TEST_F(ServerNodeTest, WalOfARolledBackLogFailsTheJob) {
 TEST_F(ServerNodeTest, CheckpointOfARolledBackLogFailsTheJob) {
   use_tiny_thresholds();
   start_server();
-  const LogIndex backup_index = state_.get_log_index();
+  const protocol::LogIndex backup_index = state_.get_log_index();
   push_value(1);
   run_for(500ms);
   roll_back_log(backup_index);
@@ -276,4 +276,4 @@ TEST_F(ServerNodeTest, TriesOtherCoordinatorsAndSkipsASilentOne) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::server

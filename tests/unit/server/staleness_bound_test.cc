@@ -1,6 +1,6 @@
 #include "unit/server/server_fixture.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 using namespace std::chrono_literals;
@@ -10,12 +10,12 @@ class StalenessBoundTest : public ServerFixture, public testing::WithParamInterf
 TEST_P(StalenessBoundTest, ReadWaitsForAnUnfinishedClockAndThenIncludesIt) {
   const uint32_t staleness_bound = GetParam();
   start_server(staleness_bound);
-  for (Clock unfinished_clock = 0; unfinished_clock < 3; ++unfinished_clock) {
+  for (protocol::Clock unfinished_clock = 0; unfinished_clock < 3; ++unfinished_clock) {
     SCOPED_TRACE(unfinished_clock);
     // Each finished clock has added 1.
     EXPECT_EQ(find_pulled_value(send_pull(unfinished_clock + staleness_bound)), unfinished_clock);
     const uint64_t waiting_pull = send_pull(unfinished_clock + staleness_bound + 1);
-    const AttemptId attempt_id = make_attempt();
+    const protocol::AttemptId attempt_id = make_attempt();
     send_stage(attempt_id, 1);
     run_for(500ms);
     EXPECT_FALSE(replies_.contains(waiting_pull));
@@ -27,4 +27,4 @@ TEST_P(StalenessBoundTest, ReadWaitsForAnUnfinishedClockAndThenIncludesIt) {
 INSTANTIATE_TEST_SUITE_P(Bounds, StalenessBoundTest, testing::Values(0, 1, 3));
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::server

@@ -6,7 +6,7 @@
 #include "server/storage/wal_directory.h"
 #include "unit/server/test_helpers.h"
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 using testing::ElementsAre;
@@ -15,26 +15,26 @@ using testing::HasSubstr;
 // Each record has one entry and takes two pages.
 class WalTest : public DirectoryTest {
  protected:
-  static constexpr uint64_t kRecordBytes = 2 * kPageBytes;
+  static constexpr uint64_t kRecordBytes = 2 * base::kPageBytes;
 
   WalTest() { EXPECT_TRUE(wal_.open_directory().ok()); }
 
-  static std::string make_payload(AttemptId attempt_id) {
+  static std::string make_payload(protocol::AttemptId attempt_id) {
     std::string payload(5000, static_cast<char>(attempt_id));
     return payload;
   }
 
-  void append_records(std::initializer_list<AttemptId> attempt_ids) {
-    for (const AttemptId attempt_id : attempt_ids) {
-      const WalEntry entry{attempt_id, Buffer::copy_from(make_payload(attempt_id))};
+  void append_records(std::initializer_list<protocol::AttemptId> attempt_ids) {
+    for (const protocol::AttemptId attempt_id : attempt_ids) {
+      const WalEntry entry{attempt_id, base::Buffer::copy_from(make_payload(attempt_id))};
       ASSERT_TRUE(wal_.append_entries(stream_, {&entry, 1}).ok());
     }
   }
 
-  std::vector<AttemptId> read_attempt_ids(SegmentNumber segment) const {
+  std::vector<protocol::AttemptId> read_attempt_ids(SegmentNumber segment) const {
     const Result<std::vector<WalEntry>> entries = wal_.read_segment(segment);
     EXPECT_EQ(entries.status().message(), "");
-    std::vector<AttemptId> attempt_ids;
+    std::vector<protocol::AttemptId> attempt_ids;
     for (const WalEntry& entry : entries.ok() ? *entries : std::vector<WalEntry>()) {
       EXPECT_EQ(entry.payload.view(), make_payload(entry.attempt_id));
       attempt_ids.push_back(entry.attempt_id);
@@ -42,14 +42,14 @@ class WalTest : public DirectoryTest {
     return attempt_ids;
   }
 
-  WalDirectory wal_{get_posix_file_system(), directory_, 1};
+  WalDirectory wal_{base::get_posix_file_system(), directory_, 1};
   WalStream stream_;
   const std::string first_path_ = directory_ + "/000000000001.wal";
 };
 
 TEST_F(WalTest, RestartNeverAppendsToAnOldSegment) {
   append_records({1, 2});
-  WalDirectory restarted(get_posix_file_system(), directory_, 1);
+  WalDirectory restarted(base::get_posix_file_system(), directory_, 1);
   EXPECT_THAT(*restarted.open_directory(), ElementsAre(1));
   WalStream stream;
   ASSERT_TRUE(restarted.append_entries(stream, {}).ok());
@@ -60,9 +60,9 @@ TEST_F(WalTest, RestartNeverAppendsToAnOldSegment) {
 TEST_F(WalTest, RestoresEntriesOfAnySizeAndAlignment) {
   std::vector<WalEntry> entries;
   for (const size_t size : {0, 1, 63, 64, 65, 127, 4001, 131'072, 131'073, 400'007}) {
-    const Buffer payload(size);
+    const base::Buffer payload(size);
     for (size_t index = 0; index < size; ++index) {
-      payload.data()[index] = static_cast<std::byte>(mix64(size + index));
+      payload.data()[index] = static_cast<std::byte>(base::mix64(size + index));
     }
     entries.push_back({size, payload});
   }
@@ -81,7 +81,8 @@ TEST_F(WalTest, TornTailLosesOnlyTheLastRecord) {
     EXPECT_THAT(read_attempt_ids(1), ElementsAre(1)) << "flipped byte " << offset;
     flip_bit(first_path_, offset);
   }
-  for (const uint64_t size : {2 * kRecordBytes - 1, kRecordBytes + kPageBytes, kRecordBytes + 9}) {
+  for (const uint64_t size :
+       {2 * kRecordBytes - 1, kRecordBytes + base::kPageBytes, kRecordBytes + 9}) {
     std::filesystem::resize_file(first_path_, size);
     EXPECT_THAT(read_attempt_ids(1), ElementsAre(1)) << "size " << size;
   }
@@ -105,30 +106,32 @@ TEST_F(WalTest, RecycledFileDoesNotYieldItsOldRecords) {
   ASSERT_TRUE(wal_.close_segment(stream_).ok());
   ASSERT_TRUE(wal_.recycle_segment(1).ok());
   append_records({4});
-  EXPECT_THAT(*get_posix_file_system().list_directory(directory_), ElementsAre("000000000002.wal"));
+  EXPECT_THAT(*base::get_posix_file_system().list_directory(directory_),
+              ElementsAre("000000000002.wal"));
   EXPECT_THAT(read_attempt_ids(2), ElementsAre(4));
 }
 
 class CheckpointTest : public DirectoryTest {
  protected:
-  std::shared_ptr<ShardRows> make_rows(uint64_t row_count) {
-    auto rows = std::make_shared<ShardRows>(schema_, pool_, ++salt_);
+  std::shared_ptr<table::ShardRows> make_rows(uint64_t row_count) {
+    auto rows = std::make_shared<table::ShardRows>(schema_, pool_, ++salt_);
     std::vector<uint64_t> packed_rows(3 * row_count);
     std::iota(packed_rows.begin(), packed_rows.end(), 0);
     EXPECT_TRUE(rows->insert_packed_rows(0, std::as_bytes(std::span(packed_rows))).ok());
     return rows;
   }
 
-  static uint64_t compute_digest(const std::shared_ptr<ShardRows>& rows) {
-    ShardSnapshot snapshot(rows, size_t{1} << 20);
+  static uint64_t compute_digest(const std::shared_ptr<table::ShardRows>& rows) {
+    table::ShardSnapshot snapshot(rows, size_t{1} << 20);
     return snapshot.compute_digest(snapshot.read_chunk());
   }
 
-  void write_checkpoint(uint64_t row_count, LogPosition position, bool is_finished = true) {
-    ShardSnapshot snapshot(make_rows(row_count), 6000);
+  void write_checkpoint(uint64_t row_count, protocol::LogPosition position,
+                        bool is_finished = true) {
+    table::ShardSnapshot snapshot(make_rows(row_count), 6000);
     RecordWriter writer;
     ASSERT_TRUE(checkpoints_.start_checkpoint(3, position, writer).ok());
-    for (ShardSnapshot::Chunk chunk; !chunk.is_last;) {
+    for (table::ShardSnapshot::Chunk chunk; !chunk.is_last;) {
       chunk = snapshot.read_chunk();
       if (chunk.is_last && !is_finished) return;
       ASSERT_TRUE(checkpoints_.write_chunk(3, chunk, writer).ok());
@@ -137,20 +140,20 @@ class CheckpointTest : public DirectoryTest {
 
   Status load_checkpoint() { return checkpoints_.load_checkpoint(3, *make_rows(0)).status(); }
 
-  Result<LogPosition> load_after_restart(uint64_t job_id, ShardId shard) {
-    CheckpointDirectory checkpoints(get_posix_file_system(), directory_, job_id);
+  Result<protocol::LogPosition> load_after_restart(uint64_t job_id, protocol::ShardId shard) {
+    CheckpointDirectory checkpoints(base::get_posix_file_system(), directory_, job_id);
     EXPECT_THAT(*checkpoints.open_directory(), ElementsAre(shard));
     return checkpoints.load_checkpoint(shard, *make_rows(0));
   }
 
   std::vector<std::string> list_files() const {
-    return *get_posix_file_system().list_directory(directory_);
+    return *base::get_posix_file_system().list_directory(directory_);
   }
 
-  const TableSchema schema_{make_integer_spec(2)};
-  const std::shared_ptr<MemoryPool> pool_ = std::make_shared<MemoryPool>(4096);
+  const table::TableSchema schema_{make_integer_spec(2)};
+  const std::shared_ptr<table::MemoryPool> pool_ = std::make_shared<table::MemoryPool>(4096);
   uint64_t salt_ = 0;
-  CheckpointDirectory checkpoints_{get_posix_file_system(), directory_, 1};
+  CheckpointDirectory checkpoints_{base::get_posix_file_system(), directory_, 1};
   const std::string path_ = directory_ + "/shard-0003-1.checkpoint";
 };
 
@@ -158,7 +161,7 @@ TEST_F(CheckpointTest, RestoresRowsAndPosition) {
   for (const uint64_t row_count : {0, 1, 1000}) {
     write_checkpoint(row_count, {17, 99});
     const auto rows = make_rows(0);
-    const Result<LogPosition> position = checkpoints_.load_checkpoint(3, *rows);
+    const Result<protocol::LogPosition> position = checkpoints_.load_checkpoint(3, *rows);
     ASSERT_EQ(position.status().message(), "");
     EXPECT_EQ(position->index, 17);
     EXPECT_EQ(position->hash, 99);
@@ -176,7 +179,7 @@ TEST_F(CheckpointTest, UnfinishedCheckpointLeavesThePreviousOne) {
 
 TEST_F(CheckpointTest, OverwritesAReplacedFileAndRefusesItsOldRecords) {
   write_checkpoint(1000, {17, 0});
-  const std::string old_bytes = *get_posix_file_system().read_file(path_);
+  const std::string old_bytes = *base::get_posix_file_system().read_file(path_);
   write_checkpoint(1000, {18, 0});
   write_checkpoint(10, {19, 0});
   EXPECT_THAT(list_files(), ElementsAre("2.tmp", "shard-0003-3.checkpoint"));
@@ -185,12 +188,12 @@ TEST_F(CheckpointTest, OverwritesAReplacedFileAndRefusesItsOldRecords) {
   const auto rows = make_rows(0);
   EXPECT_EQ(checkpoints_.load_checkpoint(3, *rows)->index, 19);
   EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(10)));
-  ASSERT_TRUE(get_posix_file_system().write_file_atomically(path, old_bytes).ok());
+  ASSERT_TRUE(base::get_posix_file_system().write_file_atomically(path, old_bytes).ok());
   EXPECT_EQ(load_checkpoint().code(), ErrorCode::kDataLoss);
 }
 
 TEST_F(CheckpointTest, RestartBetweenTheRenamesKeepsTheNewerFile) {
-  for (LogIndex index = 1; index <= 10; ++index) write_checkpoint(10, {index, 0});
+  for (protocol::LogIndex index = 1; index <= 10; ++index) write_checkpoint(10, {index, 0});
   std::filesystem::rename(directory_ + "/9.tmp", directory_ + "/shard-0003-9.checkpoint");
   EXPECT_EQ(load_after_restart(/*job_id=*/1, /*shard=*/3)->index, 10);
   EXPECT_THAT(list_files(), ElementsAre("shard-0003-10.checkpoint"));
@@ -204,8 +207,8 @@ TEST_F(CheckpointTest, FlippedBitOrTruncationIsCorruption) {
     EXPECT_THAT(load_checkpoint().message(), HasSubstr(path_ + " is corrupt")) << offset;
     flip_bit(path_, offset);
   }
-  for (uint64_t page_count = size / kPageBytes; page_count-- > 0;) {
-    std::filesystem::resize_file(path_, page_count * kPageBytes);
+  for (uint64_t page_count = size / base::kPageBytes; page_count-- > 0;) {
+    std::filesystem::resize_file(path_, page_count * base::kPageBytes);
     EXPECT_EQ(load_checkpoint().code(), ErrorCode::kDataLoss) << page_count << " pages";
   }
 }
@@ -218,4 +221,4 @@ TEST_F(CheckpointTest, RefusesTheFileOfAnotherJobOrShard) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::server

@@ -18,7 +18,7 @@ inline pb::JobSpec make_integer_spec(uint32_t dimension, uint32_t shard_count = 
   pb::JobSpec spec;
   spec.set_job_id(2748);
   spec.set_shard_count(shard_count);
-  *spec.add_tables() = *parse_table_spec(fmt::format("sums:int64:{}:add", dimension));
+  *spec.add_tables() = *protocol::parse_table_spec(fmt::format("sums:int64:{}:add", dimension));
   return spec;
 }
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace spotps {
+namespace spotps::server {
 namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
@@ -34,4 +34,4 @@ TEST(WalLimitsTest, LeaveSpaceForCheckpointsAndUndecidedSlices) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::server

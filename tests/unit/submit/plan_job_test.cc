@@ -9,7 +9,7 @@
 #include "models/training/unit_examples.h"
 #include "protocol/row_layout.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using testing::HasSubstr;
@@ -23,12 +23,12 @@ Plan make_plan(const std::string& parameters, JobOptions options = {}) {
   options.input.locations = {"synthetic:" + parameters};
   const Result<pb::JobSpec> spec = plan_job(options, "");
   EXPECT_TRUE(spec.ok()) << spec.status().message();
-  return {*spec, *parse_workload(spec->workload())};
+  return {*spec, *models::parse_workload(spec->workload())};
 }
 
-UnitExamples read_unit(const Plan& plan, int64_t clock) {
-  UnitExamples examples;
-  UnitReader reader(plan.workload, plan.spec.partition_count(), plan.spec.clock_count());
+models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
+  models::UnitExamples examples;
+  models::UnitReader reader(plan.workload, plan.spec.partition_count(), plan.spec.clock_count());
   EXPECT_TRUE(reader.read_unit(0, clock, examples).ok());
   return examples;
 }
@@ -38,7 +38,7 @@ TEST(PlanJobTest, LargeJobRampsUpToLargeUnitsInInputOrder) {
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
   EXPECT_EQ(plan.spec.partition_count(), 1600);
   EXPECT_EQ(plan.spec.shard_count(), 144);
-  EXPECT_EQ(make_row_layout(plan.spec.tables(0)).row_bytes, 8);
+  EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
   EXPECT_EQ(read_unit(plan, 0).get_row_count(), 256);
   EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), 16384, 200);
@@ -50,8 +50,9 @@ TEST(PlanJobTest, UnitsCoverEveryRowForAnyFleet) {
          {JobOptions{.worker_count = 800}, JobOptions{.partition_count = 100},
           JobOptions{.model = "integer", .epoch_count = 3}, JobOptions{.unit_size = 700}}) {
       const Plan plan = make_plan(fmt::format("rows={}", row_count), options);
-      UnitReader reader(plan.workload, plan.spec.partition_count(), plan.spec.clock_count());
-      UnitExamples examples;
+      models::UnitReader reader(plan.workload, plan.spec.partition_count(),
+                                plan.spec.clock_count());
+      models::UnitExamples examples;
       uint64_t read_row_count = 0;
       for (int64_t clock = 0; clock < plan.spec.clock_count(); ++clock) {
         for (uint32_t partition = 0; partition < plan.spec.partition_count(); ++partition) {
@@ -146,10 +147,10 @@ TEST(PlanJobTest, WarmStartAddsTheStalenessMultiplierToDampedTables) {
   Plan plan = make_plan("rows=1000");
   adapt_to_warm_start(29000, plan.spec);
   EXPECT_FLOAT_EQ(plan.spec.tables(0).max_staleness_multiplier(), 30);
-  EXPECT_EQ(make_row_layout(plan.spec.tables(0)).row_bytes, 8);
+  EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   Plan integer_plan = make_plan("rows=1000", {.model = "integer"});
   adapt_to_warm_start(29000, integer_plan.spec);
-  EXPECT_EQ(make_row_layout(integer_plan.spec.tables(0)).push_dimension, 2);
+  EXPECT_EQ(protocol::make_row_layout(integer_plan.spec.tables(0)).push_dimension, 2);
 }
 
 TEST(PlanJobTest, SettingsIgnoreTheFleetAndIncludeTheInput) {
@@ -164,7 +165,7 @@ TEST(PlanJobTest, SettingsIgnoreTheFleetAndIncludeTheInput) {
 }
 
 TEST(PlanJobTest, ErrorsNameTheOption) {
-  const InputOptions input = {{"synthetic:rows=100"}};
+  const data::InputOptions input = {{"synthetic:rows=100"}};
   const std::pair<JobOptions, const char*> test_cases[] = {
       {{.model = "svm"}, "--model is \"svm\""},
       {{.model = "fm"}, "--model fm requires --data"},
@@ -188,11 +189,12 @@ TEST(PlanJobTest, ErrorsNameTheOption) {
 TEST(CheckConvergenceTest, AcceptsTheBaseRateAndRefusesWorseModels) {
   const Plan plan = make_plan("rows=1e5,click_rate=0.03");
   const auto check_intercept = [&](float intercept) {
-    return check_convergence(plan.spec, [&](std::span<const uint64_t> keys, std::span<float> rows) {
-      for (size_t index = 0; index < keys.size(); ++index) {
-        rows[index] = keys[index] == kInterceptKey ? intercept : 0;
-      }
-    });
+    return models::check_convergence(
+        plan.spec, [&](std::span<const uint64_t> keys, std::span<float> rows) {
+          for (size_t index = 0; index < keys.size(); ++index) {
+            rows[index] = keys[index] == models::kInterceptKey ? intercept : 0;
+          }
+        });
   };
   EXPECT_TRUE(check_intercept(-3.5).ok());
   EXPECT_THAT(check_intercept(-2.5).message(), HasSubstr("training diverged"));
@@ -200,4 +202,4 @@ TEST(CheckConvergenceTest, AcceptsTheBaseRateAndRefusesWorseModels) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 constexpr uint32_t kRowCount = 8192;
@@ -191,4 +191,4 @@ TEST(ValueProfileTest, CouplingCountsFeaturesThatShareAMean) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::submit

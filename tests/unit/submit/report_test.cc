@@ -8,7 +8,7 @@
 #include "submit/run_job.h"
 #include "submit/validation.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 TEST(QualityMetricsTest, MatchesTheDefinitions) {
@@ -17,7 +17,7 @@ TEST(QualityMetricsTest, MatchesTheDefinitions) {
   metrics.add_example(0.5, 0);
   metrics.add_example(0.5, 1);
   metrics.add_example(0.875, 1);
-  const Json json = metrics.convert_to_json();
+  const protocol::Json json = metrics.convert_to_json();
   EXPECT_NEAR(json["validation_log_loss"], -std::log(0.75 * 0.5 * 0.5 * 0.875) / 4, 1e-12);
   EXPECT_NEAR(json["validation_base_log_loss"], std::log(2), 1e-12);
   EXPECT_EQ(json["validation_auc"], 3.5 / 4);
@@ -28,7 +28,7 @@ TEST(QualityMetricsTest, HandlesCertainPredictionsAndEqualLabels) {
   QualityMetrics metrics(pb::MODEL_LR);
   metrics.add_example(0, 0);
   metrics.add_example(1, 0);
-  const Json json = metrics.convert_to_json();
+  const protocol::Json json = metrics.convert_to_json();
   EXPECT_TRUE(std::isfinite(json["validation_log_loss"].get<double>()));
   EXPECT_TRUE(json["validation_auc"].is_null());
   EXPECT_TRUE(json["validation_calibration"].is_null());
@@ -38,7 +38,7 @@ TEST(QualityMetricsTest, ReportsRmseForRatings) {
   QualityMetrics metrics(pb::MODEL_MF);
   metrics.add_example(2, 1);
   metrics.add_example(4, 5);
-  const Json json = metrics.convert_to_json();
+  const protocol::Json json = metrics.convert_to_json();
   EXPECT_EQ(json["validation_rmse"], 1);
   EXPECT_EQ(json["validation_base_rmse"], 2);
 }
@@ -63,12 +63,12 @@ TEST(ProgressTest, CountsExamplesAndShowsTheWaitReason) {
 }
 
 TEST(FormatTest, RoundsAtTheBoundariesOfUnits) {
-  EXPECT_EQ(format_count(999), "999");
-  EXPECT_EQ(format_count(999.6), "1.00k");
-  EXPECT_EQ(format_count(999'999), "1.00M");
-  EXPECT_EQ(format_count(3e9), "3.00G");
-  EXPECT_EQ(format_seconds(59.96), "1m00s");
-  EXPECT_EQ(format_seconds(3725), "1h02m");
+  EXPECT_EQ(base::format_count(999), "999");
+  EXPECT_EQ(base::format_count(999.6), "1.00k");
+  EXPECT_EQ(base::format_count(999'999), "1.00M");
+  EXPECT_EQ(base::format_count(3e9), "3.00G");
+  EXPECT_EQ(base::format_seconds(59.96), "1m00s");
+  EXPECT_EQ(base::format_seconds(3725), "1h02m");
 }
 
 TEST(SettingsTest, NamesEveryDifference) {
@@ -84,4 +84,4 @@ TEST(SettingsTest, NamesEveryDifference) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -12,21 +12,23 @@
 #include "unit/models/model_fixture.h"
 #include "unit/submit/mock_node.h"
 
-namespace spotps {
+namespace spotps::submit {
 namespace {
 
 using namespace std::chrono_literals;
 using Action = MockNode::Action;
 
 constexpr uint32_t kChunkCount = 3;
-constexpr LogIndex kSealedIndex = 10;
+constexpr protocol::LogIndex kSealedIndex = 10;
 
 // Changes a correct reply to a request for chunk_index.
-using Fault = std::function<Action(uint32_t chunk_index, ServerReply& reply)>;
+using Fault = std::function<Action(uint32_t chunk_index, client::ServerReply& reply)>;
 
-Action cause_no_fault(uint32_t /*chunk_index*/, ServerReply& /*reply*/) { return Action::kReply; }
+Action cause_no_fault(uint32_t /*chunk_index*/, client::ServerReply& /*reply*/) {
+  return Action::kReply;
+}
 
-Action report_unavailable(uint32_t /*chunk_index*/, ServerReply& reply) {
+Action report_unavailable(uint32_t /*chunk_index*/, client::ServerReply& reply) {
   reply.message.mutable_snapshot_reply()->set_available(false);
   return Action::kReply;
 }
@@ -43,14 +45,15 @@ class ShardExportTest : public DirectoryTest {
   // Starts a holder of the only shard. Its chunk i has one row, with key i and the given value.
   void add_holder(float value, const Fault& fault, pb::ShardMap& map) {
     const auto& server =
-        servers_.emplace_back([=, this](const pb::Message& request, ServerReply& reply) {
+        servers_.emplace_back([=, this](const pb::Message& request, client::ServerReply& reply) {
           const uint32_t chunk_index = request.snapshot_request().chunk_index();
-          reply.payload = Buffer::copy_from(make_record<float>(table_, chunk_index, {value}));
+          reply.payload =
+              base::Buffer::copy_from(models::make_record<float>(table_, chunk_index, {value}));
           pb::SnapshotReply& chunk = *reply.message.mutable_snapshot_reply();
           chunk.set_available(true);
           chunk.set_applied_index(kSealedIndex);
           chunk.set_is_last_chunk(chunk_index + 1 == kChunkCount);
-          chunk.set_payload_checksum(hash_bytes(reply.payload.span()));
+          chunk.set_payload_checksum(base::hash_bytes(reply.payload.span()));
           chunk.add_row_counts(kChunkCount);
           return fault(chunk_index, reply);
         });
@@ -63,8 +66,8 @@ class ShardExportTest : public DirectoryTest {
   }
 
   // The coordinator answers with current_job.
-  Status run_export(const pb::JobReply& current_job, Duration outage_timeout = 60s) {
-    const MockNode coordinator([&](const pb::Message&, ServerReply& reply) {
+  Status run_export(const pb::JobReply& current_job, base::Duration outage_timeout = 60s) {
+    const MockNode coordinator([&](const pb::Message&, client::ServerReply& reply) {
       *reply.message.mutable_job_reply() = current_job;
       return Action::kReply;
     });
@@ -75,15 +78,16 @@ class ShardExportTest : public DirectoryTest {
   }
 
   void expect_exported_value(float value) {
-    std::string expected_bytes = make_part_header(table_, kChunkCount);
+    std::string expected_bytes = table::make_part_header(table_, kChunkCount);
     for (uint32_t key = 0; key < kChunkCount; ++key) {
-      expected_bytes += Buffer::copy_from(make_record<float>(table_, key, {value})).view();
+      expected_bytes +=
+          base::Buffer::copy_from(models::make_record<float>(table_, key, {value})).view();
     }
-    EXPECT_EQ(*get_posix_file_system().read_file(directory_ + "/table0-shard0000.npy"),
+    EXPECT_EQ(*base::get_posix_file_system().read_file(directory_ + "/table0-shard0000.npy"),
               expected_bytes);
   }
 
-  const pb::TableSpec table_ = *parse_table_spec("w:float32:1:add");
+  const pb::TableSpec table_ = *protocol::parse_table_spec("w:float32:1:add");
   pb::JobReply job_;
   std::list<MockNode> servers_;
 };
@@ -95,38 +99,40 @@ TEST_F(ShardExportTest, ReadsTheWholeShardAgainFromTheOtherReplica) {
   } test_cases[] = {
       {"not ready", report_unavailable},
       {"dies after two chunks",
-       [](uint32_t index, ServerReply&) { return index == 2 ? Action::kClose : Action::kReply; }},
+       [](uint32_t index, client::ServerReply&) {
+         return index == 2 ? Action::kClose : Action::kReply;
+       }},
       {"hangs after one chunk",
-       [](uint32_t index, ServerReply&) {
+       [](uint32_t index, client::ServerReply&) {
          return index == 1 ? Action::kStaySilent : Action::kReply;
        }},
       {"lags",
-       [](uint32_t, ServerReply& reply) {
+       [](uint32_t, client::ServerReply& reply) {
          reply.message.mutable_snapshot_reply()->set_applied_index(kSealedIndex - 1);
          return Action::kReply;
        }},
       {"has rows of another log",
-       [](uint32_t, ServerReply& reply) {
+       [](uint32_t, client::ServerReply& reply) {
          reply.message.mutable_snapshot_reply()->set_sealed_hash(1);
          return Action::kReply;
        }},
       {"corrupts a chunk",
-       [](uint32_t index, ServerReply& reply) {
+       [](uint32_t index, client::ServerReply& reply) {
          if (index == 1) reply.payload.data()[0] ^= std::byte{1};
          return Action::kReply;
        }},
       {"sends a malformed compressed chunk",
-       [](uint32_t index, ServerReply& reply) {
+       [](uint32_t index, client::ServerReply& reply) {
          reply.message.mutable_snapshot_reply()->set_is_compressed(index == 1);
          return Action::kReply;
        }},
       {"ends early",
-       [](uint32_t, ServerReply& reply) {
+       [](uint32_t, client::ServerReply& reply) {
          reply.message.mutable_snapshot_reply()->set_is_last_chunk(true);
          return Action::kReply;
        }},
       {"changes its snapshot",
-       [](uint32_t index, ServerReply& reply) {
+       [](uint32_t index, client::ServerReply& reply) {
          reply.message.mutable_snapshot_reply()->set_snapshot_id(index);
          return Action::kReply;
        }},
@@ -162,4 +168,4 @@ TEST_F(ShardExportTest, RefusesARowThatIsNotFinite) {
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::submit

@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "protocol/table_spec.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 using testing::ElementsAre;
@@ -24,7 +24,7 @@ class TestRow {
       : kernel_(make_row_kernel(spec, 1, 0)), row_(kernel_->get_layout().row_bytes / 4, NAN) {
     kernel_->initialize_row(key, get_bytes());
   }
-  explicit TestRow(const char* text) : TestRow(*parse_table_spec(text)) {}
+  explicit TestRow(const char* text) : TestRow(*protocol::parse_table_spec(text)) {}
 
   void apply_update(const std::vector<float>& update, float staleness_fraction = 0) {
     ASSERT_EQ(update.size(), kernel_->get_layout().push_dimension);
@@ -79,14 +79,14 @@ TEST(RowKernelTest, FtrlWithoutPenaltiesEqualsDampedAdagrad) {
 
 TEST(RowKernelTest, ColumnGroupsHaveTheirOwnRatesAndAccumulators) {
   pb::TableSpec spec =
-      *parse_table_spec("t:float32:1:adagrad:learning_rate=1:initial_accumulator=9");
+      *protocol::parse_table_spec("t:float32:1:adagrad:learning_rate=1:initial_accumulator=9");
   pb::ColumnGroup& factors = *spec.add_column_groups();
   factors.set_column_count(2);
   factors.set_learning_rate(2);
   factors.set_initial_accumulator(11);
   factors.set_shares_accumulator(true);
   spec.set_dimension(3);
-  ASSERT_EQ(make_row_layout(spec).row_bytes, 20);
+  ASSERT_EQ(protocol::make_row_layout(spec).row_bytes, 20);
   TestRow row(spec);
   row.apply_update({4, 1, 7});  // The factors' mean square is 25.
   EXPECT_THAT(row.get_values(),
@@ -95,7 +95,7 @@ TEST(RowKernelTest, ColumnGroupsHaveTheirOwnRatesAndAccumulators) {
 
 // Expiry adds metadata to a row, which selects the kernel that updates one row at a time.
 TEST(RowKernelTest, BatchedAdagradEqualsRowByRowUpdatesAlsoForRepeatedRows) {
-  pb::TableSpec spec = *parse_table_spec("t:float32:1:damped-adagrad:initial_stddev=1");
+  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:damped-adagrad:initial_stddev=1");
   pb::ColumnGroup factors = spec.column_groups(0);
   factors.set_column_count(16);
   factors.set_learning_rate(2);
@@ -129,20 +129,20 @@ TEST(RowKernelTest, BatchedAdagradEqualsRowByRowUpdatesAlsoForRepeatedRows) {
 }
 
 TEST(RowKernelTest, KeyIsTrainedAndExportedFromItsAdmission) {
-  pb::TableSpec spec = *parse_table_spec("t:float32:1:sgd:learning_rate=1");
+  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:sgd:learning_rate=1");
   spec.set_admission_count(4);
   TestRow row(spec);
   row.apply_update({1, 3});
   EXPECT_THAT(row.get_values(), ElementsAre(0));
-  EXPECT_FALSE(is_row_exported(spec, make_row_layout(spec), row.get_bytes()));
+  EXPECT_FALSE(protocol::is_row_exported(spec, protocol::make_row_layout(spec), row.get_bytes()));
   row.apply_update({2, 1e9});
   row.apply_update({3, -5});
   EXPECT_THAT(row.get_values(), ElementsAre(-5));
-  EXPECT_TRUE(is_row_exported(spec, make_row_layout(spec), row.get_bytes()));
+  EXPECT_TRUE(protocol::is_row_exported(spec, protocol::make_row_layout(spec), row.get_bytes()));
 }
 
 TEST(RowKernelTest, RateMultiplierScalesOneStepAndPrecedesTheOccurrenceCount) {
-  pb::TableSpec spec = *parse_table_spec("t:float32:1:sgd:learning_rate=1");
+  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:sgd:learning_rate=1");
   spec.set_has_rate_multiplier(true);
   spec.set_admission_count(2);
   TestRow row(spec);
@@ -152,7 +152,7 @@ TEST(RowKernelTest, RateMultiplierScalesOneStepAndPrecedesTheOccurrenceCount) {
 }
 
 TEST(RowKernelTest, RateMultiplierCancelsTheScaleOfAFeature) {
-  pb::TableSpec spec = *parse_table_spec("t:float32:1:damped-adagrad");
+  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:damped-adagrad");
   spec.set_has_rate_multiplier(true);
   constexpr float kScale = 1e6F;
   TestRow unscaled_row(spec);
@@ -165,7 +165,7 @@ TEST(RowKernelTest, RateMultiplierCancelsTheScaleOfAFeature) {
 }
 
 TEST(RowKernelTest, KeyWithLessHistoryThanExpectedIsDampedMore) {
-  pb::TableSpec spec = *parse_table_spec(
+  pb::TableSpec spec = *protocol::parse_table_spec(
       "t:float32:1:damped-adagrad:learning_rate=1:initial_accumulator=9:damping=1");
   spec.set_max_staleness_multiplier(4);
   for (const auto& [expected_accumulator, multiplier] :
@@ -178,7 +178,7 @@ TEST(RowKernelTest, KeyWithLessHistoryThanExpectedIsDampedMore) {
 }
 
 TEST(RowKernelTest, StalenessFractionIsRaisedToItsMinimum) {
-  pb::TableSpec spec = *parse_table_spec(
+  pb::TableSpec spec = *protocol::parse_table_spec(
       "t:float32:1:damped-adagrad:learning_rate=1:initial_accumulator=9:damping=1");
   spec.set_min_staleness_fraction(0.25F);
   for (const auto& [fraction, expected_fraction] : {std::pair(0.0F, 0.25F), {0.5F, 0.5F}}) {
@@ -188,23 +188,23 @@ TEST(RowKernelTest, StalenessFractionIsRaisedToItsMinimum) {
   }
   for (const float fraction : {-0.1F, 1.1F, NAN}) {
     spec.set_min_staleness_fraction(fraction);
-    EXPECT_FALSE(validate_table_spec(spec).ok()) << fraction;
+    EXPECT_FALSE(protocol::validate_table_spec(spec).ok()) << fraction;
   }
 }
 
 TEST(RowKernelTest, UpdateRestartsExpiry) {
-  const pb::TableSpec spec = *parse_table_spec("t:float32:1:add:expiry_runs=1");
-  const RowLayout layout = make_row_layout(spec);
+  const pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:add:expiry_runs=1");
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
   TestRow row(spec);
-  convert_row_for_next_run(layout, TestRow(spec).get_bytes(), layout, row.get_bytes());
-  EXPECT_FALSE(is_row_exported(spec, layout, row.get_bytes()));
+  protocol::convert_row_for_next_run(layout, TestRow(spec).get_bytes(), layout, row.get_bytes());
+  EXPECT_FALSE(protocol::is_row_exported(spec, layout, row.get_bytes()));
   row.apply_update({0});
-  EXPECT_TRUE(is_row_exported(spec, layout, row.get_bytes()));
+  EXPECT_TRUE(protocol::is_row_exported(spec, layout, row.get_bytes()));
 }
 
 TEST(RowKernelTest, AbsentRowReadsAsItsInitialRow) {
   for (const char* text : {"t:float32:1:sgd", "t:float32:1000:adagrad:initial_stddev=0.5"}) {
-    pb::TableSpec spec = *parse_table_spec(text);
+    pb::TableSpec spec = *protocol::parse_table_spec(text);
     spec.mutable_intercept()->set_key(7);
     spec.mutable_intercept()->set_initial_value(-3);
     for (const uint64_t key : {uint64_t{0}, uint64_t{7}, UINT64_MAX}) {
@@ -230,7 +230,7 @@ TEST(RowKernelTest, InitialValuesHaveTheRequestedDeviation) {
 }
 
 TEST(RowKernelTest, IntegersWrapAndRepeatedRowsAccumulate) {
-  const auto kernel = make_row_kernel(*parse_table_spec("t:int64:2:add"), 1, 0);
+  const auto kernel = make_row_kernel(*protocol::parse_table_spec("t:int64:2:add"), 1, 0);
   int64_t row[] = {INT64_MAX, 5};
   std::byte* const rows[] = {reinterpret_cast<std::byte*>(row), reinterpret_cast<std::byte*>(row)};
   const int64_t updates[] = {1, -2, 1, -4};
@@ -239,12 +239,12 @@ TEST(RowKernelTest, IntegersWrapAndRepeatedRowsAccumulate) {
 }
 
 TEST(RowKernelTest, DetectsNonFiniteUpdates) {
-  const auto float_kernel = make_row_kernel(*parse_table_spec("t:float32:1:add"), 1, 0);
+  const auto float_kernel = make_row_kernel(*protocol::parse_table_spec("t:float32:1:add"), 1, 0);
   const auto bfloat_kernel =
-      make_row_kernel(*parse_table_spec("t:float32:1:add:wire=bfloat16"), 1, 0);
+      make_row_kernel(*protocol::parse_table_spec("t:float32:1:add:wire=bfloat16"), 1, 0);
   for (const float value : {3e38F, 0.0F, NAN, INFINITY, -INFINITY}) {
     std::vector<float> floats(37, 1);
-    std::vector<uint16_t> bfloats(37, encode_bfloat16(1));
+    std::vector<uint16_t> bfloats(37, base::encode_bfloat16(1));
     floats.back() = value;
     bfloats.back() = std::bit_cast<uint32_t>(value) >> 16;
     EXPECT_EQ(float_kernel->are_updates_finite(std::as_bytes(std::span(floats))),
@@ -260,20 +260,21 @@ TEST(RowKernelTest, ResultBitsAreStable) {
   for (const char* text : {"t:float32:1:damped-adagrad", "t:float32:19:sgd:initial_stddev=1",
                            "t:float32:19:damped-adagrad", "t:float32:19:ftrl:l1=0.1:damping=3"}) {
     for (const bool shares_accumulator : {false, true}) {
-      pb::TableSpec spec = *parse_table_spec(text);
+      pb::TableSpec spec = *protocol::parse_table_spec(text);
       spec.mutable_column_groups(0)->set_shares_accumulator(shares_accumulator);
       TestRow row(spec);
       uint64_t counter = 0;
       for (int step = 0; step < 50; ++step) {
         std::vector<float> update(spec.dimension());
-        for (float& value : update) value = static_cast<int32_t>(mix64(++counter)) * 1e-9F;
+        for (float& value : update) value = static_cast<int32_t>(base::mix64(++counter)) * 1e-9F;
         row.apply_update(update, 0.03F);
       }
-      digest = hash_bytes({row.get_bytes(), make_row_layout(spec).row_bytes}, digest);
+      digest =
+          base::hash_bytes({row.get_bytes(), protocol::make_row_layout(spec).row_bytes}, digest);
     }
   }
   EXPECT_EQ(digest, 6472768342078545637U);
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::table

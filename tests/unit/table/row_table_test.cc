@@ -7,7 +7,7 @@
 #include "table/shard_rows.h"
 #include "unit/server/test_helpers.h"
 
-namespace spotps {
+namespace spotps::table {
 namespace {
 
 using Model = std::map<uint64_t, int64_t>;
@@ -26,23 +26,25 @@ class RowsWithModel {
 
   void add_to_keys(const std::vector<uint64_t>& keys, int64_t value) {
     const std::vector<int64_t> values(keys.size() * dimension_, value);
-    const Buffer payload =
-        encode_slice(0, 0, Operation::kUpdate, keys, std::as_bytes(std::span(values)));
-    rows_->apply_slice(decode_slices(payload)->front(), 0);
+    const base::Buffer payload = protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
+                                                        std::as_bytes(std::span(values)));
+    rows_->apply_slice(protocol::decode_slices(payload)->front(), 0);
     for (const uint64_t key : keys) model_[key] += value;
   }
 
   void verify_keys(const std::vector<uint64_t>& keys) const {
     std::vector<int64_t> values(keys.size() * dimension_, -1);
-    rows_->read_slice(decode_slices(encode_slice(0, 0, Operation::kRead, keys))->front(),
-                      reinterpret_cast<std::byte*>(values.data()));
+    rows_->read_slice(
+        protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kRead, keys))
+            ->front(),
+        reinterpret_cast<std::byte*>(values.data()));
     for (size_t index = 0; index < values.size(); ++index) {
       const uint64_t key = keys[index / dimension_];
       ASSERT_EQ(values[index], model_.contains(key) ? model_.at(key) : 0) << "key " << key;
     }
   }
 
-  void add_chunk_to_model(const Buffer& chunk, Model& model) const {
+  void add_chunk_to_model(const base::Buffer& chunk, Model& model) const {
     const auto* words = reinterpret_cast<const uint64_t*>(chunk.data());
     for (size_t index = 0; index < chunk.size() / 8; index += 1 + dimension_) {
       EXPECT_TRUE(model.emplace(words[index], words[index + dimension_]).second)
@@ -128,7 +130,7 @@ TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
     for (const int stride_bits : {0, 8, 32, 44}) {
       std::vector<uint64_t> key_counts(shard_count);
       for (uint64_t index = 0; index < kKeysPerShard * shard_count; ++index) {
-        ++key_counts[get_shard(index << stride_bits, shard_count)];
+        ++key_counts[protocol::get_shard(index << stride_bits, shard_count)];
       }
       EXPECT_THAT(key_counts, testing::Each(testing::AllOf(testing::Gt(3700), testing::Lt(4300))))
           << shard_count << " shards, stride 2^" << stride_bits;
@@ -139,36 +141,39 @@ TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
 TEST(TableSchemaTest, RefusesInvalidUpdates) {
   pb::JobSpec spec;
   spec.set_shard_count(2);
-  *spec.add_tables() = *parse_table_spec("weights:float32:1:add");
+  *spec.add_tables() = *protocol::parse_table_spec("weights:float32:1:add");
   const TableSchema schema(spec);
   const std::vector<uint64_t> keys = {5};
-  const ShardId shard = get_shard(5, 2);
-  const auto encode = [&](ShardId slice_shard, uint32_t table, Operation operation,
-                          std::vector<float> values) {
-    return encode_slice(slice_shard, table, operation, keys, std::as_bytes(std::span(values)));
+  const protocol::ShardId shard = protocol::get_shard(5, 2);
+  const auto encode = [&](protocol::ShardId slice_shard, uint32_t table,
+                          protocol::Operation operation, std::vector<float> values) {
+    return protocol::encode_slice(slice_shard, table, operation, keys,
+                                  std::as_bytes(std::span(values)));
   };
-  const Buffer damaged = encode(shard, 0, Operation::kUpdate, {1});
+  const base::Buffer damaged = encode(shard, 0, protocol::Operation::kUpdate, {1});
   damaged.span().back() ^= std::byte{1};
   const struct {
-    Buffer payload;
+    base::Buffer payload;
     const char* expected_error;
   } test_cases[] = {
-      {encode(shard, 1, Operation::kUpdate, {1}), "table index is 1"},
-      {encode(1 - shard, 0, Operation::kUpdate, {1}), "key 5 belongs to shard"},
-      {encode(shard, 0, Operation::kUpdate, {1, 2}), "is 8; expected 4"},
-      {encode(shard, 0, Operation::kUpdate, {NAN}), "NaN"},
-      {encode(shard, 0, Operation::kAssign, {INFINITY}), "infinity"},
-      {encode(shard, 0, Operation::kRead, {}), "read block"},
+      {encode(shard, 1, protocol::Operation::kUpdate, {1}), "table index is 1"},
+      {encode(1 - shard, 0, protocol::Operation::kUpdate, {1}), "key 5 belongs to shard"},
+      {encode(shard, 0, protocol::Operation::kUpdate, {1, 2}), "is 8; expected 4"},
+      {encode(shard, 0, protocol::Operation::kUpdate, {NAN}), "NaN"},
+      {encode(shard, 0, protocol::Operation::kAssign, {INFINITY}), "infinity"},
+      {encode(shard, 0, protocol::Operation::kRead, {}), "read block"},
       {damaged, "checksum"},
   };
   for (const auto& [payload, expected_error] : test_cases) {
-    EXPECT_THAT(schema.validate_update(decode_slices(payload)->front()).message(),
+    EXPECT_THAT(schema.validate_update(protocol::decode_slices(payload)->front()).message(),
                 testing::HasSubstr(expected_error));
   }
   EXPECT_TRUE(
-      schema.validate_update(decode_slices(encode(shard, 0, Operation::kUpdate, {1}))->front())
+      schema
+          .validate_update(
+              protocol::decode_slices(encode(shard, 0, protocol::Operation::kUpdate, {1}))->front())
           .ok());
 }
 
 }  // namespace
-}  // namespace spotps
+}  // namespace spotps::table
