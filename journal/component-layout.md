@@ -3,7 +3,7 @@
 ## Problem
 
 All code was in `namespace spotps`. `CoordinatorLink` (client and server), `HttpResponse` (input and
-spot notices) and `BlockHeader` (slices and binary input) each had two definitions. That violates the
+the dashboard) and `BlockHeader` (slices and binary input) each had two definitions. That violates the
 one-definition rule. Release builds hid it by inlining the implicit destructors. `models/` also held the
 planner and the submitter, and `coordinator/` held etcd's supervision and the dashboard.
 

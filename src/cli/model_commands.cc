@@ -1,5 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
+#include <optional>
+
 #include "base/environment.h"
 #include "base/file_system.h"
 #include "base/random.h"
@@ -15,6 +17,11 @@ namespace {
 struct PredictOptions {
   std::string model_directory;
   data::InputOptions input{.label_type = pb::LABEL_IGNORED};
+};
+
+struct ExportOptions {
+  std::string model_directory;
+  std::optional<std::string> old_model_directory;
 };
 
 void add_model_option(CLI::App& command, std::string& model_directory) {
@@ -43,9 +50,13 @@ Status print_predictions(const PredictOptions& options) {
   return models::ModelScorer(model).write_predictions(manifest, write_standard_output);
 }
 
-Status print_rows(const std::string& model_directory) {
-  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(model_directory));
-  return models::export_tsv(model, write_standard_output);
+Status print_rows(const ExportOptions& options) {
+  ASSIGN_OR_RETURN(const models::StoredModel model,
+                   models::StoredModel::open(options.model_directory));
+  if (!options.old_model_directory) return models::export_tsv(model, write_standard_output);
+  ASSIGN_OR_RETURN(const models::StoredModel old_model,
+                   models::StoredModel::open(*options.old_model_directory));
+  return models::export_tsv_delta(model, old_model, write_standard_output);
 }
 
 }  // namespace
@@ -61,15 +72,19 @@ void add_predict_command(CLI::App& app) {
 }
 
 void add_export_command(CLI::App& app) {
-  const auto model_directory = std::make_shared<std::string>();
+  const auto options = std::make_shared<ExportOptions>();
   CLI::App& command =
       *app.add_subcommand("export", "Print a model's rows as text: table, key, values...");
-  add_model_option(command, *model_directory);
+  add_model_option(command, options->model_directory);
+  command
+      .add_option(
+          "--since", options->old_model_directory,
+          "Print only the rows that differ from this older model; a removed row has no values")
+      ->type_name("OLD_MODEL");
   command.add_option("--format", "Output format")
       ->default_str("tsv")
       ->check(CLI::IsMember({"tsv"}));
-  set_command_action(
-      command, [model_directory] { return exit_if_output_closed(print_rows(*model_directory)); });
+  set_command_action(command, [options] { return exit_if_output_closed(print_rows(*options)); });
 }
 
 }  // namespace spotps::cli

@@ -94,9 +94,17 @@ void TableIndex::read_values(std::span<const uint64_t> keys, std::span<float> va
   }
 }
 
-void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const {
+void TableIndex::find_records(std::span<const uint64_t> keys,
+                              std::span<const std::byte*> records) const {
+  SPOTPS_CHECK(records.size() == keys.size());
+  for (size_t offset = 0; offset < keys.size(); offset += kBlockKeyCount) {
+    find_block(keys.subspan(offset, std::min(kBlockKeyCount, keys.size() - offset)),
+               &records[offset]);
+  }
+}
+
+void TableIndex::find_block(std::span<const uint64_t> keys, const std::byte** records) const {
   std::array<Probe, kBlockKeyCount> probes;
-  std::array<const std::byte*, kBlockKeyCount> records;
   for (size_t index = 0; index < keys.size(); ++index) {
     probes[index] =
         start_probe(shards_[protocol::get_shard(keys[index], shards_.size())], keys[index]);
@@ -105,11 +113,19 @@ void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const
     records[index] = find_next_candidate(probes[index]);
     __builtin_prefetch(records[index]);
   }
-  for (size_t index = 0; index < keys.size(); ++index, values += layout_.dimension) {
-    const std::byte* record = records[index];
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const std::byte*& record = records[index];
     while (record != nullptr && table::load_unaligned<uint64_t>(record) != keys[index]) {
       record = find_next_candidate(probes[index]);
     }
+  }
+}
+
+void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const {
+  std::array<const std::byte*, kBlockKeyCount> records;
+  find_block(keys, records.data());
+  for (size_t index = 0; index < keys.size(); ++index, values += layout_.dimension) {
+    const std::byte* record = records[index];
     if (record == nullptr) {
       std::fill_n(values, layout_.dimension, 0.0F);
     } else if (layout_.dimension == 1) {

@@ -23,6 +23,9 @@ class TableIndex {
   // Indexes the only part of shard. Calls for different shards may run concurrently.
   void add_part(protocol::ShardId shard, MappedPart part);
 
+  // Stores the address of the record of keys[i] in records[i], or nullptr if the key has no row.
+  void find_records(std::span<const uint64_t> keys, std::span<const std::byte*> records) const;
+
   // Stores the values of keys[i] at values[i * dimension], or zeros if the key has no row.
   // Requires a FLOAT32 table.
   void read_values(std::span<const uint64_t> keys, std::span<float> values) const;
@@ -53,6 +56,7 @@ class TableIndex {
   Probe start_probe(const ShardIndex& shard, uint64_t key) const;
   const std::byte* find_next_candidate(Probe& probe) const;
   void insert_rows(const ShardIndex& shard, size_t row_count, uint32_t* slots) const;
+  void find_block(std::span<const uint64_t> keys, const std::byte** records) const;
   void read_block(std::span<const uint64_t> keys, float* values) const;
 
   protocol::RowLayout layout_;

@@ -1,10 +1,12 @@
 #include "models/store/tsv_export.h"
 
 #include <charconv>
+#include <functional>
 
 #include "base/buffer.h"
 #include "base/ordered_tasks.h"
 #include "models/store/record_blocks.h"
+#include "models/store/table_index.h"
 #include "table/part_format.h"
 
 namespace spotps::models {
@@ -24,35 +26,111 @@ char* append_fields(const std::byte* values, size_t value_count, char* output) {
   return output;
 }
 
-base::Buffer format_block(const StoredModel& model, const RecordBlock& block) {
-  const pb::TableSpec& spec = model.get_metadata().tables(block.table_index).spec();
+using Records = std::vector<const std::byte*>;
+
+// Selects among the records of one table by removing the others. Called concurrently.
+using RecordFilter = std::function<void(size_t table_index, Records& records)>;
+
+enum class LineContents { kKeyAndValues, kKey };
+
+Records list_records(const pb::TableSpec& spec, const RecordBlock& block) {
   const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(spec));
-  const size_t max_line_bytes = spec.name().size() + (spec.dimension() + 1) * kMaxFieldBytes + 1;
-  const auto append_values = spec.value_type() == pb::INT64 ? append_fields<int64_t>  //
-                                                            : append_fields<float>;
-  const base::Buffer text(block.row_count * max_line_bytes);
-  char* const begin = reinterpret_cast<char*>(text.data());
-  char* output = begin;
-  for (const auto records : block.ranges) {
-    for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
-      output = std::copy(spec.name().begin(), spec.name().end(), output);
-      output = append_fields<uint64_t>(&records[offset], 1, output);
-      output = append_values(&records[offset + table::kKeyBytes], spec.dimension(), output);
-      *output++ = '\n';
+  Records records;
+  records.reserve(block.row_count);
+  for (const auto range : block.ranges) {
+    for (size_t offset = 0; offset < range.size(); offset += record_bytes) {
+      records.push_back(&range[offset]);
     }
   }
+  return records;
+}
+
+base::Buffer format_records(const pb::TableSpec& spec, const Records& records,
+                            LineContents contents) {
+  const size_t value_count = contents == LineContents::kKey ? 0 : spec.dimension();
+  const size_t max_line_bytes = spec.name().size() + (value_count + 1) * kMaxFieldBytes + 1;
+  const auto append_values = spec.value_type() == pb::INT64 ? append_fields<int64_t>  //
+                                                            : append_fields<float>;
+  const base::Buffer text(records.size() * max_line_bytes);
+  char* const begin = reinterpret_cast<char*>(text.data());
+  char* output = begin;
+  for (const std::byte* record : records) {
+    output = std::copy(spec.name().begin(), spec.name().end(), output);
+    output = append_fields<uint64_t>(record, 1, output);
+    output = append_values(record + table::kKeyBytes, value_count, output);
+    *output++ = '\n';
+  }
   return text.slice(0, output - begin);
+}
+
+Status export_records(const StoredModel& model, LineContents contents,
+                      const RecordFilter& filter_records, TextSink sink) {
+  const std::vector<RecordBlock> blocks = cut_record_blocks(model, kBlockBytes);
+  return base::run_ordered_tasks(
+      blocks.size(), base::get_cpu_count(), [&](uint64_t block_index, int) {
+        const RecordBlock& block = blocks[block_index];
+        const pb::TableSpec& spec = model.get_metadata().tables(block.table_index).spec();
+        Records records = list_records(spec, block);
+        if (filter_records) filter_records(block.table_index, records);
+        return base::Completion(
+            [sink, text = format_records(spec, records, contents)] { return sink(text.view()); });
+      });
+}
+
+// The table of another model that has the same name as a given table.
+struct MatchingTable {
+  TableIndex index;  // Without rows if the model has no such table.
+  bool has_same_value_format = false;
+};
+
+MatchingTable index_matching_table(const StoredModel& model, const pb::TableSpec& spec) {
+  for (int table_index = 0; table_index < model.get_metadata().tables_size(); ++table_index) {
+    const pb::TableSpec& candidate = model.get_metadata().tables(table_index).spec();
+    if (candidate.name() != spec.name()) continue;
+    return {TableIndex(model, table_index), candidate.value_type() == spec.value_type() &&
+                                                candidate.dimension() == spec.dimension()};
+  }
+  return {TableIndex(spec, /*shard_count=*/1)};
+}
+
+// Exports the lines of model that an export of other_model with the same contents would lack.
+Status export_difference(const StoredModel& model, const StoredModel& other_model,
+                         LineContents contents, TextSink sink) {
+  std::vector<MatchingTable> other_tables;
+  for (const pb::ModelTable& table : model.get_metadata().tables()) {
+    other_tables.push_back(index_matching_table(other_model, table.spec()));
+  }
+  const auto remove_common_records = [&](size_t table_index, Records& records) {
+    const MatchingTable& other_table = other_tables[table_index];
+    const protocol::RowLayout layout =
+        protocol::make_row_layout(model.get_metadata().tables(table_index).spec());
+    std::vector<uint64_t> keys(records.size());
+    std::ranges::transform(records, keys.begin(), table::load_unaligned<uint64_t>);
+    Records other_records(records.size());
+    other_table.index.find_records(keys, other_records);
+    const size_t compared_bytes = table::kKeyBytes + layout.dimension * layout.value_bytes;
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (other_records[index] == nullptr) continue;
+      if (contents == LineContents::kKey ||
+          (other_table.has_same_value_format &&
+           std::memcmp(records[index], other_records[index], compared_bytes) == 0)) {
+        records[index] = nullptr;
+      }
+    }
+    std::erase(records, nullptr);
+  };
+  return export_records(model, contents, remove_common_records, sink);
 }
 
 }  // namespace
 
 Status export_tsv(const StoredModel& model, TextSink sink) {
-  const std::vector<RecordBlock> blocks = cut_record_blocks(model, kBlockBytes);
-  return base::run_ordered_tasks(
-      blocks.size(), base::get_cpu_count(), [&](uint64_t block_index, int) {
-        return base::Completion(
-            [sink, text = format_block(model, blocks[block_index])] { return sink(text.view()); });
-      });
+  return export_records(model, LineContents::kKeyAndValues, nullptr, sink);
+}
+
+Status export_tsv_delta(const StoredModel& model, const StoredModel& old_model, TextSink sink) {
+  RETURN_IF_ERROR(export_difference(model, old_model, LineContents::kKeyAndValues, sink));
+  return export_difference(old_model, model, LineContents::kKey, sink);
 }
 
 }  // namespace spotps::models
