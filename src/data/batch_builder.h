@@ -5,12 +5,15 @@
 #include <vector>
 
 #include "data/example_batch.h"
+#include "data/feature_keys.h"
 
 namespace spotps::data {
 
 // Accumulates rows into the arrays behind an ExampleBatch. Reuses its memory across batches.
 class BatchBuilder {
  public:
+  explicit BatchBuilder(ReaderOptions options = {}) : includes_fields_(options.includes_fields) {}
+
   // Returns space for count more keys of the current row; commit_keys says how many were written.
   uint64_t* reserve_keys(size_t count) {
     if (key_count_ + count > keys_.size()) keys_.resize(2 * (key_count_ + count));
@@ -32,7 +35,23 @@ class BatchBuilder {
     commit_keys(1);
   }
 
-  void finish_row(float label) {
+  // Sets the field index of the features that have none yet.
+  void assign_field(uint32_t field_index) {
+    if (includes_fields_) fields_.resize(key_count_, field_index);
+  }
+
+  // As assign_field, for features whose keys come from make_field_key.
+  void assign_fields_from_keys() {
+    while (includes_fields_ && fields_.size() < key_count_) {
+      fields_.push_back(get_field_index(keys_[fields_.size()]));
+    }
+  }
+
+  void finish_row(float label, float weight = 1) {
+    if (weight != 1) {
+      weights_.resize(labels_.size(), 1);
+      weights_.push_back(weight);
+    }
     labels_.push_back(label);
     row_offsets_.push_back(key_count_);
   }
@@ -41,6 +60,7 @@ class BatchBuilder {
   void discard_row() {
     key_count_ = row_offsets_.back();
     values_.resize(std::min(values_.size(), key_count_));
+    fields_.resize(std::min(fields_.size(), key_count_));
   }
 
   size_t get_row_count() const { return labels_.size(); }
@@ -53,8 +73,9 @@ class BatchBuilder {
   Status flush(BatchCallback callback, uint32_t bad_row_count = 0) {
     if (labels_.empty() && bad_row_count == 0) return {};
     if (!values_.empty()) values_.resize(key_count_, 1);
-    Status status =
-        callback({labels_, row_offsets_, {keys_.data(), key_count_}, values_, bad_row_count});
+    if (!weights_.empty()) weights_.resize(labels_.size(), 1);
+    Status status = callback({labels_, row_offsets_, std::span(keys_).first(key_count_), values_,
+                              bad_row_count, weights_, fields_});
     clear();
     return status;
   }
@@ -63,14 +84,19 @@ class BatchBuilder {
     labels_.clear();
     row_offsets_.resize(1);
     values_.clear();
+    weights_.clear();
+    fields_.clear();
     key_count_ = 0;
   }
 
  private:
+  bool includes_fields_;
   std::vector<float> labels_;
   std::vector<uint32_t> row_offsets_ = {0};
   std::vector<uint64_t> keys_;  // The first key_count_ elements are in use.
   std::vector<float> values_;   // Ends at the last value other than 1.
+  std::vector<float> weights_;  // Ends at the last weight other than 1.
+  std::vector<uint32_t> fields_;
   size_t key_count_ = 0;
 };
 

@@ -21,8 +21,18 @@ struct ExampleBatch {
   // Malformed rows that were skipped directly after this batch's last row. A batch may consist of
   // bad rows alone.
   uint32_t bad_row_count = 0;
+  // Finite, not negative and parallel to labels, or empty if every weight in this batch is 1.
+  std::span<const float> weights = {};
+  // Each feature's field index, from 0: its column among the feature columns. Parallel to keys if
+  // ReaderOptions::includes_fields is set and the file stores fields, else empty.
+  std::span<const uint32_t> fields = {};
 
   size_t get_row_count() const { return labels.size(); }
+  float get_weight(size_t row_index) const { return weights.empty() ? 1 : weights[row_index]; }
+};
+
+struct ReaderOptions {
+  bool includes_fields = false;
 };
 
 // An error stops the read and is returned unchanged.

@@ -10,8 +10,9 @@ namespace spotps::data {
 namespace {
 
 Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file) {
-  if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file);
+                                                     const pb::InputFile& file,
+                                                     ReaderOptions options) {
+  if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file, options);
   auto reader = open_binary_reader(manifest, file);
   if (!file.is_converted() || reader.status().code() != ErrorCode::kNotFound) return reader;
   return make_error(ErrorCode::kNotFound,
@@ -24,7 +25,8 @@ Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifes
 
 class MultiFileReader final : public ExampleReader {
  public:
-  explicit MultiFileReader(const pb::Manifest& manifest) : manifest_(manifest) {}
+  MultiFileReader(const pb::Manifest& manifest, ReaderOptions options)
+      : manifest_(manifest), options_(options) {}
 
   Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
     const auto& files = manifest_.files();
@@ -53,21 +55,23 @@ class MultiFileReader final : public ExampleReader {
     if (open_file_ == &file) return {};
     open_file_ = nullptr;
     file_reader_.reset();
-    ASSIGN_OR_RETURN(file_reader_, open_file_reader(manifest_, file));
+    ASSIGN_OR_RETURN(file_reader_, open_file_reader(manifest_, file, options_));
     open_file_ = &file;
     return {};
   }
 
   const pb::Manifest& manifest_;
+  ReaderOptions options_;
   const pb::InputFile* open_file_ = nullptr;
   std::unique_ptr<FileReader> file_reader_;
 };
 
 }  // namespace
 
-std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest) {
-  if (manifest.has_synthetic()) return make_synthetic_reader(manifest.synthetic());
-  return std::make_unique<MultiFileReader>(manifest);
+std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest,
+                                                   ReaderOptions options) {
+  if (manifest.has_synthetic()) return make_synthetic_reader(manifest.synthetic(), options);
+  return std::make_unique<MultiFileReader>(manifest, options);
 }
 
 }  // namespace spotps::data

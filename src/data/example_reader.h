@@ -27,6 +27,7 @@ class ExampleReader {
 };
 
 // Performs no I/O. manifest must outlive the reader.
-std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest);
+std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest,
+                                                   ReaderOptions options = {});
 
 }  // namespace spotps::data

@@ -22,6 +22,9 @@ constexpr uint32_t get_number_bucket(float number) {
 // field counts from 1. value is a number's bucket, or the value of 8 hexadecimal digits.
 constexpr uint64_t make_field_key(uint64_t field, uint32_t value) { return field << 32 | value; }
 
+// Returns field - 1 for a result of make_field_key.
+constexpr uint32_t get_field_index(uint64_t field_key) { return (field_key >> 32) - 1; }
+
 // Reduces a hash to 48 bits. Bit 47 is set, so the result differs from every make_field_key.
 constexpr uint64_t make_hashed_key(uint64_t hash) {
   constexpr uint64_t kTopBit = uint64_t{1} << 47;

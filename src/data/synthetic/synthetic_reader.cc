@@ -8,13 +8,15 @@ namespace {
 
 class SyntheticReader final : public ExampleReader {
  public:
-  explicit SyntheticReader(const pb::SyntheticSpec& spec)
+  SyntheticReader(const pb::SyntheticSpec& spec, ReaderOptions options)
       : row_count_(spec.row_count()),
-        generator_(spec.ratings() ? make_rating_generator(spec) : make_click_generator(spec)) {}
+        generator_(spec.ratings() ? make_rating_generator(spec) : make_click_generator(spec)),
+        builder_(options) {}
 
   Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
     for (uint64_t row_index = begin; row_index < std::min(end, row_count_); ++row_index) {
       generator_->generate_row(row_index, builder_);
+      builder_.assign_fields_from_keys();
       if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
     }
     return builder_.flush(callback);
@@ -28,8 +30,9 @@ class SyntheticReader final : public ExampleReader {
 
 }  // namespace
 
-std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& spec) {
-  return std::make_unique<SyntheticReader>(spec);
+std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& spec,
+                                                     ReaderOptions options) {
+  return std::make_unique<SyntheticReader>(spec, options);
 }
 
 }  // namespace spotps::data

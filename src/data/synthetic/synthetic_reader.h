@@ -7,6 +7,7 @@
 namespace spotps::data {
 
 // A position is a row index.
-std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& spec);
+std::unique_ptr<ExampleReader> make_synthetic_reader(const pb::SyntheticSpec& spec,
+                                                     ReaderOptions options = {});
 
 }  // namespace spotps::data

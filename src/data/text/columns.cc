@@ -40,7 +40,7 @@ Column make_criteo_column(int field) {
   if (field == 0) return {ColumnType::kLabel, 0, "label"};
   return {
       field <= kCriteoIntegerCount ? ColumnType::kCriteoInteger : ColumnType::kCriteoCategorical,
-      static_cast<uint64_t>(field), get_criteo_field_name(field)};
+      static_cast<uint64_t>(field), get_criteo_field_name(field), static_cast<uint32_t>(field - 1)};
 }
 
 Column make_named_criteo_column(const std::string& name, bool is_label) {
@@ -80,7 +80,15 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const pb::Te
   };
   std::vector<Column> columns;
   for (const std::string& name : layout.column_names()) {
-    columns.push_back({get_type(name), base::hash_bytes(absl::AsciiStrToLower(name)), name});
+    const auto& feature_names = schema.feature_columns();
+    const uint32_t field_index =
+        std::ranges::find_if(feature_names,
+                             [&](const std::string& feature_name) {
+                               return absl::EqualsIgnoreCase(feature_name, name);
+                             }) -
+        feature_names.begin();
+    columns.push_back(
+        {get_type(name), base::hash_bytes(absl::AsciiStrToLower(name)), name, field_index});
   }
   return columns;
 }

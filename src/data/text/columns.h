@@ -24,6 +24,7 @@ struct Column {
   ColumnType type;
   uint64_t seed;  // The Criteo field number, or the hash of the CSV column's lowercase name.
   std::string name;
+  uint32_t field_index = 0;
 };
 
 // Criteo columns are taken by name if the header has I1 to I13 and C1 to C26, else by position.

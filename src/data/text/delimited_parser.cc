@@ -71,7 +71,9 @@ class DelimitedParser final : public RowParser {
 
   size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
     if (regular_row_parser_ == nullptr) return 0;
-    return regular_row_parser_(text, layout_.separator().front(), builder);
+    const size_t size = regular_row_parser_(text, layout_.separator().front(), builder);
+    builder.assign_fields_from_keys();
+    return size;
   }
 
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
@@ -120,6 +122,7 @@ class DelimitedParser final : public RowParser {
       } else {
         RETURN_IF_ERROR(add_number(column, cell, builder));
       }
+      builder.assign_field(column.field_index);
     }
     builder.finish_row(label);
     return {};

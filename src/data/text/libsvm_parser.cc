@@ -94,6 +94,7 @@ class LibsvmParser final : public RowParser {
         RETURN_IF_ERROR(parse_feature(features, builder));
       }
     }
+    builder.assign_field(0);
     builder.finish_row(label);
     return {};
   }

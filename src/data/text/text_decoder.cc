@@ -30,11 +30,12 @@ Status make_long_row_error(std::string_view row_location) {
 }
 
 TextDecoder::TextDecoder(const pb::InputSchema& schema, const pb::TextLayout& layout,
-                         pb::LabelType label_type, RowDelimiter delimiter)
+                         pb::LabelType label_type, RowDelimiter delimiter, ReaderOptions options)
     : parser_(schema.format() == pb::FORMAT_LIBSVM
                   ? make_libsvm_parser(label_type)
                   : make_delimited_parser(schema, layout, label_type)),
-      delimiter_(delimiter) {}
+      delimiter_(delimiter),
+      builder_(options) {}
 
 Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
                                 RowLocator locate_row, BatchCallback callback) {

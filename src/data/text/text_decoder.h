@@ -32,7 +32,7 @@ Status make_long_row_error(std::string_view row_location);
 class TextDecoder {
  public:
   TextDecoder(const pb::InputSchema& schema, const pb::TextLayout& layout, pb::LabelType label_type,
-              RowDelimiter delimiter);
+              RowDelimiter delimiter, ReaderOptions options = {});
 
   // text consists of whole rows, the last of which may lack its newline, and is followed by
   // kTextPadding readable bytes. Each skipped bad row decrements bad_row_budget.

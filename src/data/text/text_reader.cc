@@ -19,11 +19,11 @@ constexpr uint64_t kMaxRemoteLineCountOffset = uint64_t{512} << 20;
 class TextReader final : public FileReader {
  public:
   TextReader(const pb::Manifest& manifest, const pb::InputFile& file,
-             std::unique_ptr<object_store::ByteSource> source)
+             std::unique_ptr<object_store::ByteSource> source, ReaderOptions options)
       : file_(file),
         source_(std::move(source)),
         decoder_(manifest.schema(), manifest.layouts(file.layout_index()), manifest.label_type(),
-                 RowDelimiter()) {}
+                 RowDelimiter(), options) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
@@ -122,9 +122,10 @@ class TextReader final : public FileReader {
 }  // namespace
 
 Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file) {
+                                                     const pb::InputFile& file,
+                                                     ReaderOptions options) {
   ASSIGN_OR_RETURN(auto source, open_input_file(file));
-  return std::make_unique<TextReader>(manifest, file, std::move(source));
+  return std::make_unique<TextReader>(manifest, file, std::move(source), options);
 }
 
 }  // namespace spotps::data

@@ -9,6 +9,7 @@ namespace spotps::data {
 
 // Reads an uncompressed file with one row per line. manifest and file must outlive the reader.
 Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file);
+                                                     const pb::InputFile& file,
+                                                     ReaderOptions options);
 
 }  // namespace spotps::data
