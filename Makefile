@@ -3,7 +3,7 @@ CORE_COUNT := $(shell nproc)
 # Each cluster test runs a dozen processes or more.
 TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: demo build build-tests test lint deb wheel clean
+.PHONY: demo build build-tests test test-sanitized install-optional lint deb wheel clean
 
 build:
 	@tools/install-packages build
@@ -18,6 +18,21 @@ build-tests:
 test: build-tests
 	ctest --test-dir build --output-on-failure -j $(CORE_COUNT)
 	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
+
+# The unit tests and the scripted simulations, unoptimized so that inlining hides no ODR violation.
+test-sanitized:
+	@tools/install-packages test
+	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug \
+	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
+	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
+	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --tests-regex '_test$$'
+
+# Installs the dependencies of the tests that are otherwise skipped.
+install-optional:
+	@tools/install-packages optional
+	@if command -v micromamba >/dev/null; then \
+	  awk '/^[^#]/ { print $$1 }' tools/conda-environments.txt | uniq | xargs -n 1 tools/conda-environment install; \
+	else echo "micromamba is not on PATH; tests that need conda-forge packages will be skipped"; fi
 
 demo: build
 	@tools/demo

@@ -19,3 +19,11 @@ add_subdirectory(simulation)
 add_library(disk_faults MODULE cluster/disk_faults.cc)
 set_target_properties(disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_subdirectory(fuzz)
+
+# Every GoogleTest program, identified by the suffix _test.
+add_custom_target(gtest_programs)
+foreach(directory . simulation)
+  get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
+  list(FILTER targets INCLUDE REGEX "_test$")
+  add_dependencies(gtest_programs ${targets})
+endforeach()

@@ -34,7 +34,7 @@ def fetch_metrics(url):
 def browser():
     webdriver = pytest.importorskip("selenium.webdriver")
     if not (shutil.which("chromium") and shutil.which("chromedriver")):
-        pytest.skip("requires chromium; run tools/install-packages browser")
+        pytest.skip("requires chromium; run make install-optional")
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for name in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
