@@ -155,7 +155,7 @@ class Simulation {
   size_t get_in_flight_limit() const {
     const pb::SchedulingSpec& scheduling = spec_.scheduling();
     return std::min({std::max<double>(scheduling.min_units_in_flight(),
-                                      committed_unit_count_ * scheduling.in_flight_fraction()),
+                                      committed_unit_count_ * scheduling.ramp_fraction()),
                      options_.units_per_worker * options_.job.worker_count,
                      (spec_.staleness_bound() + 1.0) * spec_.partition_count()});
   }

@@ -37,9 +37,10 @@ Status validate_scheduling(const pb::SchedulingSpec& scheduling) {
     return make_error(ErrorCode::kInvalidArgument, "scheduling policy {} is unknown",
                       static_cast<int>(scheduling.policy()));
   }
-  if (scheduling.in_flight_fraction() >= 0) return {};
-  return make_error(ErrorCode::kInvalidArgument, "in_flight_fraction is {}; expected at least 0",
-                    scheduling.in_flight_fraction());
+  if (scheduling.ramp_fraction() >= 0 && scheduling.taper_fraction() >= 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "ramp_fraction is {} and taper_fraction is {}; expected at least 0",
+                    scheduling.ramp_fraction(), scheduling.taper_fraction());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Scheduler: which worker gets which unit.
 
 #include "coordinator/scheduler/scheduler.h"
+#include "protocol/in_flight_limit.h"
 
 namespace spotps::coordinator {
 
@@ -177,10 +178,9 @@ void Scheduler::update_pending_units() {
 }
 
 bool Scheduler::is_in_flight_limit_reached() const {
-  if (spec_.in_flight_fraction() <= 0 || min_clock_ == protocol::kLoadClock) return false;
-  const double limit = std::max({1.0, static_cast<double>(spec_.min_units_in_flight()),
-                                 committed_unit_count_ * spec_.in_flight_fraction()});
-  return static_cast<double>(units_.size() + 1) > limit;
+  if (min_clock_ == protocol::kLoadClock) return false;
+  const uint64_t unit_count = uint64_t{partition_count_} * clock_count_;
+  return units_.size() >= protocol::get_in_flight_limit(spec_, committed_unit_count_, unit_count);
 }
 
 }  // namespace spotps::coordinator

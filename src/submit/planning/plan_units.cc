@@ -104,9 +104,9 @@ void limit_units_in_flight(pb::ModelKind kind, const InputProfile& profile, doub
   const bool is_small_job = total_row_count <= (is_linear ? 500'000 : 5'000'000);
   const double large_job_fraction = is_linear ? 1.0 / 8 : 1.0 / 16;
   scheduling.set_min_units_in_flight(is_small_job ? 2 : 4);
-  scheduling.set_in_flight_fraction((is_small_job ? 1.0 / 32 : large_job_fraction) /
-                                    std::max(std::sqrt(get_redundancy_sensitivity(kind, profile)),
-                                             get_coupling_sensitivity(profile)));
+  scheduling.set_ramp_fraction((is_small_job ? 1.0 / 32 : large_job_fraction) /
+                               std::max(std::sqrt(get_redundancy_sensitivity(kind, profile)),
+                                        get_coupling_sensitivity(profile)));
 }
 
 // Without damping, updates diverge once more than a few dozen units are in flight.

@@ -274,7 +274,7 @@ TEST(FleetTest, BrokenWorkersDoNotFailTheJob) {
 TEST(FleetTest, UnitsInFlightFollowTheRamp) {
   FleetOptions options;
   options.scheduling.set_min_units_in_flight(4);
-  options.scheduling.set_in_flight_fraction(0.125);
+  options.scheduling.set_ramp_fraction(0.125);
   FleetSimulation fleet(options);
   for (int step = 0; step < 100; ++step) {
     fleet.run_for(100ms);
