@@ -1,1 +1,1 @@
-spotps_add_library(client spotps_protocol absl::strings nlohmann_json::nlohmann_json)
+spotps_add_library(client spotps_rpc absl::strings nlohmann_json::nlohmann_json)

@@ -1,1 +1,1 @@
-spotps_add_library(coordinator spotps_etcd spotps_protocol)
+spotps_add_library(coordinator spotps_etcd spotps_rpc)

@@ -1,1 +1,1 @@
-spotps_add_library(server spotps_table)
+spotps_add_library(server spotps_table spotps_rpc)

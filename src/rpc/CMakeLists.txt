@@ -1,0 +1,1 @@
+spotps_add_library(rpc spotps_protocol)

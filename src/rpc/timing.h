@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/executor.h"
+
+// The intervals from which the timeouts of all processes are derived.
+
+namespace spotps::rpc {
+
+// The work of a failed worker is reassigned within this time.
+constexpr base::Duration kReassignmentDeadline = std::chrono::seconds(10);
+
+// Between coordinators, and between a server and the active coordinator.
+constexpr base::Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+
+// Between a worker and the active coordinator, which may have thousands of them.
+constexpr base::Duration kWorkerHeartbeatInterval = 5 * kHeartbeatInterval;
+
+// The silence after which work is routed around a peer. It allows for a TCP retransmission.
+constexpr base::Duration get_suspicion_timeout(base::Duration heartbeat_interval) {
+  return heartbeat_interval + 4 * kHeartbeatInterval;
+}
+
+// The silence after which a peer with punctual heartbeats has failed.
+constexpr base::Duration get_failure_timeout(base::Duration heartbeat_interval) {
+  return 5 * (heartbeat_interval + kHeartbeatInterval);
+}
+
+// The failure timeout of a server or coordinator.
+constexpr base::Duration kNodeTimeout = get_failure_timeout(kHeartbeatInterval);
+
+// The most that late heartbeats or other signs of activity add to a failure timeout.
+constexpr base::Duration kMaxTimeoutExtension = kReassignmentDeadline / 2 - kNodeTimeout;
+
+constexpr base::Duration kMinRetryDelay = kHeartbeatInterval / 4;
+
+// Returns the delay before the next attempt to reach a peer: about a quarter of the outage so far,
+// with jitter.
+inline base::Duration compute_retry_delay(base::Duration outage_duration,
+                                          base::Executor& executor) {
+  const base::Duration delay = std::clamp(outage_duration / 4, kMinRetryDelay, kNodeTimeout);
+  return delay / 2 + delay * static_cast<int64_t>(executor.generate_random() % 1024) / 1024;
+}
+
+}  // namespace spotps::rpc
