@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 
@@ -56,9 +57,12 @@ constexpr ShardId get_shard(uint64_t key, uint32_t shard_count) {
   return static_cast<ShardId>(((base::mix64(key) >> 32) * shard_count) >> 32);
 }
 
-// Returns the lowest min_clock at which a unit of clock may start and read.
-constexpr Clock get_required_min_clock(Clock clock, uint32_t staleness_bound) {
+// Returns the lowest min_clock at which a unit of clock may start and read. A validation unit reads
+// the final model.
+constexpr Clock get_required_min_clock(Clock clock, uint32_t staleness_bound,
+                                       Clock training_clock_count) {
   if (clock == kLoadClock) return kLoadClock;
+  if (clock >= training_clock_count) return std::max(clock - staleness_bound, training_clock_count);
   return clock > Clock{staleness_bound} ? clock - staleness_bound : 0;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/table_spec.h"
+#include "protocol/window_state.h"
 
 namespace spotps::protocol {
 namespace {
@@ -27,6 +28,9 @@ uint32_t count_state_values(pb::OptimizerKind optimizer, const pb::ColumnGroup& 
       return accumulator_count;
     case pb::OPTIMIZER_FTRL:
       return accumulator_count + group.column_count();
+    case pb::OPTIMIZER_MUON:
+    case pb::OPTIMIZER_ADAM:
+      return count_window_state_values(optimizer, group.column_count());
     default:
       return 0;
   }

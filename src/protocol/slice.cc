@@ -85,9 +85,10 @@ Result<Block> consume_block(std::span<const std::byte>& bytes) {
   }
   Block block{load_value<BlockHeader>(bytes.data())};
   bytes = bytes.subspan(sizeof(BlockHeader));
-  if (block.operation > Operation::kAssign || block.key_width < 1 || block.key_width > kWordBytes) {
+  if (block.operation > Operation::kAssignIfAbsent || block.key_width < 1 ||
+      block.key_width > kWordBytes) {
     return make_error(ErrorCode::kDataLoss,
-                      "block has operation {} and key_width {}; expected [0, 2] and [1, 8]",
+                      "block has operation {} and key_width {}; expected [0, 3] and [1, 8]",
                       static_cast<int>(block.operation), block.key_width);
   }
   const uint64_t key_bytes = get_key_bytes(block);

@@ -30,6 +30,8 @@ enum class Operation : uint16_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key. A key occurs once among a slice's updates of a table.
   kAssign,  // One whole stored row for each key.
+  // As kAssign, but a row that exists keeps its values and state.
+  kAssignIfAbsent,
 };
 
 struct BlockHeader {

@@ -10,15 +10,33 @@
 #include <vector>
 
 #include "protocol/row_layout.h"
+#include "protocol/window_state.h"
 
 namespace spotps::protocol {
 namespace {
 
 constexpr size_t kMaxTableNameLength = 64;
 
-// Indexed by pb::OptimizerKind.
-constexpr std::array<std::string_view, pb::OptimizerKind_ARRAYSIZE> kOptimizerNames = {
-    "add", "sgd", "adagrad", "damped-adagrad", "ftrl"};
+struct OptimizerDescription {
+  pb::OptimizerKind kind;
+  std::string_view name;
+  float default_learning_rate = 0.1F;
+};
+
+constexpr auto kOptimizers = std::to_array<OptimizerDescription>({
+    {pb::OPTIMIZER_ADD, "add"},
+    {pb::OPTIMIZER_SGD, "sgd", 0.01F},
+    {pb::OPTIMIZER_ADAGRAD, "adagrad"},
+    {pb::OPTIMIZER_DAMPED_ADAGRAD, "damped-adagrad"},
+    {pb::OPTIMIZER_FTRL, "ftrl"},
+    {pb::OPTIMIZER_MUON, "muon", 3},
+    {pb::OPTIMIZER_ADAM, "adam", 0.003F},
+});
+
+const OptimizerDescription* find_optimizer(pb::OptimizerKind kind) {
+  const auto* const match = std::ranges::find(kOptimizers, kind, &OptimizerDescription::kind);
+  return match == kOptimizers.end() ? nullptr : match;
+}
 
 struct Hyperparameter {
   std::string_view name;
@@ -27,12 +45,13 @@ struct Hyperparameter {
 };
 
 using Group = pb::ColumnGroup;
-constexpr std::array<Hyperparameter, 6> kHyperparameters = {{
+constexpr std::array<Hyperparameter, 7> kHyperparameters = {{
     {"learning_rate", &Group::learning_rate, &Group::set_learning_rate},
     {"initial_accumulator", &Group::initial_accumulator, &Group::set_initial_accumulator},
     {"damping", &Group::damping, &Group::set_damping},
     {"l1", &Group::l1, &Group::set_l1},
     {"l2", &Group::l2, &Group::set_l2},
+    {"weight_decay", &Group::weight_decay, &Group::set_weight_decay},
     {"initial_stddev", &Group::initial_stddev, &Group::set_initial_stddev},
 }};
 
@@ -73,10 +92,19 @@ Status validate_column_group(pb::OptimizerKind optimizer, const pb::ColumnGroup&
     return reject("damping requires optimizer damped-adagrad or ftrl, not {}",
                   get_optimizer_name(optimizer));
   }
+  if (!is_windowed(optimizer) && group.weight_decay() > 0) {
+    return reject("weight_decay requires optimizer muon or adam, not {}",
+                  get_optimizer_name(optimizer));
+  }
   return {};
 }
 
 Status validate_columns(const pb::TableSpec& spec) {
+  if (is_windowed(spec.optimizer()) && (spec.column_groups_size() != 1 ||
+                                        make_row_layout(spec).push_dimension != spec.dimension())) {
+    return reject("optimizer {} requires one column group and no admission_count",
+                  get_optimizer_name(spec.optimizer()));
+  }
   if (spec.column_groups().empty() && spec.optimizer() == pb::OPTIMIZER_ADD) return {};
   uint64_t column_count = 0;
   for (const pb::ColumnGroup& group : spec.column_groups()) {
@@ -143,7 +171,8 @@ Status validate_fields(const pb::TableSpec& spec) {
 pb::ColumnGroup make_default_group(const pb::TableSpec& spec) {
   pb::ColumnGroup group;
   group.set_column_count(spec.dimension());
-  group.set_learning_rate(spec.optimizer() == pb::OPTIMIZER_SGD ? 0.01F : 0.1F);
+  group.set_learning_rate(find_optimizer(spec.optimizer())->default_learning_rate);
+  group.set_weight_decay(spec.optimizer() == pb::OPTIMIZER_MUON ? 5 : 0);
   group.set_initial_accumulator(1);
   group.set_damping(spec.optimizer() == pb::OPTIMIZER_DAMPED_ADAGRAD ? 12 : 0);
   return group;
@@ -157,12 +186,12 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
     spec.set_bfloat16_wire(true);
     return {};
   }
-  if (name == "expiry_runs") {
-    uint32_t run_count = 0;
-    if (!absl::SimpleAtoi(value, &run_count)) {
-      return reject("expiry_runs is \"{}\"; expected a non-negative integer", value);
+  if (name == "expiry_runs" || name == "admission_count") {
+    uint32_t count = 0;
+    if (!absl::SimpleAtoi(value, &count)) {
+      return reject("{} is \"{}\"; expected a non-negative integer", name, value);
     }
-    spec.set_expiry_run_count(run_count);
+    name == "expiry_runs" ? spec.set_expiry_run_count(count) : spec.set_admission_count(count);
     return {};
   }
   for (const Hyperparameter& hyperparameter : kHyperparameters) {
@@ -176,7 +205,7 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
   }
   return reject(
       "option \"{}\" is unknown; expected learning_rate, initial_accumulator, damping, l1, l2, "
-      "initial_stddev, expiry_runs or wire=bfloat16",
+      "weight_decay, initial_stddev, admission_count, expiry_runs or wire=bfloat16",
       option);
 }
 
@@ -218,16 +247,17 @@ Result<pb::TableSpec> parse_table_spec(std::string_view text) {
 }
 
 Result<pb::OptimizerKind> parse_optimizer_name(std::string_view name) {
-  const auto* const match = std::ranges::find(kOptimizerNames, name);
-  if (match == kOptimizerNames.end()) {
-    return reject("optimizer is \"{}\"; expected one of {}", name,
-                  fmt::join(kOptimizerNames, ", "));
+  std::vector<std::string_view> names;
+  for (const OptimizerDescription& optimizer : kOptimizers) {
+    if (optimizer.name == name) return optimizer.kind;
+    names.push_back(optimizer.name);
   }
-  return static_cast<pb::OptimizerKind>(match - kOptimizerNames.begin());
+  return reject("optimizer is \"{}\"; expected one of {}", name, fmt::join(names, ", "));
 }
 
 std::string_view get_optimizer_name(pb::OptimizerKind optimizer) {
-  return pb::OptimizerKind_IsValid(optimizer) ? kOptimizerNames[optimizer] : "unknown";
+  const OptimizerDescription* const description = find_optimizer(optimizer);
+  return description != nullptr ? description->name : "unknown";
 }
 
 std::string_view get_value_type_name(pb::ValueType value_type) {

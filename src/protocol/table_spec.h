@@ -16,11 +16,11 @@ constexpr uint32_t kMaxExpiryRunCount = 65535;
 Status validate_table_spec(const pb::TableSpec& spec);
 
 // Parses NAME:TYPE:DIMENSION:OPTIMIZER[:OPTION=VALUE]... into a valid spec. The options are
-// learning_rate, initial_accumulator, damping, l1, l2, initial_stddev, expiry_runs and
-// wire=bfloat16.
+// learning_rate, initial_accumulator, damping, l1, l2, weight_decay, initial_stddev,
+// admission_count, expiry_runs and wire=bfloat16.
 Result<pb::TableSpec> parse_table_spec(std::string_view text);
 
-// The names are add, sgd, adagrad, damped-adagrad and ftrl.
+// The names are add, sgd, adagrad, damped-adagrad, ftrl, muon and adam.
 Result<pb::OptimizerKind> parse_optimizer_name(std::string_view name);
 std::string_view get_optimizer_name(pb::OptimizerKind optimizer);
 

@@ -72,10 +72,37 @@ void update_rows(RowTable& table, const protocol::Block& block, float staleness_
   for_each_batch(table, block, update_batch);
 }
 
+void assign_absent_rows(RowTable& table, const protocol::Block& block) {
+  for_each_batch(table, block, [&](size_t first_index, auto keys) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const uint64_t previous_row_count = table.get_row_count();
+      std::byte* row = nullptr;
+      table.find_or_insert_rows(keys.subspan(index, 1), &row);
+      // An existing row takes only the metadata, so that it does not expire.
+      const size_t offset = table.get_row_count() > previous_row_count
+                                ? 0
+                                : table.get_kernel().get_layout().metadata_offset;
+      std::memcpy(row + offset, block.values + (first_index + index) * block.row_bytes + offset,
+                  block.row_bytes - offset);
+    }
+  });
+}
+
+void accumulate_gradients(RowTable& table, const WindowOptimizer& optimizer,
+                          const protocol::Block& block) {
+  BatchArray<std::byte*> rows;
+  for_each_batch(table, block, [&](size_t first_index, auto keys) {
+    table.find_or_insert_rows(keys, rows.data());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      optimizer.add_gradient(rows[index], block.values + (first_index + index) * block.row_bytes);
+    }
+  });
+}
+
 }  // namespace
 
 ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt)
-    : pool_(std::move(pool)) {
+    : schema_(schema), pool_(std::move(pool)) {
   for (uint32_t table = 0; table < schema.get_table_count(); ++table) {
     tables_.emplace_back(schema.get_kernel(table), *pool_, salt);
   }
@@ -95,16 +122,38 @@ void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) cons
   }
 }
 
+template <typename Source>
+void ShardRows::record_window_keys(uint32_t table, const Source& source) {
+  if (schema_.find_window_optimizer(table) == nullptr) return;
+  for_each_batch(tables_[table], source, [&](size_t /*first_index*/, auto keys) {
+    for (const uint64_t key : keys) window_keys_.emplace(table, key);
+  });
+}
+
 void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fraction) {
   prefetch_slice(slice);
   for (const protocol::Block& block : slice.blocks) {
     RowTable& table = tables_[block.table];
-    if (block.operation == protocol::Operation::kUpdate) {
-      update_rows(table, block, staleness_fraction);
-    } else {
+    record_window_keys(block.table, block);
+    if (block.operation == protocol::Operation::kAssign) {
       assign_rows(table, block, block.values, block.row_bytes);
+    } else if (block.operation == protocol::Operation::kAssignIfAbsent) {
+      assign_absent_rows(table, block);
+    } else if (const WindowOptimizer* optimizer = schema_.find_window_optimizer(block.table)) {
+      accumulate_gradients(table, *optimizer, block);
+    } else {
+      update_rows(table, block, staleness_fraction);
     }
   }
+}
+
+void ShardRows::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
+  for (const auto& [table, key] : window_keys_) {
+    std::byte* row = nullptr;
+    tables_[table].find_or_insert_rows({&key, 1}, &row);
+    schema_.find_window_optimizer(table)->take_step(row, previous_min_clock, min_clock);
+  }
+  window_keys_.clear();
 }
 
 Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows) {
@@ -116,6 +165,7 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
   const size_t stride = get_packed_row_bytes(tables_[table]);
   const PackedRows source{packed_rows.data(), stride, packed_rows.size() / stride};
   assign_rows(tables_[table], source, packed_rows.data() + kKeyBytes, stride);
+  record_window_keys(table, source);
   return {};
 }
 

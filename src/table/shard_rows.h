@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <memory>
 #include <vector>
@@ -21,6 +23,9 @@ class ShardRows {
   // Applies a validated update.
   void apply_slice(const protocol::Slice& slice, float staleness_fraction);
 
+  // Takes the step of the windowed optimizers for a log batch that advances min_clock.
+  void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
+
   // Inserts packed (key, row) pairs. Returns kDataLoss if table or the size is invalid.
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
@@ -32,8 +37,14 @@ class ShardRows {
  private:
   friend class ShardSnapshot;
 
+  template <typename Source>
+  void record_window_keys(uint32_t table, const Source& source);
+
+  const TableSchema& schema_;
   std::shared_ptr<MemoryPool> pool_;
   std::deque<RowTable> tables_;
+  // The (table, key) of every row that may have a gradient in the open window.
+  absl::btree_set<std::pair<uint32_t, uint64_t>> window_keys_;
 };
 
 // The rows of a shard as they were at construction. It stays valid while they change.

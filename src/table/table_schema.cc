@@ -30,6 +30,9 @@ TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_coun
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size()));
+    window_optimizers_.push_back(protocol::is_windowed(table.optimizer())
+                                     ? std::make_unique<WindowOptimizer>(spec, table)
+                                     : nullptr);
   }
 }
 

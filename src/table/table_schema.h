@@ -6,6 +6,7 @@
 #include "protocol/job.pb.h"
 #include "protocol/slice.h"
 #include "table/row_kernel.h"
+#include "table/window_optimizer.h"
 
 namespace spotps::table {
 
@@ -17,6 +18,11 @@ class TableSchema {
 
   uint32_t get_table_count() const { return kernels_.size(); }
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
+
+  // Returns nullptr unless the table's optimizer is windowed.
+  const WindowOptimizer* find_window_optimizer(uint32_t table) const {
+    return window_optimizers_[table].get();
+  }
 
   // Returns the size of the reply to a slice of a pull, or kInvalidArgument.
   Result<uint64_t> validate_read(const protocol::Slice& slice) const;
@@ -35,6 +41,7 @@ class TableSchema {
   uint32_t shard_count_;
   std::vector<std::string> table_names_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
+  std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;
 };
 
 }  // namespace spotps::table

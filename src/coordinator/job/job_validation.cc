@@ -50,6 +50,8 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_range("partition_count", spec.partition_count(), 1, kMaxPartitionCount));
   RETURN_IF_ERROR(check_range("load_unit_count", spec.load_unit_count(), 0, kMaxPartitionCount));
   RETURN_IF_ERROR(check_range("clock_count", spec.clock_count(), 0, kMaxClockCount));
+  RETURN_IF_ERROR(
+      check_range("validation_clock_count", spec.validation_clock_count(), 0, spec.clock_count()));
   RETURN_IF_ERROR(check_range("shard_count", spec.shard_count(), 1, protocol::kMaxShardCount));
   RETURN_IF_ERROR(check_range("server_count", spec.server_count(), protocol::kReplicaCount,
                               protocol::kMaxServerCount));

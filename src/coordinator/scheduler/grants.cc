@@ -104,7 +104,8 @@ std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& work
   const std::optional<protocol::UnitId> unit = fixed_assignment_
                                                    ? partitions_.find_own_unit(worker.id)
                                                    : partitions_.find_lowest_unit(worker.id);
-  if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_) > min_clock_) {
+  if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_,
+                                                training_clock_count_) > min_clock_) {
     return std::nullopt;
   }
   return unit;

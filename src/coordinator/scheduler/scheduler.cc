@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/training_clocks.h"
+
 namespace spotps::coordinator {
 namespace {
 
@@ -35,6 +37,7 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       spec_(state.get_spec().scheduling()),
       partition_count_(state.get_spec().partition_count()),
       clock_count_(state.get_spec().clock_count()),
+      training_clock_count_(protocol::get_training_clock_count(state.get_spec())),
       staleness_bound_(spec_.policy() == pb::POLICY_BARRIER ? 0
                                                             : state.get_spec().staleness_bound()),
       // Emulated compute runs one unit at a time, whatever a worker says before it knows the job.

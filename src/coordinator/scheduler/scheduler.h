@@ -162,6 +162,7 @@ class Scheduler {
   pb::SchedulingSpec spec_;
   uint32_t partition_count_;
   protocol::Clock clock_count_;
+  protocol::Clock training_clock_count_;
   uint32_t staleness_bound_;  // 0 under POLICY_BARRIER.
   uint32_t max_pipeline_depth_;
   protocol::AttemptId next_attempt_id_;

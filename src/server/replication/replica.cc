@@ -116,6 +116,11 @@ void Replica::apply_batches(uint64_t max_bytes) {
       rows_->apply_slice(entry->second.slice, commit.staleness_fraction);
       erase_slice(entry, batch.position.index);
     }
+    // Pulls wait for min_clock, so closing a window whenever it advances meets the staleness bound.
+    const protocol::Clock previous_min_clock = log_.get_entry(applied_.index).min_clock;
+    if (batch.min_clock > previous_min_clock) {
+      rows_->close_window(previous_min_clock, batch.min_clock);
+    }
     applied_ = batch.position;
     const uint64_t cost =
         *batch_bytes + kInsertionOverheadBytes * (rows_->count_rows() - previous_row_count);

@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "protocol/training_clocks.h"
+
 namespace spotps::server {
 
 PullService::PullService(NodeContext& context, net::Transport& transport,
@@ -12,10 +14,11 @@ PullService::PullService(NodeContext& context, net::Transport& transport,
 
 Status PullService::handle_request(const Request& request) {
   const pb::PullRequest& header = request.message.pull_request();
-  const uint32_t staleness_bound = replicas_.get_log().get_state().get_spec().staleness_bound();
+  const pb::JobSpec& spec = replicas_.get_log().get_state().get_spec();
   Pull pull{.connection = request.connection,
             .reply = protocol::make_reply(request.message),
-            .required_min_clock = protocol::get_required_min_clock(header.clock(), staleness_bound),
+            .required_min_clock = protocol::get_required_min_clock(
+                header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec)),
             .required_index = header.min_log_index(),
             .deadline = request.arrival_time + context_.get_options().request_timeout};
   ASSIGN_OR_RETURN(pull.slices, protocol::decode_slices(request.payload));

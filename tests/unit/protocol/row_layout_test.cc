@@ -46,7 +46,7 @@ TEST(RowLayoutTest, ParseErrorsNameTheField) {
       {"t:float32:-4:add", "dimension is \"-4\""},
       {"t:float32:0:add", "dimension is 0"},
       {"t:float32:65537:add", "dimension is 65537"},
-      {"t:float32:4:adam", "optimizer is \"adam\""},
+      {"t:float32:4:rmsprop", "optimizer is \"rmsprop\""},
       {"t:int64:4:sgd", "int64 requires optimizer add"},
       {"t:int64:4:add:initial_stddev=1", "requires type float32"},
       {"t:float32:4:sgd:learning_rate=nan", "learning_rate is nan"},

@@ -1,0 +1,41 @@
+#pragma once
+
+// The stored state of a row whose optimizer is windowed. It follows the values, as float32:
+//
+//   kMaxRowMatrixCount RowMatrix descriptors
+//   the sum of the open window's gradients, and the momentum: `dimension` values each
+//   adam only: `dimension` second moments, and 1 - beta^step_count for each of its two betas
+
+#include <cstdint>
+
+#include "protocol/table.pb.h"
+
+namespace spotps::protocol {
+
+constexpr uint32_t kMaxRowMatrixCount = 8;
+
+// A row's values are consecutive row-major matrices. The list ends at the first descriptor whose
+// shape is empty or does not fit. A row without descriptors is one vector with scales of 1.
+struct RowMatrix {
+  float row_count = 0;
+  float column_count = 0;
+  float step_scale = 0;   // Multiplies muon's learning rate.
+  float decay_scale = 0;  // Multiplies weight_decay.
+};
+
+constexpr uint32_t kRowMatrixValueCount = kMaxRowMatrixCount * sizeof(RowMatrix) / sizeof(float);
+
+constexpr bool is_windowed(pb::OptimizerKind optimizer) {
+  return optimizer == pb::OPTIMIZER_MUON || optimizer == pb::OPTIMIZER_ADAM;
+}
+
+constexpr uint32_t count_window_state_values(pb::OptimizerKind optimizer, uint32_t dimension) {
+  return kRowMatrixValueCount + 2 * dimension +
+         (optimizer == pb::OPTIMIZER_ADAM ? dimension + 2 : 0);
+}
+
+// The fewest windows for which muon's learning rate is meant. A job with input has at least this
+// many, and a shorter job without input takes steps of the same size.
+constexpr int64_t kMinWindowCount = 250;
+
+}  // namespace spotps::protocol

@@ -1,0 +1,165 @@
+#include "table/window_optimizer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "base/vectorize.h"
+#include "protocol/training_clocks.h"
+#include "protocol/update_rules.h"
+#include "table/orthogonalization.h"
+
+namespace spotps::table {
+namespace {
+
+constexpr float kMomentumDecay = 0.9F;
+constexpr float kSecondMomentDecay = 0.999F;
+constexpr float kAdamEpsilon = 1e-8F;
+// A smaller momentum is set to zero. Its products would be subnormal, which is very slow.
+constexpr float kMinMomentum = 1e-12F;
+
+// One matrix of a row, and its state.
+struct MatrixView {
+  protocol::RowMatrix descriptor;
+  std::span<float> values;
+  std::span<float> gradients;
+  std::span<float> momenta;
+};
+
+// Returns the matrices that have a gradient. Workers assign the descriptors, so they are checked.
+std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
+  float* const gradients = row + dimension + protocol::kRowMatrixValueCount;
+  std::vector<MatrixView> matrices;
+  size_t offset = 0;
+  const auto add_matrix = [&](const protocol::RowMatrix& descriptor) {
+    const size_t size =
+        static_cast<size_t>(descriptor.row_count) * static_cast<size_t>(descriptor.column_count);
+    matrices.push_back({descriptor,
+                        {row + offset, size},
+                        {gradients + offset, size},
+                        {gradients + dimension + offset, size}});
+    offset += size;
+  };
+  for (const protocol::RowMatrix& descriptor :
+       std::span(reinterpret_cast<const protocol::RowMatrix*>(row + dimension),
+                 protocol::kMaxRowMatrixCount)) {
+    const bool is_valid =
+        descriptor.row_count >= 1 && descriptor.column_count >= 1 &&
+        descriptor.row_count * descriptor.column_count <= static_cast<float>(dimension - offset);
+    if (!is_valid) break;
+    add_matrix(descriptor);
+  }
+  if (matrices.empty()) add_matrix({1, static_cast<float>(dimension), 1, 1});
+  std::erase_if(matrices, [](const MatrixView& matrix) {
+    return std::ranges::all_of(matrix.gradients, [](float gradient) { return gradient == 0; });
+  });
+  return matrices;
+}
+
+float update_average(float average, float decay, float sample) {
+  return decay * average + (1 - decay) * sample;
+}
+
+// A value without momentum, such as a frozen bias or a padding vector, does not decay.
+void update_momenta_and_decay(const MatrixView& matrix, float decay) {
+  const float retained_fraction = std::max(1 - decay * matrix.descriptor.decay_scale, 0.0F);
+  for (size_t index = 0; index < matrix.values.size(); ++index) {
+    float& momentum = matrix.momenta[index];
+    momentum = update_average(momentum, kMomentumDecay, matrix.gradients[index]);
+    if (std::abs(momentum) < kMinMomentum) momentum = 0;
+    if (momentum != 0) matrix.values[index] *= retained_fraction;
+  }
+}
+
+void take_muon_step(const MatrixView& matrix, float learning_rate) {
+  const std::span<float> directions = matrix.gradients;
+  for (size_t index = 0; index < directions.size(); ++index) {
+    directions[index] = update_average(matrix.momenta[index], kMomentumDecay, directions[index]);
+  }
+  orthogonalize_matrix(directions, static_cast<size_t>(matrix.descriptor.row_count),
+                       static_cast<size_t>(matrix.descriptor.column_count));
+  const float step_size = learning_rate * matrix.descriptor.step_scale;
+  for (size_t index = 0; index < directions.size(); ++index) {
+    matrix.values[index] -= step_size * directions[index];
+  }
+}
+
+void take_adam_step(const MatrixView& matrix, float* second_moments,
+                    std::span<const float, 2> bias_corrections, float learning_rate) {
+  for (size_t index = 0; index < matrix.values.size(); ++index) {
+    const float gradient = matrix.gradients[index];
+    second_moments[index] =
+        update_average(second_moments[index], kSecondMomentDecay, gradient * gradient);
+    matrix.values[index] -= learning_rate / bias_corrections[0] * matrix.momenta[index] /
+                            (std::sqrt(second_moments[index] / bias_corrections[1]) + kAdamEpsilon);
+  }
+}
+
+template <typename Element>
+SPOTPS_VECTORIZED [[gnu::flatten]] void add_wire_values(protocol::WireValues<Element> updates,
+                                                        std::span<float> sums) {
+#pragma GCC ivdep
+  for (size_t index = 0; index < sums.size(); ++index) sums[index] += updates[index];
+}
+
+double compute_clock_fraction(const pb::JobSpec& job) {
+  const auto example_count = static_cast<double>(job.estimated_example_count());
+  const double run_fraction =
+      example_count > 0 ? example_count / (example_count + job.initial_example_count()) : 1;
+  return run_fraction /
+         std::max(protocol::get_training_clock_count(job), protocol::kMinWindowCount);
+}
+
+}  // namespace
+
+WindowOptimizer::WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& table)
+    : layout_(protocol::make_row_layout(table)),
+      is_adam_(table.optimizer() == pb::OPTIMIZER_ADAM),
+      learning_rate_(table.column_groups(0).learning_rate()),
+      weight_decay_(table.column_groups(0).weight_decay()),
+      training_clock_count_(protocol::get_training_clock_count(job)),
+      clock_fraction_(compute_clock_fraction(job)) {}
+
+void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values) const {
+  const std::span<float> sums(
+      reinterpret_cast<float*>(row + layout_.state_offset) + protocol::kRowMatrixValueCount,
+      layout_.dimension);
+  if (layout_.wire_value_bytes == sizeof(float)) {
+    add_wire_values<float>({wire_values}, sums);
+  } else {
+    add_wire_values<uint16_t>({wire_values}, sums);
+  }
+  protocol::write_row_metadata(layout_, {}, row);
+}
+
+void WindowOptimizer::take_step(std::byte* row, protocol::Clock previous_min_clock,
+                                protocol::Clock min_clock) const {
+  const std::vector<MatrixView> matrices =
+      list_updated_matrices(reinterpret_cast<float*>(row), layout_.dimension);
+  if (matrices.empty()) return;
+  if (is_adam_) {
+    const std::span<float, 2> bias_corrections(
+        reinterpret_cast<float*>(row + layout_.metadata_offset) - 2, 2);
+    bias_corrections[0] = update_average(bias_corrections[0], kMomentumDecay, 1);
+    bias_corrections[1] = update_average(bias_corrections[1], kSecondMomentDecay, 1);
+    for (const MatrixView& matrix : matrices) {
+      update_momenta_and_decay(matrix, learning_rate_ * weight_decay_);
+      take_adam_step(matrix, matrix.momenta.data() + layout_.dimension, bias_corrections,
+                     learning_rate_);
+    }
+  } else {
+    // A window that completes several clocks has less noise, and takes a longer step.
+    const double window_fraction = clock_fraction_ * (min_clock - previous_min_clock);
+    const double remaining_fraction =
+        std::clamp(1 - static_cast<double>(previous_min_clock) / training_clock_count_, 0.0, 1.0);
+    for (const MatrixView& matrix : matrices) {
+      update_momenta_and_decay(matrix, remaining_fraction * weight_decay_ * window_fraction);
+      take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(window_fraction));
+    }
+  }
+  for (const MatrixView& matrix : matrices) std::ranges::fill(matrix.gradients, 0.0F);
+}
+
+}  // namespace spotps::table

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/identifiers.h"
+#include "protocol/job.pb.h"
+#include "protocol/row_layout.h"
+#include "protocol/window_state.h"
+
+namespace spotps::table {
+
+// Muon and Adam on one table's rows. A push only adds to a row's gradient sum; the values change
+// when the window closes. All state is in the rows, and results have the same bits on every
+// instruction set. Immutable and thread-safe. See journal/dense-optimizer.md.
+class WindowOptimizer {
+ public:
+  // Requires a valid table with a windowed optimizer.
+  WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& table);
+
+  // Adds one key's pushed wire values to its row.
+  void add_gradient(std::byte* row, const std::byte* wire_values) const;
+
+  // Closes the row's window. A matrix whose gradient sum is zero stays as it is, with its momentum.
+  void take_step(std::byte* row, protocol::Clock previous_min_clock,
+                 protocol::Clock min_clock) const;
+
+ private:
+  protocol::RowLayout layout_;
+  bool is_adam_;
+  float learning_rate_;
+  float weight_decay_;
+  protocol::Clock training_clock_count_;
+  double clock_fraction_;  // One clock's share of the examples of this run and all earlier ones.
+};
+
+}  // namespace spotps::table

@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "protocol/table_spec.h"
+#include "table/orthogonalization.h"
+#include "table/shard_rows.h"
+
+namespace spotps::table {
+namespace {
+
+using protocol::Operation;
+using testing::ElementsAre;
+using testing::FloatNear;
+using testing::Pointwise;
+
+constexpr std::array<uint64_t, 1> kKeys = {7};
+
+// Uses only integer arithmetic, so the values are the same with every standard library.
+std::vector<float> generate_values(size_t count, uint64_t seed) {
+  std::vector<float> values(count);
+  for (float& value : values) value = static_cast<int16_t>(seed = base::mix64(seed)) / 1024.0F;
+  return values;
+}
+
+// One row in a job of 400 clocks, so that muon's first step is learning_rate / 20.
+class WindowedRow {
+ public:
+  explicit WindowedRow(const std::string& table) : schema_(make_spec(table)) {}
+
+  // prefix is the values, and optionally the descriptors; the remaining state is zero.
+  void assign_row(std::vector<float> prefix, Operation operation = Operation::kAssign) {
+    prefix.resize(schema_.get_kernel(0).get_layout().row_bytes / sizeof(float));
+    apply_values(operation, prefix);
+  }
+  void add_gradient(const std::vector<float>& values) { apply_values(Operation::kUpdate, values); }
+  void close_window(protocol::Clock clock) { rows_->close_window(clock, clock + 1); }
+
+  std::vector<float> read_values() const {
+    std::vector<float> values(schema_.get_kernel(0).get_layout().dimension);
+    rows_->read_slice(
+        protocol::decode_slices(protocol::encode_slice(0, 0, Operation::kRead, kKeys))->front(),
+        reinterpret_cast<std::byte*>(values.data()));
+    return values;
+  }
+
+  void restore_from_snapshot() {
+    const base::Buffer packed_rows = ShardSnapshot(rows_, 1 << 20).read_chunk().packed_rows;
+    rows_ = make_rows();
+    ASSERT_TRUE(rows_->insert_packed_rows(0, packed_rows.span()).ok());
+  }
+
+ private:
+  static pb::JobSpec make_spec(const std::string& table) {
+    pb::JobSpec spec;
+    spec.set_shard_count(1);
+    spec.set_clock_count(400);
+    *spec.add_tables() = *protocol::parse_table_spec(table);
+    return spec;
+  }
+  std::shared_ptr<ShardRows> make_rows() const {
+    return std::make_shared<ShardRows>(schema_, std::make_shared<MemoryPool>(4096), 7);
+  }
+  void apply_values(Operation operation, const std::vector<float>& values) {
+    const base::Buffer payload =
+        protocol::encode_slice(0, 0, operation, kKeys, std::as_bytes(std::span(values)));
+    rows_->apply_slice(protocol::decode_slices(payload)->front(), 0);
+  }
+
+  TableSchema schema_;
+  std::shared_ptr<ShardRows> rows_ = make_rows();
+};
+
+TEST(OrthogonalizationTest, AppliesThePolynomialToEachSingularValue) {
+  const auto iterate = [](double value) {
+    for (int count = 0; count < 5; ++count) {
+      value = 3.4445 * value - 4.775 * std::pow(value, 3) + 2.0315 * std::pow(value, 5);
+    }
+    return static_cast<float>(value);
+  };
+  // The columns are orthogonal, with norms 5 and 12.
+  std::vector<float> tall = {3, 0, 4, 0, 0, -12, 0, 0};
+  std::vector<float> wide = {3, 4, 0, 0, 0, 0, -12, 0};
+  orthogonalize_matrix(tall, 4, 2);
+  orthogonalize_matrix(wide, 2, 4);
+  const float first = iterate(5.0 / 13);
+  const float second = iterate(12.0 / 13);
+  EXPECT_THAT(tall, Pointwise(FloatNear(1e-4), std::vector<float>{0.6F * first, 0, 0.8F * first, 0,
+                                                                  0, -second, 0, 0}));
+  EXPECT_THAT(wide, ElementsAre(tall[0], tall[2], 0, 0, 0, 0, tall[5], 0));
+}
+
+// The hash is that of the baseline, AVX2 and AVX-512 builds alike.
+TEST(OrthogonalizationTest, HasTheSameBitsOnEveryInstructionSet) {
+  std::vector<float> values = generate_values(size_t{37} * 150, 1);
+  orthogonalize_matrix(values, 37, 150);
+  EXPECT_EQ(base::hash_bytes(std::as_bytes(std::span(values))), 8933377675884088940U);
+}
+
+TEST(WindowOptimizerTest, MuonStepsAlongTheWindowSumWhenItCloses) {
+  WindowedRow row("w:float32:2:muon:learning_rate=20:weight_decay=40");
+  row.assign_row({1, 1});
+  row.add_gradient({1, -4});
+  row.add_gradient({2, 0});
+  EXPECT_THAT(row.read_values(), ElementsAre(1, 1));
+  row.close_window(0);
+  EXPECT_THAT(row.read_values(), Pointwise(FloatNear(1e-6), {0.9F - 0.6F, 0.9F + 0.8F}));
+}
+
+TEST(WindowOptimizerTest, ValuesWithoutGradientsDoNotChange) {
+  for (const std::string optimizer : {"muon", "adam"}) {
+    SCOPED_TRACE(optimizer);
+    WindowedRow row("w:float32:6:" + optimizer + ":weight_decay=5");
+    row.assign_row({1, 2, 3, 4, 5, 6, /* 2 x 2 */ 2, 2, 1, 1, /* 1 x 2 */ 1, 2, 1, 1});
+    row.add_gradient({1, 0, 2, 0, 0, 0});
+    row.close_window(0);
+    EXPECT_THAT(row.read_values(), ElementsAre(testing::Lt(1), 2, testing::Lt(3), 4, 5, 6));
+  }
+}
+
+TEST(WindowOptimizerTest, IgnoresDescriptorsThatDoNotFitTheRow) {
+  WindowedRow expected_row("w:float32:2:muon");
+  expected_row.add_gradient({3, 4});
+  expected_row.close_window(0);
+  for (const float count : {-1.0F, 0.5F, 2.0F, 1e30F}) {
+    WindowedRow row("w:float32:2:muon");
+    row.assign_row({0, 0, count, count, 1, 1});
+    row.add_gradient({3, 4});
+    row.close_window(0);
+    EXPECT_EQ(row.read_values(), expected_row.read_values()) << count;
+  }
+}
+
+TEST(WindowOptimizerTest, ASnapshotOfAnOpenWindowContinuesWithTheSameBits) {
+  for (const std::string optimizer : {"muon", "adam"}) {
+    WindowedRow row("w:float32:12:" + optimizer);
+    WindowedRow restored_row("w:float32:12:" + optimizer);
+    for (protocol::Clock clock = 0; clock < 9; ++clock) {
+      // Some windows have no gradient, and others none after the snapshot.
+      for (int index = 0; index < clock % 3; ++index) {
+        row.add_gradient(generate_values(12, clock + index));
+        restored_row.add_gradient(generate_values(12, clock + index));
+      }
+      restored_row.restore_from_snapshot();
+      row.close_window(clock);
+      restored_row.close_window(clock);
+      ASSERT_EQ(restored_row.read_values(), row.read_values()) << optimizer << " at " << clock;
+    }
+    EXPECT_THAT(row.read_values(), testing::Each(testing::Ne(0)));
+  }
+}
+
+TEST(AssignIfAbsentTest, TheFirstAssignmentWins) {
+  WindowedRow row("w:float32:2:sgd:learning_rate=1:initial_stddev=1");
+  row.assign_row({1, 2}, Operation::kAssignIfAbsent);
+  row.add_gradient({4, 4});
+  row.assign_row({8, 9}, Operation::kAssignIfAbsent);
+  EXPECT_THAT(row.read_values(), ElementsAre(-3, -2));
+}
+
+}  // namespace
+}  // namespace spotps::table
