@@ -2,6 +2,7 @@
 # Sourced by each benchmark's executable. Changes to the repository's root directory.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
+export AWS_EC2_METADATA_DISABLED=true
 
 # Usage: build_targets TARGET...
 build_targets() {

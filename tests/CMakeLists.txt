@@ -1,15 +1,19 @@
 find_package(GTest REQUIRED)
 
+add_library(aws_environment OBJECT unit/aws_environment.cc)
+target_link_libraries(aws_environment PRIVATE GTest::gtest)
+
 # One executable, <component>_test, for each directory tests/unit/<component>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${unit_directories})
   get_filename_component(component ${directory} NAME)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
   if(sources)
-    add_executable(${component}_test ${sources})
+    add_executable(${component}_test ${sources} $<TARGET_OBJECTS:aws_environment>)
     target_include_directories(${component}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_link_libraries(${component}_test PRIVATE spotps_cli GTest::gmock GTest::gtest_main)
     add_test(NAME ${component}_test COMMAND ${component}_test)
+    set_tests_properties(${component}_test PROPERTIES ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
   endif()
 endforeach()
 

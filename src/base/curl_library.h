@@ -31,7 +31,10 @@ namespace spotps::base {
   APPLY(multi_remove_handle)                 \
   APPLY(multi_wakeup)                        \
   APPLY(slist_append)                        \
-  APPLY(slist_free_all)
+  APPLY(slist_free_all)                      \
+  APPLY(url)                                 \
+  APPLY(url_cleanup)                         \
+  APPLY(url_set)
 
 // libcurl's functions, without their curl_ prefix. The library is loaded at first use, because its
 // 30 dependencies would add 4 MB to every worker, and most workers never use HTTP.

@@ -6,6 +6,7 @@
 
 #include "base/environment.h"
 #include "base/file_system.h"
+#include "object_store/byte_source.h"
 
 namespace spotps::cli {
 namespace {
@@ -117,6 +118,17 @@ Result<std::vector<Entry>> select_entries(const CLI::App& app,
   return selected_entries;
 }
 
+// An option that also takes URLs has the type name LOCATION.
+void refuse_urls_in_path_options(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = CLI::detail::split(option->get_type_name(), ':').front();
+    if (type_name != "DIRECTORY" && type_name != "FILE" && type_name != "PATH") continue;
+    option->check([](const std::string& value) -> std::string {
+      return object_store::check_is_local_path(value).message();
+    });
+  }
+}
+
 }  // namespace
 
 int run_command_line(CLI::App& app, int argc, char** argv) {
@@ -124,6 +136,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
     command->add_option(kConfigOption, "File of \"option = value\" defaults")
         ->type_name("FILE")
         ->envname(kConfigVariable);
+    refuse_urls_in_path_options(*command);
   }
   std::vector<std::string> arguments(argv + 1, argv + argc);
   const Result<std::vector<Entry>> entries = select_entries(app, arguments);

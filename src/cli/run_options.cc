@@ -25,7 +25,7 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
   command
       .add_option("--validation", options.validation_paths,
                   "Held-out files, directories or globs, in the format of --data")
-      ->type_name("PATH")
+      ->type_name("LOCATION")
       ->group(kGroup);
   command
       .add_option("--init-model", options.init_model_directory,

@@ -1,6 +1,18 @@
 #include "data/input_files.h"
 
+#include "object_store/content_fingerprint.h"
+
 namespace spotps::data {
+namespace {
+
+object_store::FileInfo make_file_info(const pb::InputFile& file) {
+  return {.location = file.location(),
+          .byte_count = file.byte_count(),
+          .version = file.version(),
+          .fingerprint = {file.content_hash(), file.sample_time_ms()}};
+}
+
+}  // namespace
 
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location) {
   ASSIGN_OR_RETURN(std::vector<object_store::FileInfo> listed_files,
@@ -16,8 +28,19 @@ Result<std::vector<pb::InputFile>> list_input_files(const std::string& location)
   return files;
 }
 
+Status add_fingerprints(pb::Manifest& manifest) {
+  std::vector<object_store::FileInfo> files;
+  for (const pb::InputFile& file : manifest.files()) files.push_back(make_file_info(file));
+  RETURN_IF_ERROR(object_store::add_fingerprints(files));
+  for (int index = 0; index < manifest.files_size(); ++index) {
+    manifest.mutable_files(index)->set_content_hash(files[index].fingerprint.hash);
+    manifest.mutable_files(index)->set_sample_time_ms(files[index].fingerprint.sample_time_ms);
+  }
+  return {};
+}
+
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(const pb::InputFile& file) {
-  return object_store::open_byte_source({file.location(), file.byte_count(), file.version()});
+  return object_store::open_byte_source(make_file_info(file));
 }
 
 }  // namespace spotps::data

@@ -13,6 +13,9 @@ namespace spotps::data {
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
 // Opens the version of the file that the manifest records.
+// Lets readers of manifest accept copies of its local files that have other modification times.
+Status add_fingerprints(pb::Manifest& manifest);
+
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(const pb::InputFile& file);
 
 }  // namespace spotps::data

@@ -10,13 +10,28 @@ bool is_url(std::string_view location) {
          location.starts_with("s3://");
 }
 
+Status check_is_local_path(const std::string& location, std::string_view expected_text) {
+  const size_t scheme_size = location.find(":/");
+  if (scheme_size == std::string::npos || location.find('/') < scheme_size) return {};
+  // Path libraries normalize "s3://" to "s3:/".
+  const bool has_scheme = location.compare(scheme_size, 3, "://") == 0 ||
+                          location.starts_with("s3:") || location.starts_with("gs:");
+  if (!has_scheme) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is a URL that is not supported here; expected {}",
+                    redact_location(location), expected_text);
+}
+
 std::string redact_location(const std::string& location) {
   const bool is_http = is_url(location) && location.starts_with("http");
   return is_http ? location.substr(0, location.find('?')) : location;
 }
 
 Result<std::vector<FileInfo>> list_files(const std::string& location) {
-  return is_url(location) ? list_remote_files(location) : list_local_files(location);
+  if (is_url(location)) return list_remote_files(location);
+  RETURN_IF_ERROR(
+      check_is_local_path(location, "a local path or an http://, https:// or s3:// URL"));
+  return list_local_files(location);
 }
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {

@@ -16,15 +16,21 @@ class ByteSource {
  public:
   virtual ~ByteSource() = default;
 
-  // Fills bytes from offset; the range must lie within the file. Returns kFailedPrecondition if
-  // the file's size or version differs from the one that it was opened with.
+  // Fills bytes from offset; the range must lie within the file. No error implies bad data, and
+  // each may be specific to this machine: kFailedPrecondition if the file is not the version that
+  // it was opened with, kNotFound, kPermissionDenied, kUnavailable after retries, and kIoError.
   virtual Status read_at(uint64_t offset, std::span<char> bytes) = 0;
 
   // The byte count at which the fixed cost of a read is amortized.
   virtual size_t get_preferred_read_size() const = 0;
 };
 
+// Whether location is an http, https or s3 URL.
 bool is_url(std::string_view location);
+
+// Returns kInvalidArgument if location is a URL of any scheme. The message ends with expected_text.
+Status check_is_local_path(const std::string& location,
+                           std::string_view expected_text = "a local path");
 
 // Returns location for messages: without the query of an HTTP URL, which may be a signature.
 std::string redact_location(const std::string& location);

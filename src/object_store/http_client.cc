@@ -57,8 +57,6 @@ void set_connection_options(CURL* handle) {
 }
 
 void set_request_options(CURL* handle, const HttpRequest& request) {
-  base::get_curl().easy_setopt(handle, CURLOPT_URL, request.url.c_str());
-  base::get_curl().easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);  // An S3 key may contain "/../".
   if (request.credentials) {
     const std::string provider = fmt::format("aws:amz:{}:s3", request.credentials->region);
     base::get_curl().easy_setopt(handle, CURLOPT_AWS_SIGV4, provider.c_str());
@@ -76,7 +74,16 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
 }
 
 CURLcode perform_transfer(const HttpRequest& request, Transfer& transfer) {
+  // An S3 key may contain "/../". libcurl 8.14 and later refuse to sign with CURLOPT_PATH_AS_IS,
+  // but every version leaves the path of a parsed URL as it is.
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(base::get_curl().url(),
+                                                                base::get_curl().url_cleanup);
+  if (base::get_curl().url_set(url.get(), CURLUPART_URL, request.url.c_str(),
+                               CURLU_PATH_AS_IS | CURLU_GUESS_SCHEME) != CURLUE_OK) {
+    return CURLE_URL_MALFORMAT;
+  }
   CURL* handle = get_thread_handle();
+  base::get_curl().easy_setopt(handle, CURLOPT_CURLU, url.get());
   set_connection_options(handle);
   set_request_options(handle, request);
   const base::CurlHeaderList headers = base::make_curl_header_list(request.headers);
@@ -103,8 +110,7 @@ bool is_permanent_error(CURLcode code) {
 // S3 reports an idle connection's timeout with status 400 instead of 408.
 bool is_transient_response(const HttpResponse& response) {
   return absl::c_linear_search(kRetriedStatusCodes, response.status_code) ||
-         (response.status_code == 400 &&
-          response.body.find("<Code>RequestTimeout</Code>") != std::string::npos);
+         response.has_s3_error_code("RequestTimeout");
 }
 
 Result<HttpResponse> send_once(const HttpRequest& request) {

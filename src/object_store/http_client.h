@@ -34,6 +34,11 @@ struct HttpResponse {
     const auto entry = headers.find(name);
     return entry == headers.end() ? std::string() : entry->second;
   }
+
+  bool has_s3_error_code(std::string_view code) const {
+    return status_code >= 400 &&
+           body.find(fmt::format("<Code>{}</Code>", code)) != std::string::npos;
+  }
 };
 
 // Sends a GET request and follows redirects. Retries transport errors, stalls, S3's RequestTimeout

@@ -1,13 +1,13 @@
 #include "object_store/local_files.h"
 
-#include <glob.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <utility>
 
 #include "base/file_system.h"
+#include "object_store/content_fingerprint.h"
+#include "object_store/file_patterns.h"
 
 namespace spotps::object_store {
 namespace {
@@ -47,17 +47,6 @@ Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files
   return {};
 }
 
-std::vector<std::string> expand_pattern(const std::string& pattern) {
-  std::error_code error;
-  if (std::filesystem::exists(pattern, error)) return {pattern};
-  glob_t matches{};
-  ::glob(pattern.c_str(), GLOB_BRACE | GLOB_TILDE | GLOB_NOMAGIC | GLOB_NOSORT, nullptr, &matches);
-  std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-  ::globfree(&matches);
-  std::sort(paths.begin(), paths.end());  // Bytewise, so that the order is independent of locale.
-  return paths;
-}
-
 class LocalSource final : public ByteSource {
  public:
   LocalSource(FileInfo file, std::unique_ptr<base::File> handle)
@@ -82,6 +71,8 @@ class LocalSource final : public ByteSource {
     if (std::cmp_equal(attributes.st_size, file_.byte_count) && version == file_.version) {
       return {};
     }
+    ASSIGN_OR_RETURN(const bool is_copy, matches_fingerprint(file_, attributes));
+    if (is_copy) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} changed during the job: it has {} bytes and modification time {}; "
                       "expected {} bytes and {}",
@@ -96,7 +87,7 @@ class LocalSource final : public ByteSource {
 
 Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
   std::vector<FileInfo> files;
-  for (const std::string& path : expand_pattern(pattern)) {
+  for (const std::string& path : expand_local_pattern(pattern)) {
     std::error_code error;
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
     RETURN_IF_ERROR(add_path(error ? path : absolute_path.string(), 0, files));

@@ -2,11 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 
-#include "object_store/local_files.h"
+#include "object_store/file_patterns.h"
 #include "object_store/s3_requests.h"
 
 namespace spotps::object_store {
@@ -35,8 +34,10 @@ Status make_response_error(const std::string& url, const HttpResponse& response)
   }
   ErrorCode code = ErrorCode::kIoError;
   if (response.status_code == 404) code = ErrorCode::kNotFound;
-  if (response.status_code == 401 || response.status_code == 403)
+  if (response.status_code == 401 || response.status_code == 403 ||
+      response.has_s3_error_code("ExpiredToken")) {
     code = ErrorCode::kPermissionDenied;
+  }
   return make_error(code, "cannot read {}: HTTP status {}{}", redact_location(url),
                     response.status_code,
                     parse_s3_location(url) ? describe_s3_error(response) : "");
@@ -105,41 +106,21 @@ Result<std::vector<FileInfo>> list_s3_prefix(const std::string& url, const S3Loc
   return files;
 }
 
-// Applies the rules for local files: pattern names files or directories, and hidden entries below
-// a directory are skipped.
-bool is_selected(const std::string& pattern, const std::string& location) {
-  if (location.ends_with('/')) return false;
-  for (size_t end = location.size(); end != std::string::npos && end > 0;) {
-    const std::string path = location.substr(0, end);
-    if (::fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_PERIOD | FNM_NOESCAPE) == 0)
-      return true;
-    end = path.rfind('/');
-    if (is_hidden_name(std::string_view(path).substr(end + 1))) return false;
-  }
-  return false;
-}
-
 Result<std::vector<FileInfo>> list_s3_files(const std::string& url, S3Location location) {
   Status object_error;
-  const size_t wildcard_index = location.key.find_first_of("*?[");
-  if (wildcard_index != std::string::npos) {
-    location.key.resize(wildcard_index);
-  } else if (!location.key.empty() && !location.key.ends_with('/')) {
+  if (!location.key.empty() && !location.key.ends_with('/')) {
     Result<std::vector<FileInfo>> object = describe_file(url);
-    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes.
-    if (object.status().code() == ErrorCode::kPermissionDenied) {
-      object_error = object.status();
-    } else if (object.status().code() != ErrorCode::kNotFound) {
-      return object;
-    }
+    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes, and
+    // other servers answer 400 for a key with a wildcard.
+    if (object.ok() || object.status().code() == ErrorCode::kUnavailable) return object;
+    if (object.status().code() != ErrorCode::kNotFound) object_error = object.status();
     location.key += '/';
   }
+  location.key = location.key.substr(0, location.key.find_first_of("*?["));
   Result<std::vector<FileInfo>> listing = list_s3_prefix(url, location);
   if (!object_error.ok() && (!listing.ok() || listing->empty())) return object_error;
   ASSIGN_OR_RETURN(std::vector<FileInfo> files, std::move(listing));
-  const std::string pattern = url.substr(0, url.find_last_not_of('/') + 1);
-  std::erase_if(files, [&](const auto& file) { return !is_selected(pattern, file.location); });
-  return files;
+  return select_objects(url, std::move(files));
 }
 
 class RemoteSource final : public ByteSource {

@@ -15,6 +15,12 @@ REGION = "eu-west-1"
 KEYS_PER_PAGE = 2
 
 
+def make_environment(endpoint_url, **variables):
+    return {"AWS_ENDPOINT_URL_S3": endpoint_url, "AWS_REGION": REGION, "no_proxy": "*",
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID, "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
+            "AWS_SESSION_TOKEN": "token", **variables}
+
+
 def compute_signature(method, target, headers, signed_names):
     """Returns the Signature Version 4 of a request, canonicalized as S3 does."""
     url = urlsplit(target)

@@ -65,7 +65,7 @@ def test_a_file_that_changes_fails_the_job(start_train, tmp_path):
     train = start_train("--data", path, *SLOW_INTEGER_JOB)
     train.wait_for_commits()
     with path.open("r+") as file:
-        file.write("1")
+        file.write("0" if path.read_text()[0] == "1" else "1")
     assert train.wait_for_exit() != 0
     assert f"{path} changed during the job" in train.read_log()
     assert not (tmp_path / "out" / "model").exists()

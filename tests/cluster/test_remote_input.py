@@ -12,10 +12,10 @@ from urllib.parse import quote
 
 import pytest
 
-from harness import allocate_port, run_spotps, wait_until
+from harness import REPOSITORY_DIRECTORY, allocate_port, run_spotps, wait_until
 from input_files import check_feature_counts, count_features, generate_criteo_text
 from storage_server import (ACCESS_KEY_ID, REGION, SECRET_ACCESS_KEY, StorageServer,
-                            compute_signature)
+                            compute_signature, make_environment)
 
 
 @pytest.fixture(scope="module")
@@ -27,12 +27,6 @@ def criteo_text():
 def server():
     with StorageServer() as storage_server:
         yield storage_server
-
-
-def make_environment(endpoint_url, **variables):
-    return {"AWS_ENDPOINT_URL_S3": endpoint_url, "AWS_REGION": REGION, "no_proxy": "*",
-            "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID, "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
-            "AWS_SESSION_TOKEN": "token", **variables}
 
 
 def make_objects(text):
@@ -92,6 +86,22 @@ def test_documented_s3_responses(server, tmp_path, criteo_text, faults, location
     server.select_fault = itertools.cycle(faults).__next__
     assert expected_message in run_convert(f"s3://bucket/{location}", tmp_path,
                                            make_environment(server.url))
+
+
+@pytest.mark.parametrize("library", ["system", "recent"])
+def test_requests_are_signed_with_each_libcurl(server, tmp_path, criteo_text, library):
+    environment = make_environment(server.url)
+    if library == "recent":
+        result = subprocess.run([REPOSITORY_DIRECTORY / "tools/conda-environment", "find",
+                                 "libcurl"], capture_output=True, text=True)
+        if result.returncode != 0:
+            pytest.skip("requires `tools/conda-environment install libcurl`")
+        environment["LD_LIBRARY_PATH"] = f"{result.stdout.strip()}/lib"
+    server.requires_signature = True
+    for key, contents in {**make_objects(criteo_text), "a/../b": criteo_text.encode()}.items():
+        server.put_object(f"/bucket/{key}", contents)
+    check_s3_locations(tmp_path, environment)
+    assert "wrote 9000 rows" in run_convert("s3://bucket/a/../b", tmp_path, environment)
 
 
 def test_a_redirected_s3_request_is_signed_for_its_new_host(server, tmp_path, criteo_text):

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "data/input_files.h"
 #include "models/training/integer_updates.h"
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
@@ -74,6 +75,7 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   data::InputOptions input = options.input;
   input.label_type = models::get_label_type(kind);
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
+  RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
   InputProfile profile;
   if (models::is_predictive(kind)) {
     ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), kRowsPerProbe));

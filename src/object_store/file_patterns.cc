@@ -1,0 +1,125 @@
+#include "object_store/file_patterns.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fnmatch.h>
+#include <glob.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+#include <span>
+#include <utility>
+
+namespace spotps::object_store {
+namespace {
+
+// text is a relative path or a pattern.
+bool contains_hidden_name(const std::string& text) {
+  const std::vector<std::string> names = absl::StrSplit(text, absl::ByAnyChar("/{,}"));
+  return absl::c_any_of(names, is_hidden_name);
+}
+
+// Splits pattern after each slash outside braces.
+std::vector<std::string> split_components(const std::string& pattern) {
+  std::vector<std::string> components(1);
+  int brace_depth = 0;
+  for (const char character : pattern) {
+    if (brace_depth <= 0 && components.back().ends_with('/')) components.emplace_back();
+    components.back() += character;
+    if (character == '{') ++brace_depth;
+    if (character == '}') --brace_depth;
+  }
+  return components;
+}
+
+// parent is empty or ends with a slash.
+void append_matches(const std::string& parent, const std::string& component,
+                    std::vector<std::string>& paths) {
+  std::error_code error;
+  if (std::filesystem::exists(parent + component, error)) {
+    paths.push_back(parent + component);
+    return;
+  }
+  const std::string escaped_parent = absl::StrReplaceAll(
+      parent,
+      {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}, {"{", "\\{"}, {"~", "\\~"}});
+  const bool is_home_directory = parent.empty() && component.starts_with('~');
+  const bool matches_hidden_names = is_home_directory || contains_hidden_name(component);
+  const auto is_skipped = [&](const std::filesystem::path& name) {
+    return !matches_hidden_names && is_hidden_name(name.native());
+  };
+  glob_t matches{};
+  ::glob((escaped_parent + component).c_str(), GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT, nullptr,
+         &matches);
+  for (const std::string_view path : std::span(matches.gl_pathv, matches.gl_pathc)) {
+    const std::filesystem::path names(path.substr(std::min(parent.size(), path.size())));
+    if (absl::c_none_of(names, is_skipped)) paths.emplace_back(path);
+  }
+  ::globfree(&matches);
+}
+
+// An object, with the offset in its location of the first component that is not yet matched.
+struct PartialMatch {
+  FileInfo* object = nullptr;
+  size_t offset = 0;
+
+  bool has_name() const { return offset < object->location.size(); }
+  std::string_view get_parent() const { return {object->location.data(), offset}; }
+  std::string get_name() const {
+    return object->location.substr(offset, object->location.find('/', offset) - offset);
+  }
+  void skip_name() { offset += get_name().size() + 1; }
+};
+
+void match_component(const std::string& component, std::vector<PartialMatch>& matches) {
+  std::erase_if(matches, [](const PartialMatch& match) { return !match.has_name(); });
+  std::set<std::string_view> literal_parents;
+  for (const PartialMatch& match : matches) {
+    if (match.get_name() == component) literal_parents.insert(match.get_parent());
+  }
+  std::erase_if(matches, [&](const PartialMatch& match) {
+    const std::string name = match.get_name();
+    if (literal_parents.contains(match.get_parent())) return name != component;
+    return (is_hidden_name(name) && !is_hidden_name(component)) ||
+           ::fnmatch(component.c_str(), name.c_str(), FNM_NOESCAPE) != 0;
+  });
+  for (PartialMatch& match : matches) match.skip_name();
+}
+
+}  // namespace
+
+bool is_hidden_name(std::string_view name) {
+  return name.starts_with('.') || name.starts_with('_') || name.ends_with(".metadata");
+}
+
+std::vector<std::string> expand_local_pattern(const std::string& pattern) {
+  if (pattern.find_first_of("*?[{~\\") == std::string::npos) return {pattern};
+  std::vector<std::string> paths = {""};
+  for (const std::string& component : split_components(pattern)) {
+    for (const std::string& parent : std::exchange(paths, {})) {
+      append_matches(parent, component, paths);
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::vector<FileInfo> select_objects(std::string_view pattern, std::vector<FileInfo> objects) {
+  std::vector<PartialMatch> matches;
+  for (FileInfo& object : objects) {
+    if (!object.location.ends_with('/')) matches.push_back({&object});
+  }
+  const std::vector<std::string> components =
+      absl::StrSplit(std::string(pattern.substr(0, pattern.find_last_not_of('/') + 1)), '/');
+  for (const std::string& component : components) match_component(component, matches);
+  std::vector<FileInfo> selected_objects;
+  for (PartialMatch& match : matches) {
+    while (match.has_name() && !is_hidden_name(match.get_name())) match.skip_name();
+    if (!match.has_name()) selected_objects.push_back(std::move(*match.object));
+  }
+  return selected_objects;
+}
+
+}  // namespace spotps::object_store

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "object_store/file_info.h"
+
+// Glob patterns. In each component of a pattern, an entry with that literal name takes precedence,
+// and a wildcard matches a hidden name only if the component is itself one, as `_part*` is.
+namespace spotps::object_store {
+
+// Whether name is that of a hidden file, of a marker such as _SUCCESS, or of Athena's metadata.
+bool is_hidden_name(std::string_view name);
+
+// Returns the matching files and directories, sorted bytewise. A pattern without wildcards is
+// returned even if it does not exist.
+std::vector<std::string> expand_local_pattern(const std::string& pattern);
+
+// Returns the objects that pattern matches, and those below a matching prefix that are not hidden.
+std::vector<FileInfo> select_objects(std::string_view pattern, std::vector<FileInfo> objects);
+
+}  // namespace spotps::object_store

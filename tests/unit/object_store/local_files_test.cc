@@ -1,0 +1,116 @@
+#include "object_store/local_files.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/random.h"
+#include "object_store/content_fingerprint.h"
+#include "object_store/file_patterns.h"
+
+namespace spotps::object_store {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+class LocalFilesTest : public testing::Test {
+ protected:
+  void TearDown() override { fs::remove_all(directory_); }
+
+  std::string create_file(const std::string& name, uint64_t byte_count) {
+    const fs::path path = directory_ + name;
+    fs::create_directories(path.parent_path());
+    std::ofstream(path).close();
+    fs::resize_file(path, byte_count);
+    return path;
+  }
+
+  FileInfo create_fingerprinted_file(uint64_t byte_count) {
+    std::vector<FileInfo> files = *list_local_files(create_file("input", byte_count));
+    EXPECT_TRUE(add_fingerprints(files).ok());
+    return files[0];
+  }
+
+  const std::string directory_ =
+      fmt::format("{}local-files-{}/", testing::TempDir(), base::generate_system_random());
+};
+
+std::vector<std::string> list_names(const std::vector<FileInfo>& files, size_t prefix_size) {
+  std::vector<std::string> names;
+  names.reserve(files.size());
+  for (const FileInfo& file : files) names.push_back(file.location.substr(prefix_size));
+  return names;
+}
+
+ErrorCode read_first_byte(const FileInfo& file) {
+  char byte = 0;
+  return (*open_local_file(file))->read_at(0, {&byte, 1}).code();
+}
+
+void overwrite_byte(const FileInfo& file, int64_t offset) {
+  std::fstream(file.location).seekp(offset).put('x');
+}
+
+void set_file_age(const FileInfo& file, std::chrono::seconds age) {
+  fs::last_write_time(file.location, fs::file_time_type::clock::now() - age);
+}
+
+TEST_F(LocalFilesTest, PatternsSelectTheSameFilesLocallyAndInABucket) {
+  const std::string bucket = "s3://bucket/";
+  std::vector<FileInfo> objects;
+  for (const char* name :
+       {"_root/a", "day1.tsv", "day[1].tsv", "log1/a", "log[1]/a", "out/.a.crc", "out/_SUCCESS",
+        "out/_temporary/0/a", "out/a", "out/a.metadata", "out/b/_c", "out/b/c"}) {
+    create_file(name, 1);
+    objects.push_back({bucket + name});
+  }
+  const std::pair<std::string, std::vector<std::string>> test_cases[] = {
+      {"out", {"out/a", "out/b/c"}},
+      {"out/*", {"out/a", "out/b/c"}},
+      {"o*/*/*", {"out/b/c"}},
+      {"out/_t*", {"out/_temporary/0/a"}},
+      {"*/_temporary", {"out/_temporary/0/a"}},
+      {"out/*.metadata", {"out/a.metadata"}},
+      {"_root/*", {"_root/a"}},
+      {"day[1].tsv", {"day[1].tsv"}},
+      {"day[12].tsv", {"day1.tsv"}},
+      {"log[1]/*", {"log[1]/a"}},
+      {"log*/?", {"log1/a", "log[1]/a"}},
+      {"absent*", {}},
+  };
+  for (const auto& [pattern, expected_names] : test_cases) {
+    SCOPED_TRACE(pattern);
+    EXPECT_EQ(list_names(*list_local_files(directory_ + pattern), directory_.size()),
+              expected_names);
+    EXPECT_EQ(list_names(select_objects(bucket + pattern, objects), bucket.size()), expected_names);
+  }
+  EXPECT_THAT(list_names(*list_local_files(directory_ + "{log1/a,out/*}"), directory_.size()),
+              testing::ElementsAre("log1/a", "out/a", "out/b/c"));
+}
+
+TEST_F(LocalFilesTest, AFullyHashedFileIsIdentifiedByItsBytesAlone) {
+  const FileInfo file = create_fingerprinted_file(20 << 20);
+  for (const auto age : {1h, -1h}) {
+    set_file_age(file, age);
+    EXPECT_EQ(read_first_byte(file), ErrorCode::kOk);
+  }
+  overwrite_byte(file, 1234567);
+  set_file_age(file, 2h);
+  EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(LocalFilesTest, ASampledFileMustAlsoPredateItsFingerprint) {
+  const FileInfo file = create_fingerprinted_file(1 << 30);
+  set_file_age(file, 1h);
+  EXPECT_EQ(read_first_byte(file), ErrorCode::kOk);
+  overwrite_byte(file, 1234567);  // Outside the samples.
+  EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
+  overwrite_byte(file, (1 << 30) - 1);
+  set_file_age(file, 2h);
+  EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace spotps::object_store
