@@ -65,7 +65,8 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   JobProgress& progress = cluster->get_progress();
   state.is_resumable = true;
   run.on_status = [&](const pb::JobStatus& status) {
-    state.is_resumable = status.phase() != pb::PHASE_FAILED;
+    state.is_resumable =
+        status.phase() != pb::PHASE_FAILED && status.phase() != pb::PHASE_CANCELLED;
     progress.committed_unit_count = status.committed_unit_count();
     progress.has_started = status.shard_count() > 0;
     progress.is_sealed = status.phase() == pb::PHASE_SEALED;

@@ -117,6 +117,16 @@ Result<pb::JobReply> OperatorClient::fetch_job(uint64_t job_id, base::Duration t
   return std::move(*reply.mutable_job_reply());
 }
 
+Result<pb::JobReply> OperatorClient::control_job(uint64_t job_id, pb::ControlRequest control,
+                                                 base::Duration timeout) {
+  pb::Message request;
+  request.set_job_id(job_id);
+  *request.mutable_control_request() = std::move(control);
+  ASSIGN_OR_RETURN(pb::Message reply,
+                   call_coordinator(std::move(request), pb::Message::kJobReply, timeout));
+  return std::move(*reply.mutable_job_reply());
+}
+
 Status OperatorClient::sleep_for(base::Duration duration) {
   return run_until(loop_.now() + duration);
 }
@@ -170,6 +180,13 @@ void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole ro
 void OperatorClient::handle_close(net::ConnectionId connection, const Status& reason) {
   std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
   if (connection == pending_connection_ && !outcome_) outcome_.emplace(reason);
+}
+
+pb::ControlRequest make_control_request(pb::ControlRequest::Action action, std::string reason) {
+  pb::ControlRequest request;
+  request.set_action(action);
+  request.set_reason(protocol::sanitize_failure_reason(std::move(reason)));
+  return request;
 }
 
 bool is_transient(const Status& error) {

@@ -27,6 +27,8 @@ struct ServerReply {
 // Returns whether a call that failed with error may succeed later or at another peer.
 bool is_transient(const Status& error);
 
+pb::ControlRequest make_control_request(pb::ControlRequest::Action action, std::string reason = "");
+
 // Blocking requests to the active coordinator and to servers. Not thread-safe: use one client per
 // thread. Every call returns kAborted soon after a stop is requested on stop_token, and a Refusal
 // as the error that it carries.
@@ -49,6 +51,10 @@ class OperatorClient final : private net::TransportHandler {
 
   // job_id 0 accepts any job.
   Result<pb::JobReply> fetch_job(uint64_t job_id, base::Duration timeout);
+
+  // Returns the job as it is once the request is durable.
+  Result<pb::JobReply> control_job(uint64_t job_id, pb::ControlRequest control,
+                                   base::Duration timeout);
 
   // Sleeps for duration. Returns kAborted if a stop is requested.
   Status sleep_for(base::Duration duration);

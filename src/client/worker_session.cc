@@ -209,6 +209,13 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
     return stop(
         make_error(ErrorCode::kFailedPrecondition, "the job failed: {}", update.failure_reason()));
   }
+  if (update.phase() == pb::PHASE_PAUSED) {
+    return stop(make_error(ErrorCode::kFailedPrecondition, "the job is paused: {}",
+                           update.failure_reason()));
+  }
+  if (update.phase() == pb::PHASE_CANCELLED) {
+    return stop({ErrorCode::kFailedPrecondition, update.failure_reason()});
+  }
   const bool is_load_complete = options_.is_loader && link_.is_welcomed() &&
                                 update.phase() == pb::PHASE_RUNNING && update.min_clock() >= 0;
   const bool is_training_complete =

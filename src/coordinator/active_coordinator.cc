@@ -65,7 +65,7 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
     case pb::Message::kStatusRequest:
     case pb::Message::kJobRequest:
     case pb::Message::kHistoryRequest:
-    case pb::Message::kFinishRequest:
+    case pb::Message::kControlRequest:
     case pb::Message::kDrainServerRequest:
       return operators_.handle_request(connection, message);
     default:
@@ -95,8 +95,8 @@ void ActiveCoordinator::handle_durable_state(bool has_job_ended) {
   }
   // Servers come first: a worker's next pull waits until they have applied its commit.
   servers_.handle_durable_state(has_job_ended);
-  workers_.handle_durable_state(has_job_ended);
-  operators_.handle_durable_state(has_job_ended);
+  workers_.handle_durable_state();
+  standbys_.set_term(state.get_term().term());
   if (!has_shard_map(log_.get_pending_state())) manage_replicas();
 }
 
@@ -130,7 +130,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   rate_meter_.fill_status(state, context_.executor.now(), status);
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
-  } else if (state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_NO_JOB) {
+  } else if (state.get_phase() != pb::PHASE_SEALED) {
     status.set_worker_count(workers_.get_session_count());
   }
   if (!replicas_->get_pause_reason().empty() && state.get_phase() == pb::PHASE_RUNNING) {

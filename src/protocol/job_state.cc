@@ -7,7 +7,8 @@
 namespace spotps::protocol {
 namespace {
 
-constexpr uint32_t kSnapshotFormatVersion = 1;
+constexpr uint32_t kSnapshotFormatVersion = 2;  // Version 1 is a subset.
+constexpr int kMaxEndedJobCount = 4096;
 constexpr size_t kMaxCommittedIntervalCount = 32768;
 
 void add_metrics(const pb::UnitMetrics& metrics, pb::UnitMetrics& totals) {
@@ -35,8 +36,9 @@ void add_counters(const pb::JobCounters& added, pb::JobCounters& totals) {
 }
 
 Result<JobState> JobState::restore(const pb::JobSnapshot& snapshot) {
-  if (snapshot.format_version() != kSnapshotFormatVersion) {
-    return make_error(ErrorCode::kDataLoss, "the job snapshot has format_version {}; expected {}",
+  if (snapshot.format_version() < 1 || snapshot.format_version() > kSnapshotFormatVersion) {
+    return make_error(ErrorCode::kDataLoss,
+                      "the job snapshot has format_version {}; expected 1 to {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
   }
   JobState state;
@@ -50,6 +52,11 @@ Result<JobState> JobState::restore(const pb::JobSnapshot& snapshot) {
     for (const uint32_t partition : open_clock.partitions()) {
       state.mark_committed({.clock = open_clock.clock(), .partition = partition});
     }
+  }
+  const pb::JobPhase phase = snapshot.phase();
+  if (snapshot.format_version() == 1 &&
+      (phase == pb::PHASE_EXPORTED || phase == pb::PHASE_FAILED)) {
+    state.end_job(phase, snapshot.failure_reason());
   }
   return state;
 }
@@ -126,13 +133,24 @@ void JobState::apply_record(const pb::LogRecord& record) {
     case pb::LogRecord::kJobSealed:
       fields_.set_phase(pb::PHASE_SEALED);
       fields_.set_sealed_index(log_index);
+      fields_.set_failure_reason(record.job_sealed().stop_reason());
+      break;
+    case pb::LogRecord::kJobPaused:
+      fields_.set_phase(pb::PHASE_PAUSED);
+      fields_.set_pause_change_index(log_index);
+      fields_.set_failure_reason(record.job_paused().reason());
+      break;
+    case pb::LogRecord::kJobResumed:
+      resume_job(record.job_resumed());
       break;
     case pb::LogRecord::kModelExported:
-      fields_.set_phase(pb::PHASE_EXPORTED);
+      end_job(pb::PHASE_EXPORTED, "");
       break;
     case pb::LogRecord::kJobFailed:
-      fields_.set_phase(pb::PHASE_FAILED);
-      fields_.set_failure_reason(record.job_failed().reason());
+      end_job(pb::PHASE_FAILED, record.job_failed().reason());
+      break;
+    case pb::LogRecord::kJobCancelled:
+      end_job(pb::PHASE_CANCELLED, "an operator cancelled the job");
       break;
     case pb::LogRecord::BODY_NOT_SET:
       SPOTPS_CHECK(false && "the log has a record of a newer release");
@@ -143,6 +161,10 @@ void JobState::finish_batch(std::string_view serialized_batch) {
   fields_.set_log_index(get_log_index() + 1);
   fields_.set_log_hash(base::hash_bytes(serialized_batch));
   if (get_log_index() == get_sealed_index()) fields_.set_sealed_hash(get_log_hash());
+}
+
+bool JobState::has_job_ended(uint64_t job_id) const {
+  return std::ranges::count(fields_.ended_job_ids(), job_id) > 0;
 }
 
 uint64_t JobState::get_progress() const {
@@ -178,12 +200,37 @@ void JobState::create_job(const pb::JobSpec& spec) {
   created.fields_.set_log_index(get_log_index());
   created.fields_.set_log_hash(get_log_hash());
   *created.fields_.mutable_term() = get_term();
+  *created.fields_.mutable_ended_job_ids() = fields_.ended_job_ids();
   *created.fields_.mutable_spec() = spec;
   created.fields_.set_phase(pb::PHASE_RUNNING);
   created.fields_.set_created_index(get_log_index() + 1);
   created.fields_.set_min_clock(spec.load_unit_count() > 0 ? kLoadClock : 0);
   created.decided_attempts_.insert(0, make_attempt_id(get_term().term(), 1));
   *this = std::move(created);
+}
+
+void JobState::resume_job(const pb::JobResumed& record) {
+  if (get_phase() == pb::PHASE_PAUSED) {
+    fields_.set_phase(get_sealed_index() == 0 ? pb::PHASE_RUNNING : pb::PHASE_SEALED);
+    // A job that was sealed early keeps a reason, so that it is not taken for a complete one.
+    if (get_sealed_index() == 0 || get_min_clock() >= get_spec().clock_count()) {
+      fields_.clear_failure_reason();
+    }
+  }
+  fields_.set_pause_change_index(get_log_index() + 1);
+  if (!record.has_spec()) return;
+  pb::JobSpec& spec = *fields_.mutable_spec();
+  spec.set_workload(record.spec().workload());
+  *spec.mutable_settings() = record.spec().settings();
+  spec.set_max_bad_row_count(record.spec().max_bad_row_count());
+}
+
+void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {
+  fields_.set_phase(phase);
+  fields_.set_failure_reason(failure_reason);
+  auto& job_ids = *fields_.mutable_ended_job_ids();
+  if (job_ids.size() == kMaxEndedJobCount) job_ids.erase(job_ids.begin());
+  job_ids.Add(get_spec().job_id());
 }
 
 void JobState::commit_unit(const pb::UnitCommitted& commit) {

@@ -31,12 +31,18 @@ class JobState {
   void apply_record(const pb::LogRecord& record);
   void finish_batch(std::string_view serialized_batch);
 
+  // The cluster's state, which outlives jobs.
   LogIndex get_log_index() const { return fields_.log_index(); }
   uint64_t get_log_hash() const { return fields_.log_hash(); }
   const pb::TermStarted& get_term() const { return fields_.term(); }
+  // False for an unfinished job and for an unknown one.
+  bool has_job_ended(uint64_t job_id) const;
+
+  // The latest job's state, which the next job replaces.
   pb::JobPhase get_phase() const { return fields_.phase(); }
   const pb::JobSpec& get_spec() const { return fields_.spec(); }
   LogIndex get_created_index() const { return fields_.created_index(); }
+  LogIndex get_pause_change_index() const { return fields_.pause_change_index(); }
   LogIndex get_sealed_index() const { return fields_.sealed_index(); }
   uint64_t get_sealed_hash() const { return fields_.sealed_hash(); }
   const std::string& get_failure_reason() const { return fields_.failure_reason(); }
@@ -71,6 +77,8 @@ class JobState {
   };
 
   void create_job(const pb::JobSpec& spec);
+  void resume_job(const pb::JobResumed& record);
+  void end_job(pb::JobPhase phase, const std::string& failure_reason);
   void commit_unit(const pb::UnitCommitted& commit);
   void mark_committed(UnitId unit);
 

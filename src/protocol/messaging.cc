@@ -36,7 +36,7 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kSubmitRequest:
     case Message::kJobRequest:
     case Message::kHistoryRequest:
-    case Message::kFinishRequest:
+    case Message::kControlRequest:
     case Message::kDrainServerRequest:
       return is_operator;
     case Message::kRefusal:

@@ -241,7 +241,8 @@ class ServerNode::Implementation final : public net::TransportHandler {
   void handle_missing_registration() {
     const pb::JobPhase phase = get_state().get_phase();
     // A delayed hello of the previous process was logged after this one's.
-    if (phase == pb::PHASE_RUNNING || phase == pb::PHASE_SEALED) link_.restart_session();
+    if (phase == pb::PHASE_RUNNING || phase == pb::PHASE_SEALED || phase == pb::PHASE_PAUSED)
+      link_.restart_session();
     if (phase == pb::PHASE_EXPORTED) exit_if_job_has_files();
   }
 

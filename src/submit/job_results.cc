@@ -152,10 +152,10 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
 
 Status finish_job(client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason) {
-  pb::Message request;
-  request.set_job_id(job_id);
-  request.mutable_finish_request()->set_failure_reason(failure_reason);
-  return client.call_coordinator(std::move(request), pb::Message::kJobReply, kFinishTimeout)
+  const auto action =
+      failure_reason.empty() ? pb::ControlRequest::MARK_EXPORTED : pb::ControlRequest::FAIL;
+  return client
+      .control_job(job_id, client::make_control_request(action, failure_reason), kFinishTimeout)
       .status();
 }
 

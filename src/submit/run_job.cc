@@ -73,6 +73,13 @@ class JobRunner {
       return spec;
     }
     RETURN_IF_ERROR(check_same_settings(spec, requested_spec));
+    if (reply.job_reply().phase() == pb::PHASE_PAUSED) {
+      RETURN_IF_ERROR(client_
+                          .control_job(spec.job_id(),
+                                       client::make_control_request(pb::ControlRequest::RESUME),
+                                       options_.outage_timeout)
+                          .status());
+    }
     ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
     measurements_.resumed_example_count = status.totals().example_count();
     spdlog::info("resuming job {} with {} of {} units committed", spec.job_id(),
@@ -116,9 +123,9 @@ class JobRunner {
       return make_error(ErrorCode::kAborted, "another command has ended job {}", job_id);
     }
     options_.on_status(status);
-    if (status.phase() == pb::PHASE_FAILED) {
-      return make_error(ErrorCode::kFailedPrecondition, "the job failed: {}",
-                        status.failure_reason());
+    if (status.phase() != pb::PHASE_RUNNING && status.phase() != pb::PHASE_SEALED) {
+      return make_error(ErrorCode::kFailedPrecondition, "the job {}: {}",
+                        client::get_phase_name(status.phase()), status.failure_reason());
     }
     return status;
   }

@@ -252,10 +252,10 @@ TEST_F(CoordinatorProtocolTest, RefusesAnotherJobsMessages) {
   EXPECT_EQ(get_status().committed_unit_count(), 0);
 }
 
-TEST_F(CoordinatorProtocolTest, TooManyBadRowsFailTheJob) {
+TEST_F(CoordinatorProtocolTest, TooManyBadRowsPauseTheJob) {
   spec.set_max_bad_row_count(3);
   start_job();
-  for (const pb::JobPhase expected_phase : {pb::PHASE_RUNNING, pb::PHASE_FAILED}) {
+  for (const pb::JobPhase expected_phase : {pb::PHASE_RUNNING, pb::PHASE_PAUSED}) {
     pb::Message request = make_commit_request();
     request.mutable_commit_request()->mutable_metrics()->set_bad_row_count(3);
     commit(request);
@@ -264,7 +264,7 @@ TEST_F(CoordinatorProtocolTest, TooManyBadRowsFailTheJob) {
   EXPECT_THAT(get_status().failure_reason(), HasSubstr("6 malformed rows"));
 }
 
-TEST_F(CoordinatorProtocolTest, ASubmitterThatRestartsDuringTheFailureLearnsOfItOnce) {
+TEST_F(CoordinatorProtocolTest, APausedJobIsNotReplaced) {
   start_job();
   pb::Message request = make_commit_request();
   request.mutable_commit_request()->mutable_metrics()->set_bad_row_count(1);
@@ -272,9 +272,9 @@ TEST_F(CoordinatorProtocolTest, ASubmitterThatRestartsDuringTheFailureLearnsOfIt
   spec.set_job_id(8);
   const pb::JobReply first_reply = submit_job().job_reply();
   EXPECT_EQ(first_reply.spec().job_id(), 7);
-  EXPECT_EQ(first_reply.phase(), pb::PHASE_FAILED);
+  EXPECT_EQ(first_reply.phase(), pb::PHASE_PAUSED);
   spec.set_job_id(9);
-  EXPECT_EQ(submit_job().job_reply().spec().job_id(), 9);
+  EXPECT_EQ(submit_job().job_reply().spec().job_id(), 7);
 }
 
 TEST_F(CoordinatorProtocolTest, AnOverloadedServerPausesGrants) {
@@ -320,7 +320,7 @@ TEST_F(CoordinatorProtocolTest, AServerWithALongerLogStopsTheJob) {
   hello.set_machine("third");
   hello.set_log_index(1000);
   EXPECT_THAT(add_peer().call(message).refusal().reason(), HasSubstr("log batch 1000"));
-  wait_until([&] { return get_status().phase() == pb::PHASE_FAILED; });
+  wait_until([&] { return get_status().phase() == pb::PHASE_PAUSED; });
 }
 
 TEST_F(CoordinatorProtocolTest, TruncationBoundsTheStoreAndKeepsTheHistory) {
@@ -354,10 +354,12 @@ TEST_F(CoordinatorProtocolTest, ALateSubmitterLearnsTheOutcomeAndTheNextJobStart
   start_job();
   commit(make_commit_request());
   pb::Message finish;
-  finish.mutable_finish_request();
+  finish.mutable_control_request()->set_action(pb::ControlRequest::MARK_EXPORTED);
+  EXPECT_THAT(submitter.call(finish).refusal().reason(), HasSubstr("names no job ID"));
+  finish.set_job_id(spec.job_id());
   EXPECT_THAT(submitter.call(finish).refusal().reason(), HasSubstr("not sealed"));
-  finish.mutable_finish_request()->set_failure_reason("cancelled");
-  EXPECT_EQ(submitter.call(finish).job_reply().phase(), pb::PHASE_FAILED);
+  finish.mutable_control_request()->set_action(pb::ControlRequest::CANCEL);
+  EXPECT_EQ(submitter.call(finish).job_reply().phase(), pb::PHASE_CANCELLED);
   wait_until([&] { return exit_status.has_value(); });
   EXPECT_TRUE(exit_status.value_or(Status(ErrorCode::kAborted, "")).ok());
 
@@ -366,7 +368,7 @@ TEST_F(CoordinatorProtocolTest, ALateSubmitterLearnsTheOutcomeAndTheNextJobStart
   next_server.start_server("first");
   simulator.run_for(60s);
   EXPECT_FALSE(exit_status);
-  EXPECT_EQ(submit_job().job_reply().failure_reason(), "cancelled");
+  EXPECT_EQ(submit_job().job_reply().phase(), pb::PHASE_CANCELLED);
   spec.set_job_id(8);
   EXPECT_EQ(submit_job().job_reply().phase(), pb::PHASE_RUNNING);
   wait_until([&] { return next_server.find_incarnation() != 0; });

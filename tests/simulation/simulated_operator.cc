@@ -69,7 +69,7 @@ std::optional<CommitHistory> SimulatedOperator::read_history() {
 
 bool SimulatedOperator::finish_job() {
   pb::Message request;
-  request.mutable_finish_request();
+  request.mutable_control_request()->set_action(pb::ControlRequest::MARK_EXPORTED);
   return call_coordinator(request).has_value();
 }
 

@@ -29,7 +29,7 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
     return log_.call_when_durable(
         [this, connection, error, refusal = protocol::make_refusal(message, error)] {
           if (refusal.job_id() == log_.get_durable_state().get_spec().job_id()) {
-            log_.fail_job(error.message());
+            log_.pause_job(error.message());
           }
           protocol::send_message(context_.transport, connection, refusal);
         });
@@ -49,7 +49,7 @@ void ServerSessions::handle_report(net::ConnectionId connection, const pb::Serve
   Session& session = entry->second;
   if (session.stream) session.stream->acknowledge(report.received_index());
   if (!session.server_id) return;
-  if (!report.log_conflict().empty()) return log_.fail_job(report.log_conflict());
+  if (!report.log_conflict().empty()) return log_.pause_job(report.log_conflict());
   const protocol::ServerId server_id = *session.server_id;
   monitor_.record_contact(server_id);
   const pb::ShardMap& map = log_.get_durable_state().get_shard_map();

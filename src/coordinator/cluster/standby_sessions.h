@@ -12,6 +12,9 @@ class StandbySessions {
  public:
   StandbySessions(CoordinatorContext& context, uint64_t term) : context_(context), term_(term) {}
 
+  // A pause starts a new term under the same coordinator.
+  void set_term(uint64_t term) { term_ = term; }
+
   void handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping);
   void handle_close(net::ConnectionId connection) { standbys_.erase(connection); }
 
@@ -42,7 +45,7 @@ class StandbySessions {
   void send_ping(net::ConnectionId connection, bool is_exiting);
 
   CoordinatorContext& context_;
-  const uint64_t term_;
+  uint64_t term_;
   std::map<net::ConnectionId, Standby> standbys_;
 };
 

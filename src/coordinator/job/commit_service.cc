@@ -32,7 +32,7 @@ void CommitService::handle_commit(net::ConnectionId connection, const pb::Messag
       protocol::AttemptOutcome::kUndecided) {
     return send_reply(pending);
   }
-  Scheduler* scheduler = log_.is_job_open() ? workers_.find_scheduler() : nullptr;
+  Scheduler* scheduler = log_.is_job_running() ? workers_.find_scheduler() : nullptr;
   const auto lease = scheduler ? scheduler->find_lease(pending.attempt_id) : std::nullopt;
   if (!lease) {
     workers_.flush_effects();  // Logs the attempt's abort, if the scheduler still holds it.
@@ -57,10 +57,9 @@ void CommitService::seal_complete_job() {
     return;
   }
   workers_.stop_scheduler();
-  if (!log_.is_job_open()) return;
-  pb::LogRecord record;
-  record.mutable_job_sealed();
-  log_.append(std::move(record));
+  // A failover can separate the last commit from its pause.
+  if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
+  log_.seal_job("");
 }
 
 void CommitService::append_commit(const pb::CommitRequest& request, protocol::UnitId unit) {
@@ -74,11 +73,7 @@ void CommitService::append_commit(const pb::CommitRequest& request, protocol::Un
   *commit.mutable_metrics() = request.metrics();
   commit.mutable_metrics()->DiscardUnknownFields();  // Bounds the record's size.
   log_.append(std::move(record));
-  const uint64_t bad_row_count = state.get_totals().bad_row_count();
-  if (bad_row_count > state.get_spec().max_bad_row_count()) {
-    log_.fail_job(fmt::format("the input has at least {} malformed rows; --max-bad-rows is {}",
-                              bad_row_count, state.get_spec().max_bad_row_count()));
-  }
+  if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
 }
 
 bool CommitService::has_separate_replicas() {
@@ -111,12 +106,12 @@ void CommitService::send_reply(const PendingReply& pending) {
     count_rejection(pending.attempt_id);
   } else if (pending.has_stale_map) {
     reply.set_outcome(pb::CommitReply::STALE_MAP);
-  } else if (log_.is_job_open()) {
+  } else if (log_.is_job_running()) {
     message = protocol::make_refusal(
         message, make_error(ErrorCode::kInvalidArgument, "attempt {} was never granted",
                             pending.attempt_id));
   } else {
-    return;  // job_failed is not yet durable. The worker repeats the request.
+    return;  // The new phase is not yet durable. The worker repeats the request.
   }
   protocol::send_message(context_.transport, pending.connection, message);
 }

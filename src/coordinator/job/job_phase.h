@@ -5,15 +5,24 @@
 namespace spotps::coordinator {
 
 inline bool has_unfinished_job(const protocol::JobState& state) {
-  return state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED;
+  return state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED ||
+         state.get_phase() == pb::PHASE_PAUSED;
 }
 
 inline bool has_finished_job(const protocol::JobState& state) {
-  return state.get_phase() == pb::PHASE_EXPORTED || state.get_phase() == pb::PHASE_FAILED;
+  return state.get_phase() != pb::PHASE_NO_JOB && !has_unfinished_job(state);
 }
 
 inline bool has_shard_map(const protocol::JobState& state) {
   return !state.get_shard_map().shards().empty();
+}
+
+inline Status check_bad_row_count(const protocol::JobState& state) {
+  const uint64_t bad_row_count = state.get_totals().bad_row_count();
+  if (bad_row_count <= state.get_spec().max_bad_row_count()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the input has at least {} malformed rows; --max-bad-rows is {}", bad_row_count,
+                    state.get_spec().max_bad_row_count());
 }
 
 // Accepts job_id 0, which a sender uses until it knows the job.

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
-
 #include "coordinator/job/job_phase.h"
 #include "coordinator/job/job_validation.h"
 #include "coordinator/log/history.h"
@@ -21,8 +19,9 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
     submit_job(connection, request);
   } else if (request.has_history_request()) {
     send_history(connection, request);
-  } else if (request.has_finish_request()) {
-    reply_when_durable(connection, request, finish_job(request.finish_request()));
+  } else if (request.has_control_request()) {
+    reply_when_durable(connection, request,
+                       control_job(request.job_id(), request.control_request()));
   } else if (request.has_drain_server_request()) {
     reply_when_durable(connection, request,
                        log_.is_job_open()
@@ -50,8 +49,7 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
   }
   const protocol::JobState& pending_state = log_.get_pending_state();
   // A repeated request learns its job's outcome, and does not run the job again.
-  if (!has_unfinished_job(pending_state) && pending_state.get_spec().job_id() != spec.job_id() &&
-      !resumes_failed_job(spec)) {
+  if (!has_unfinished_job(pending_state) && !pending_state.has_job_ended(spec.job_id())) {
     if (has_unfinished_job(log_.get_durable_state())) {
       return log_.call_when_durable([=, this] { submit_job(connection, request); });
     }
@@ -63,31 +61,62 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
   reply_when_durable(connection, request, {});
 }
 
-// A job can fail while its submitter restarts. That submitter must report the failure, as it would
-// have if its request had come first.
-bool OperatorService::resumes_failed_job(const pb::JobSpec& spec) const {
-  const protocol::JobState& state = log_.get_durable_state();
-  const auto sort_settings = [](const pb::JobSpec& job) {
-    return std::map<std::string, std::string>(job.settings().begin(), job.settings().end());
-  };
-  return has_job_ended_ && !outcome_time_ && state.get_phase() == pb::PHASE_FAILED &&
-         sort_settings(state.get_spec()) == sort_settings(spec);
+Status OperatorService::control_job(uint64_t job_id, const pb::ControlRequest& request) {
+  if (job_id == 0) return {ErrorCode::kInvalidArgument, "the control request names no job ID"};
+  const bool is_outdated = request.log_index() != 0 &&
+                           request.log_index() < log_.get_pending_state().get_pause_change_index();
+  if (!log_.is_job_open() || is_outdated) return {};
+  switch (request.action()) {
+    case pb::ControlRequest::PAUSE:
+      log_.pause_job(request.reason());
+      return {};
+    case pb::ControlRequest::RESUME:
+      return resume_job(request);
+    case pb::ControlRequest::SEAL:
+      if (request.reason().empty() || !has_shard_map(log_.get_pending_state())) {
+        return {ErrorCode::kFailedPrecondition, "an early seal requires a reason and a shard map"};
+      }
+      log_.seal_job(request.reason());
+      return {};
+    case pb::ControlRequest::MARK_EXPORTED:
+    case pb::ControlRequest::FAIL:
+    case pb::ControlRequest::CANCEL:
+      return end_job(request);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "control action {} is unknown",
+                        static_cast<int>(request.action()));
+  }
 }
 
-Status OperatorService::finish_job(const pb::FinishRequest& request) {
-  if (!log_.is_job_open()) return {};
-  if (!request.failure_reason().empty()) {
-    log_.fail_job(request.failure_reason());
-    return {};
+Status OperatorService::resume_job(const pb::ControlRequest& request) {
+  pb::LogRecord record;
+  pb::JobResumed& resumed = *record.mutable_job_resumed();
+  if (request.has_spec()) {
+    RETURN_IF_ERROR(validate_job_spec(request.spec()));
+    *resumed.mutable_spec() = request.spec();
   }
+  const protocol::JobState& state = log_.get_pending_state();
+  spdlog::info("job {} resumes", state.get_spec().job_id());
+  log_.append(std::move(record));
+  if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
+  return {};
+}
+
+Status OperatorService::end_job(const pb::ControlRequest& request) {
   const protocol::JobState& state = log_.get_durable_state();
-  if (state.get_phase() != pb::PHASE_SEALED) {
+  pb::LogRecord record;
+  if (request.action() == pb::ControlRequest::CANCEL) {
+    record.mutable_job_cancelled();
+  } else if (state.get_sealed_index() == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the job is not sealed: min_clock is {} of {} clocks", state.get_min_clock(),
                       state.get_spec().clock_count());
+  } else if (request.action() == pb::ControlRequest::FAIL) {
+    record.mutable_job_failed()->set_reason(protocol::sanitize_failure_reason(request.reason()));
+  } else {
+    record.mutable_model_exported();
   }
-  pb::LogRecord record;
-  record.mutable_model_exported();
+  spdlog::info("job {} ends: {}", state.get_spec().job_id(), record.ShortDebugString());
   log_.append(std::move(record));
   return {};
 }
@@ -139,7 +168,7 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
           send_reply(connection, refusal);
         });
   }
-  const bool is_submitter = request.has_submit_request() || request.has_finish_request() ||
+  const bool is_submitter = request.has_submit_request() || request.has_control_request() ||
                             (request.has_job_request() && request.job_id() != 0);
   log_.call_when_durable(
       [this, connection, is_submitter, reply = protocol::make_reply(request)]() mutable {
@@ -150,6 +179,7 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
         *job.mutable_shard_map() = state.get_shard_map();
         job.set_sealed_index(state.get_sealed_index());
         job.set_sealed_hash(state.get_sealed_hash());
+        job.set_log_index(state.get_log_index());
         job.set_failure_reason(state.get_failure_reason());
         if (is_submitter) record_outcome_sent(connection);
         send_reply(connection, reply);

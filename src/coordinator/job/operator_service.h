@@ -23,8 +23,6 @@ class OperatorService {
   // Requires that request is a SubmitRequest, or that its job_id is 0 or the durable job's.
   void handle_request(net::ConnectionId connection, const pb::Message& request);
   void handle_close(net::ConnectionId connection);
-  // has_job_ended is false for a job that was finished before this coordinator started.
-  void handle_durable_state(bool has_job_ended) { has_job_ended_ = has_job_ended; }
 
   // Returns whether the submitter has been told the job's outcome, and has since disconnected or
   // has had the time to ask again.
@@ -32,8 +30,9 @@ class OperatorService {
 
  private:
   void submit_job(net::ConnectionId connection, const pb::Message& request);
-  bool resumes_failed_job(const pb::JobSpec& spec) const;
-  Status finish_job(const pb::FinishRequest& request);
+  Status control_job(uint64_t job_id, const pb::ControlRequest& request);
+  Status resume_job(const pb::ControlRequest& request);
+  Status end_job(const pb::ControlRequest& request);
   void send_history(net::ConnectionId connection, const pb::Message& request);
   void send_history_page(net::ConnectionId connection, pb::Message reply, uint64_t first_unit_index,
                          pb::HistoryReply units);
@@ -46,7 +45,6 @@ class OperatorService {
   LogWriter& log_;
   const Callbacks callbacks_;
   net::ConnectionId submitter_connection_ = 0;
-  bool has_job_ended_ = false;
   std::optional<base::TimePoint> outcome_time_;
   CallbackGuard guard_;
 };

@@ -64,8 +64,17 @@ void WorkerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
     connections_by_nonce_[hello.process_nonce()] = connection;
     session.hello = hello;
     session.job_id = message.job_id();
+    // A deposed coordinator would admit a new worker into a job that has ended.
+    if (session.job_id == 0) log_.call_when_durable([=, this] { confirm_session(connection); });
   }
   welcome_worker(connection, session);
+}
+
+void WorkerSessions::confirm_session(net::ConnectionId connection) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
+  entry->second.may_join = true;
+  welcome_worker(connection, entry->second);
 }
 
 void WorkerSessions::handle_report(net::ConnectionId connection, const pb::WorkerReport& report) {
@@ -94,20 +103,32 @@ void WorkerSessions::handle_close(net::ConnectionId connection) {
   schedule_flush();
 }
 
-void WorkerSessions::handle_durable_state(bool has_job_ended) {
+void WorkerSessions::handle_durable_state() {
   const protocol::JobState& state = log_.get_durable_state();
   if (state.get_created_index() != created_index_) start_job();
-  is_job_visible_ = has_unfinished_job(state) || has_job_ended;
+  if (!log_.is_job_running()) scheduler_.reset();
   update_shard_map();
   if (scheduler_) {
     scheduler_->handle_durable_state(state, context_.executor.now());
-  } else if (has_shard_map(state) && log_.is_job_open() &&
-             log_.get_pending_state().get_phase() == pb::PHASE_RUNNING) {
-    scheduler_ =
-        std::make_unique<Scheduler>(state, context_.options.scheduler, context_.executor.now());
-    for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
+    // A resume can change the spec.
+    if (state.get_pause_change_index() != pause_change_index_) {
+      for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
+    }
+  } else if (has_shard_map(state) && log_.is_job_running()) {
+    start_scheduler();
   }
+  pause_change_index_ = state.get_pause_change_index();
   schedule_flush();
+}
+
+void WorkerSessions::start_scheduler() {
+  scheduler_ = std::make_unique<Scheduler>(log_.get_durable_state(), context_.options.scheduler,
+                                           context_.executor.now());
+  for (auto& [connection, session] : sessions_) {
+    // A worker from before a pause is new to this scheduler.
+    connections_by_worker_.erase(std::exchange(session.worker_id, 0));
+    welcome_worker(connection, session);
+  }
 }
 
 void WorkerSessions::tick() {
@@ -128,7 +149,7 @@ void WorkerSessions::flush_effects() {
     announcement_ = announcement;
     send_heartbeats(base::Duration::zero());
   }
-  if (!log_.is_job_open()) scheduler_.reset();
+  if (!log_.is_job_running()) scheduler_.reset();
   if (!scheduler_) return;
   SchedulerEffects effects = scheduler_->take_effects(context_.executor.now());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
@@ -149,7 +170,7 @@ void WorkerSessions::flush_effects() {
   }
   if (effects.failure_reason) {
     log_counters();
-    log_.fail_job(*effects.failure_reason);
+    log_.pause_job(*effects.failure_reason);
   }
 }
 
@@ -227,7 +248,10 @@ void WorkerSessions::update_shard_map() {
 
 void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& session) {
   const protocol::JobState& state = log_.get_durable_state();
-  if (has_shard_map(state) && (is_job_visible_ || session.job_id != 0)) {
+  // A new worker waits while the job is paused, and after its end for the next job.
+  const bool may_join = session.may_join && (state.get_phase() == pb::PHASE_RUNNING ||
+                                             state.get_phase() == pb::PHASE_SEALED);
+  if (has_shard_map(state) && (may_join || session.job_id != 0)) {
     const bool is_new = session.worker_id == 0;
     if (is_new) {
       session.worker_id = ++last_worker_id_;
@@ -257,7 +281,7 @@ void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& sessi
 void WorkerSessions::send_update(net::ConnectionId connection, Session& session,
                                  pb::WorkerUpdate update) {
   const protocol::JobState& state = log_.get_durable_state();
-  if (is_job_visible_ || session.job_id != 0) {
+  if (session.job_id != 0) {
     update.set_phase(state.get_phase());
     update.set_failure_reason(state.get_failure_reason());
     update.set_min_clock(state.get_min_clock());
@@ -305,7 +329,6 @@ void WorkerSessions::log_counters() {
 
 WorkerSessions::Announcement WorkerSessions::get_announcement() const {
   const protocol::JobState& state = log_.get_durable_state();
-  if (!is_job_visible_) return {};
   return {.phase = state.get_phase(), .is_loading = state.get_min_clock() == protocol::kLoadClock};
 }
 

@@ -30,9 +30,7 @@ class WorkerSessions {
   void handle_report(net::ConnectionId connection, const pb::WorkerReport& report);
   void handle_close(net::ConnectionId connection);
 
-  // has_job_ended is false for a job that was finished before this coordinator started; workers
-  // then wait for the next one.
-  void handle_durable_state(bool has_job_ended);
+  void handle_durable_state();
   void tick();
 
   // Returns nullptr unless the job has a shard map and is running.
@@ -61,6 +59,7 @@ class WorkerSessions {
     pb::WorkerHello hello;
     uint64_t job_id = 0;     // 0 until the worker knows its job.
     WorkerId worker_id = 0;  // 0 until it is welcomed.
+    bool may_join = false;   // This coordinator has proved that it still led after the hello.
     uint64_t map_revision = 0;
     base::TimePoint update_time;
     base::TimePoint report_time;
@@ -78,7 +77,9 @@ class WorkerSessions {
 
   bool has_recent_report(const Session& session) const;
   bool has_scheduled_session(uint64_t process_nonce) const;
+  void confirm_session(net::ConnectionId connection);
   void start_job();
+  void start_scheduler();
   void update_shard_map();
   void welcome_worker(net::ConnectionId connection, Session& session);
   void send_update(net::ConnectionId connection, Session& session, pb::WorkerUpdate update);
@@ -97,7 +98,7 @@ class WorkerSessions {
   std::deque<base::TimePoint> join_times_;
 
   protocol::LogIndex created_index_ = 0;
-  bool is_job_visible_ = false;
+  protocol::LogIndex pause_change_index_ = 0;
   Announcement announcement_;
   uint64_t map_version_ = 0;
   uint32_t under_replicated_shard_count_ = 0;

@@ -62,8 +62,9 @@ Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyVal
 
 Result<LogFollower::Progress> LogFollower::apply_tail(std::string tail_value) {
   pb::LogTail tail;
-  if (!tail.ParseFromString(tail_value) || tail.format_version() != kStoreFormatVersion) {
-    return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected {}",
+  if (!tail.ParseFromString(tail_value) || tail.format_version() < 1 ||
+      tail.format_version() > kStoreFormatVersion) {
+    return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected 1 to {}",
                       keys_.get_tail_key(), tail.format_version(), kStoreFormatVersion);
   }
   const protocol::JobState& state = cache_.get_state();

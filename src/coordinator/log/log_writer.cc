@@ -22,16 +22,26 @@ LogWriter::LogWriter(CoordinatorContext& context, LogCache& cache, Callbacks cal
       keys_(context.options.key_prefix),
       callbacks_(std::move(callbacks)),
       pending_state_(cache.get_state()) {
+  start_term();
+}
+
+void LogWriter::start_term() {
   pb::LogRecord record;
   auto& term = *record.mutable_term_started();
   term.set_term(pending_state_.get_term().term() + 1);
-  term.set_nonce(context.executor.generate_random());
-  term.set_coordinator_address(context.options.address);
+  term.set_nonce(context_.executor.generate_random());
+  term.set_coordinator_address(context_.options.address);
   append(std::move(record));
 }
 
 bool LogWriter::is_job_open() const {
   return has_unfinished_job(get_durable_state()) && has_unfinished_job(pending_state_);
+}
+
+bool LogWriter::is_job_running() const {
+  return get_durable_state().get_phase() == pb::PHASE_RUNNING &&
+         pending_state_.get_phase() == pb::PHASE_RUNNING &&
+         get_durable_state().get_term().term() == pending_state_.get_term().term();
 }
 
 void LogWriter::append(pb::LogRecord record) {
@@ -53,11 +63,20 @@ void LogWriter::create_job(const pb::JobSpec& spec) {
   truncation_limit_ = 0;
 }
 
-void LogWriter::fail_job(const std::string& reason) {
-  if (!is_job_open()) return;
-  spdlog::error("the job fails: {}", reason);
+// The new term also keeps the attempt IDs after a resume apart from those before the pause.
+void LogWriter::pause_job(const std::string& reason) {
+  if (!is_job_open() || pending_state_.get_phase() == pb::PHASE_PAUSED) return;
+  spdlog::error("job {} pauses: {}", pending_state_.get_spec().job_id(), reason);
   pb::LogRecord record;
-  record.mutable_job_failed()->set_reason(protocol::sanitize_failure_reason(reason));
+  record.mutable_job_paused()->set_reason(protocol::sanitize_failure_reason(reason));
+  append(std::move(record));
+  start_term();
+}
+
+void LogWriter::seal_job(const std::string& stop_reason) {
+  if (!is_job_running()) return;
+  pb::LogRecord record;
+  record.mutable_job_sealed()->set_stop_reason(protocol::sanitize_failure_reason(stop_reason));
   append(std::move(record));
 }
 

@@ -35,6 +35,9 @@ class LogWriter {
   // Returns whether the job is unfinished in both states, so that its records may be appended.
   bool is_job_open() const;
 
+  // Returns whether the job is running in both states, so that units may be granted and committed.
+  bool is_job_running() const;
+
   void append(pb::LogRecord record);
 
   // See LogOptions::group_fraction.
@@ -43,8 +46,12 @@ class LogWriter {
   // Appends job_created, and removes the previous job's log and history in the same transaction.
   void create_job(const pb::JobSpec& spec);
 
-  // Appends job_failed if is_job_open().
-  void fail_job(const std::string& reason);
+  // Pauses the job if it is open and not paused yet. Its open attempts are aborted, its workers
+  // exit, and its committed work stays until it is resumed or cancelled.
+  void pause_job(const std::string& reason);
+
+  // Ends the training if is_job_running(). stop_reason is empty if every unit is committed.
+  void seal_job(const std::string& stop_reason);
 
   // Runs task once every record appended so far is durable and a transaction started after this
   // call has applied, which proves that this coordinator still led at the time of the call.
@@ -68,6 +75,7 @@ class LogWriter {
     etcd::Transaction transaction;
   };
 
+  void start_term();
   void close_write();
   void schedule_write();
   void start_due_write();

@@ -9,8 +9,8 @@
 
 namespace spotps::coordinator {
 
-// LogTail.format_version, which covers all keys and values below.
-constexpr uint32_t kStoreFormatVersion = 1;
+// LogTail.format_version, which covers all keys and values below. Version 1 is a subset.
+constexpr uint32_t kStoreFormatVersion = 2;
 
 // The layout of the store, in key order:
 //   base        the JobSnapshot at the truncation point
