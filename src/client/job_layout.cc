@@ -26,7 +26,7 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
     info.tables.push_back(
         {.name = table.name(),
          .value_type = table.value_type() == pb::INT64 ? ValueType::kInt64 : ValueType::kFloat32,
-         .dimension = row.dimension,
+         .dimension = row.pull_dimension,
          .update_dimension = row.push_dimension,
          .stored_row_bytes = row.row_bytes});
   }

@@ -99,7 +99,18 @@ Status validate_column_group(pb::OptimizerKind optimizer, const pb::ColumnGroup&
   return {};
 }
 
+bool can_blend_updates(const pb::TableSpec& spec) {
+  const auto has_one_accumulator = [](const pb::ColumnGroup& group) {
+    return group.column_count() == 1 || group.shares_accumulator();
+  };
+  return spec.optimizer() != pb::OPTIMIZER_ADD && !is_windowed(spec.optimizer()) &&
+         std::ranges::all_of(spec.column_groups(), has_one_accumulator);
+}
+
 Status validate_columns(const pb::TableSpec& spec) {
+  if (spec.blends_updates() && !can_blend_updates(spec)) {
+    return reject("blends_updates requires sgd, adagrad or ftrl, and one accumulator per group");
+  }
   if (is_windowed(spec.optimizer()) && (spec.column_groups_size() != 1 ||
                                         make_row_layout(spec).push_dimension != spec.dimension())) {
     return reject("optimizer {} requires one column group and no admission_count",

@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
 
 #include "base/bfloat16.h"
 
@@ -123,21 +124,48 @@ struct AdagradRule {
 // Stores z + (precision + l2) * w, the part of FTRL's z that the L1 penalty cancels, instead of z.
 // The weights then stay continuous when a warm start changes the hyperparameters.
 struct FtrlRule {
+  static float compute_precision(const ColumnGroupParameters& group, float accumulator) {
+    return std::sqrt(group.initial_accumulator + accumulator) / group.learning_rate;
+  }
+
+  static void apply_proximal_step(const ColumnGroupParameters& group, float precision,
+                                  float gradient, float& value, float& l1_term) {
+    const float linear_term = l1_term + gradient - (precision + group.l2) * value;
+    l1_term = std::clamp(linear_term, -group.l1, group.l1);
+    value = (l1_term - linear_term) / (precision + group.l2);
+  }
+
   template <typename Updates>
   static void apply(const ColumnGroupParameters& group, ColumnBlock block, Updates updates,
                     float staleness_fraction) {
     *block.accumulator += compute_mean_square(updates, block.column_count);
-    const float precision =
-        std::sqrt(group.initial_accumulator + *block.accumulator) / group.learning_rate;
+    const float precision = compute_precision(group, *block.accumulator);
     const float gradient_scale =
         precision / (precision + group.damping * staleness_fraction * *block.accumulator);
     for (size_t index = 0; index < block.column_count; ++index) {
-      const float linear_term = block.l1_terms[index] + gradient_scale * updates[index] -
-                                (precision + group.l2) * block.values[index];
-      block.l1_terms[index] = std::clamp(linear_term, -group.l1, group.l1);
-      block.values[index] = (block.l1_terms[index] - linear_term) / (precision + group.l2);
+      apply_proximal_step(group, precision, gradient_scale * updates[index], block.values[index],
+                          block.l1_terms[index]);
     }
   }
 };
+
+// TableSpec.blends_updates, for a table with Rule's state.
+template <typename Rule, typename Updates>
+inline void blend_update(const ColumnGroupParameters& group, ColumnBlock block, Updates updates,
+                         float squared_gradient_sum, float contraction) {
+  if constexpr (std::is_same_v<Rule, AdagradRule> || std::is_same_v<Rule, FtrlRule>) {
+    *block.accumulator += squared_gradient_sum;
+  }
+  for (size_t index = 0; index < block.column_count; ++index) {
+    const float change = updates[index] - contraction * block.values[index];
+    if constexpr (std::is_same_v<Rule, FtrlRule>) {
+      const float precision = FtrlRule::compute_precision(group, *block.accumulator);
+      FtrlRule::apply_proximal_step(group, precision, -precision * change, block.values[index],
+                                    block.l1_terms[index]);
+    } else {
+      block.values[index] += change;
+    }
+  }
+}
 
 }  // namespace spotps::protocol

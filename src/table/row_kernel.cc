@@ -161,6 +161,7 @@ class FloatKernel final : public RowKernel {
         max_staleness_multiplier_(spec.max_staleness_multiplier()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
         has_rate_multiplier_(spec.has_rate_multiplier()),
+        blends_updates_(spec.blends_updates()),
         has_random_values_(std::ranges::any_of(
             groups_, [](const auto& group) { return group.initial_stddev > 0; })) {}
 
@@ -179,8 +180,11 @@ class FloatKernel final : public RowKernel {
 
   void read_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
                  std::byte* wire_values) const override {
-    if (get_layout().dimension == 1 && !has_random_values_) {
-      return read_scalar_rows(keys, rows, wire_values);
+    if (get_layout().pull_dimension == 1 && !has_random_values_) {
+      return read_narrow_rows<1>(keys, rows, wire_values);
+    }
+    if (get_layout().pull_dimension == 2 && !has_random_values_) {
+      return read_narrow_rows<2>(keys, rows, wire_values);
     }
     read_wide_rows(keys, rows, wire_values);
   }
@@ -189,6 +193,7 @@ class FloatKernel final : public RowKernel {
                      float staleness_fraction) const override {
     const protocol::RowLayout layout = get_layout();
     protocol::WireValues<Element> updates{wire_values};
+    if (blends_updates_) return blend_updates(rows, updates);
     staleness_fraction = std::max(staleness_fraction, min_staleness_fraction_);
     if (std::is_same_v<Rule, protocol::AdagradRule> && !layout.has_metadata &&
         layout.push_dimension == layout.dimension &&
@@ -220,21 +225,25 @@ class FloatKernel final : public RowKernel {
     std::memcpy(wire_values + index * sizeof(Element), &element, sizeof(Element));
   }
 
-  void read_scalar_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
+  template <size_t kCount>
+  void read_narrow_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
                         std::byte* wire_values) const {
-    const float initial_values[] = {0, intercept_value_};
+    const float initial_rows[2][kCount] = {{0}, {intercept_value_}};
     const uint64_t intercept_key = intercept_key_;
     for (size_t index = 0; index < rows.size(); ++index) {
-      const auto* const value = reinterpret_cast<const float*>(rows[index]);
-      const float* const initial_value = &initial_values[keys[index] == intercept_key];
-      write_wire_value(*(value == nullptr ? initial_value : value), wire_values, index);
+      const auto* const row = reinterpret_cast<const float*>(rows[index]);
+      const float* const initial_row = initial_rows[keys[index] == intercept_key];
+      const float* const values = row == nullptr ? initial_row : row;
+      for (size_t column = 0; column < kCount; ++column) {
+        write_wire_value(values[column], wire_values, index * kCount + column);
+      }
     }
   }
 
   SPOTPS_VECTORIZED [[gnu::flatten]] void read_wide_rows(std::span<const uint64_t> keys,
                                                          std::span<const std::byte* const> rows,
                                                          std::byte* wire_values) const {
-    const size_t dimension = get_layout().dimension;
+    const size_t dimension = get_layout().pull_dimension;
     for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
       std::byte* const output = wire_values + row_index * dimension * sizeof(Element);
       const auto* const values = reinterpret_cast<const float*>(rows[row_index]);
@@ -288,6 +297,45 @@ class FloatKernel final : public RowKernel {
     }
     protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
     return missing_count == 0;
+  }
+
+  SPOTPS_VECTORIZED [[gnu::flatten]] void blend_updates(
+      std::span<std::byte* const> rows, protocol::WireValues<Element> updates) const {
+    const protocol::RowLayout layout = get_layout();
+    if (layout.dimension == 1 && !layout.has_metadata) {
+      const protocol::ColumnGroupParameters group = groups_[0];
+      for (std::byte* row_bytes : rows) {
+        auto* const row = reinterpret_cast<float*>(row_bytes);
+        protocol::blend_update<Rule>(group, {row, row + 1, row + 2, 1}, updates, updates[1],
+                                     updates[2]);
+        updates = updates.skip(layout.push_dimension);
+      }
+      return;
+    }
+    for (std::byte* row : rows) {
+      if (!layout.has_metadata || record_occurrences(row, updates)) {
+        blend_row(reinterpret_cast<float*>(row), updates);
+      }
+      updates = updates.skip(layout.push_dimension);
+    }
+  }
+
+  void blend_row(float* row, protocol::WireValues<Element> updates) const {
+    protocol::WireValues<Element> group_terms = updates.skip(get_layout().dimension);
+    for (const protocol::ColumnGroupParameters& group : groups_) {
+      float* const state = row + group.state_offset;
+      const auto blend_columns = [&](size_t count, auto column_updates) {
+        protocol::blend_update<Rule>(group, {row + group.first_column, state, state + 1, count},
+                                     column_updates, group_terms[0], group_terms[1]);
+      };
+      if (group.column_count == kUsualFactorCount) {
+        blend_columns(kUsualFactorCount,
+                      load_columns<kUsualFactorCount>(updates.skip(group.first_column)));
+      } else {
+        blend_columns(group.column_count, updates.skip(group.first_column));
+      }
+      group_terms = group_terms.skip(2);
+    }
   }
 
   void apply_adagrad_batches(std::span<std::byte* const> rows,
@@ -383,6 +431,7 @@ class FloatKernel final : public RowKernel {
   float max_staleness_multiplier_;
   uint16_t admission_count_;  // 0 without admission.
   bool has_rate_multiplier_;
+  bool blends_updates_;
   bool has_random_values_;
 };
 
