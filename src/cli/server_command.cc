@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/host_name.hpp>
@@ -30,6 +31,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
+  options.release_free_memory = [] { ::malloc_trim(0); };
   options.coordinator_addresses = arguments.connection.coordinator_addresses;
   ASSIGN_OR_RETURN(
       net::Address address,

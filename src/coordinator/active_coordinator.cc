@@ -8,6 +8,12 @@ namespace {
 
 constexpr uint32_t kMaxAssumedWorkerCount = 1000;
 
+// Such a server learns of its job's end from the log.
+bool is_from_outdated_server(const protocol::JobState& state, const pb::Message& message) {
+  return (message.has_server_hello() || message.has_server_report()) &&
+         state.has_job_ended(message.job_id());
+}
+
 }  // namespace
 
 ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log)
@@ -30,7 +36,8 @@ void ActiveCoordinator::handle_message(net::ConnectionId connection, const pb::M
     standbys_.handle_ping(connection, message.coordinator_ping());
   } else if (message.has_submit_request()) {
     operators_.handle_request(connection, message);
-  } else if (check_job_id(state, message.job_id()).ok()) {
+  } else if (check_job_id(state, message.job_id()).ok() ||
+             is_from_outdated_server(state, message)) {
     dispatch_job_message(connection, message);
   } else {
     // A refusal is permanent, and a deposed coordinator may not know the job in force.
@@ -82,11 +89,10 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
 void ActiveCoordinator::handle_close(net::ConnectionId connection) {
   workers_.handle_close(connection);
   servers_.handle_close(connection);
-  operators_.handle_close(connection);
   standbys_.handle_close(connection);
 }
 
-void ActiveCoordinator::handle_durable_state(bool has_job_ended) {
+void ActiveCoordinator::handle_durable_state() {
   const protocol::JobState& state = log_.get_durable_state();
   if (!replicas_ || state.get_created_index() != created_index_) {
     created_index_ = state.get_created_index();
@@ -94,7 +100,7 @@ void ActiveCoordinator::handle_durable_state(bool has_job_ended) {
     rate_meter_ = {};
   }
   // Servers come first: a worker's next pull waits until they have applied its commit.
-  servers_.handle_durable_state(has_job_ended);
+  servers_.handle_durable_state();
   workers_.handle_durable_state();
   standbys_.set_term(state.get_term().term());
   if (!has_shard_map(log_.get_pending_state())) manage_replicas();
@@ -127,6 +133,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   const protocol::JobState& state = log_.get_durable_state();
   pb::JobStatus status = make_job_status(state);
   replicas_->fill_status(status);
+  if (!has_unfinished_job(state)) servers_.fill_idle_status(status);
   rate_meter_.fill_status(state, context_.executor.now(), status);
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
@@ -150,14 +157,6 @@ bool ActiveCoordinator::has_lost_workers_to_standby() const {
   if (departed_count == 0 || workers_.find_scheduler() == nullptr) return false;
   const size_t worker_count = workers_.count_reporting_workers();
   return 2 * worker_count < max_worker_count_ && departed_count > worker_count;
-}
-
-bool ActiveCoordinator::has_informed_peers(base::Duration time_since_end) const {
-  const bool are_others_informed =
-      workers_.get_session_count() == 0 &&
-      standbys_.get_standby_count() + 1 >= context_.options.coordinator_addresses.size();
-  return operators_.is_submitter_informed() && servers_.are_servers_informed() &&
-         (are_others_informed || time_since_end >= context_.options.peer_linger_timeout);
 }
 
 void ActiveCoordinator::close_sessions() {

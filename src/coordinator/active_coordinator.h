@@ -22,9 +22,8 @@ class ActiveCoordinator {
   void handle_message(net::ConnectionId connection, const pb::Message& message);
   void handle_close(net::ConnectionId connection);
 
-  // Call after construction and after each batch. has_job_ended is whether the job is finished and
-  // was not when the coordinators started.
-  void handle_durable_state(bool has_job_ended);
+  // Call after construction and after each batch.
+  void handle_durable_state();
   void tick();
 
   pb::JobStatus get_status(bool detailed) const;
@@ -38,11 +37,6 @@ class ActiveCoordinator {
   bool has_lost_workers_to_standby() const;
 
   bool may_standby_reach_store() const { return standbys_.may_standby_reach_store(); }
-
-  // Returns whether every process that can still learn of the job's end has learned of it.
-  bool has_informed_peers(base::Duration time_since_end) const;
-
-  void announce_exit() { standbys_.announce_exit(); }
 
   // Sends workers and servers to the next coordinator. No other call may follow.
   void close_sessions();

@@ -4,7 +4,6 @@
 
 #include "coordinator/active_coordinator.h"
 #include "coordinator/cluster/leader_monitor.h"
-#include "coordinator/job/job_phase.h"
 #include "coordinator/log/log_follower.h"
 #include "protocol/messaging.h"
 
@@ -45,8 +44,6 @@ class CoordinatorNode::Implementation final : public net::TransportHandler {
   void resign_if_store_fails();
   void resign_if_isolated();
   void resign(std::string_view reason);
-  void observe_job();
-  void exit_after_job_end();
   void exit(Status status);
   void leave_role();
 
@@ -60,8 +57,6 @@ class CoordinatorNode::Implementation final : public net::TransportHandler {
 
   base::TimePoint earliest_takeover_time_;
   uint64_t isolated_term_ = 0;  // The last term that ended because of isolation.
-  bool has_seen_unfinished_job_ = false;
-  std::optional<base::TimePoint> job_end_time_;
   bool has_exited_ = false;
 };
 
@@ -76,11 +71,6 @@ void CoordinatorNode::Implementation::handle_frame(net::ConnectionId connection,
     return handle_close(connection, message.status());
   }
   if (!active_) return handle_standby_message(connection, *message);
-  // A coordinator that restarted during the job's last moments learns of its end from a standby.
-  if (message->coordinator_ping().has_job_ended() && !has_seen_unfinished_job_) {
-    has_seen_unfinished_job_ = true;
-    handle_batch_durable();
-  }
   active_->handle_message(connection, *message);
 }
 
@@ -95,12 +85,11 @@ void CoordinatorNode::Implementation::tick() {
   context_.executor.post_after(context_.options.scheduler.tick_interval, [this] { tick(); });
   context_.tick();
   if (follower_) follower_->tick();
-  if (monitor_) monitor_->tick(job_end_time_.has_value());
+  if (monitor_) monitor_->tick();
   if (writer_) writer_->tick();
   if (active_) active_->tick();
   if (writer_) resign_if_store_fails();
   if (active_) resign_if_isolated();
-  if (job_end_time_) exit_after_job_end();
 }
 
 void CoordinatorNode::Implementation::become_standby() {
@@ -114,7 +103,6 @@ void CoordinatorNode::Implementation::become_standby() {
 }
 
 void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time) {
-  observe_job();
   const std::string reason = monitor_->check_leader(read_time);
   if (reason.empty() || context_.get_running_time() < earliest_takeover_time_) return;
   spdlog::info("starting term {}: {}", cache_.get_state().get_term().term() + 1, reason);
@@ -127,18 +115,16 @@ void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time
 }
 
 void CoordinatorNode::Implementation::handle_batch_durable() {
-  observe_job();
   if (!active_) {
     spdlog::info("active in term {}", cache_.get_state().get_term().term());
     active_ = std::make_unique<ActiveCoordinator>(context_, *writer_);
   }
-  active_->handle_durable_state(job_end_time_.has_value());
+  active_->handle_durable_state();
 }
 
 void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId connection,
                                                              const pb::Message& message) {
   if (monitor_ && monitor_->is_leader_connection(connection)) {
-    if (message.coordinator_ping().is_exiting()) return exit({});
     if (message.has_coordinator_ping()) monitor_->handle_ping_reply(message.coordinator_ping());
     return;
   }
@@ -187,29 +173,6 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
 void CoordinatorNode::Implementation::resign(std::string_view reason) {
   spdlog::log(active_ ? spdlog::level::warn : spdlog::level::info, "now a standby: {}", reason);
   become_standby();
-}
-
-void CoordinatorNode::Implementation::observe_job() {
-  if (has_unfinished_job(cache_.get_state())) {
-    has_seen_unfinished_job_ = true;
-    job_end_time_.reset();
-  } else if (has_seen_unfinished_job_ && !job_end_time_ && has_finished_job(cache_.get_state())) {
-    job_end_time_ = context_.get_running_time();
-  }
-}
-
-void CoordinatorNode::Implementation::exit_after_job_end() {
-  const base::Duration elapsed_time =
-      context_.get_time_since(job_end_time_.value_or(base::TimePoint()));
-  const base::Duration timeout = context_.options.linger_timeout;
-  if (!active_) {
-    // The active coordinator normally ends a standby sooner.
-    if (elapsed_time >= 2 * timeout) exit({});
-  } else if (!has_unfinished_job(writer_->get_pending_state()) &&
-             (elapsed_time >= timeout || active_->has_informed_peers(elapsed_time))) {
-    active_->announce_exit();
-    exit({});
-  }
 }
 
 // The delay lets the transport send what is queued.

@@ -13,8 +13,7 @@ namespace spotps::coordinator {
 // One coordinator process, standby or active. Call every method on the executor.
 class CoordinatorNode {
  public:
-  // on_exit is called at most once: with OK shortly after the job has been exported or has failed,
-  // and with an error if the store is corrupt.
+  // on_exit is called at most once, if the store is corrupt. The node outlives its jobs.
   CoordinatorNode(CoordinatorOptions options, base::Executor& executor,
                   net::MeteredTransport& transport, etcd::KeyValueStore& store,
                   absl::AnyInvocable<void(Status)> on_exit);

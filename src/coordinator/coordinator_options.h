@@ -88,10 +88,6 @@ struct CoordinatorOptions {
   base::Duration server_heartbeat_interval = std::chrono::milliseconds(200);
   // The period at which counters are logged. A failover loses at most this much of them.
   base::Duration counter_interval = std::chrono::seconds(1);
-  // After the job's end, the longest wait for workers and standbys to learn of it.
-  base::Duration peer_linger_timeout = std::chrono::seconds(1);
-  // After the job's end, the longest wait for servers and the submitter to learn of it.
-  base::Duration linger_timeout = std::chrono::seconds(10);
   // No more is queued for a peer that has not read this much.
   size_t max_queued_bytes = size_t{8} << 20;
 

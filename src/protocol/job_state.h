@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -37,6 +38,9 @@ class JobState {
   const pb::TermStarted& get_term() const { return fields_.term(); }
   // False for an unfinished job and for an unknown one.
   bool has_job_ended(uint64_t job_id) const;
+  std::span<const uint64_t> get_ended_job_ids() const {
+    return {fields_.ended_job_ids().data(), static_cast<size_t>(fields_.ended_job_ids_size())};
+  }
 
   // The latest job's state, which the next job replaces.
   pb::JobPhase get_phase() const { return fields_.phase(); }
@@ -88,5 +92,14 @@ class JobState {
   IntervalSet decided_attempts_;
   IntervalSet committed_attempts_;
 };
+
+inline bool has_unfinished_job(const JobState& state) {
+  const pb::JobPhase phase = state.get_phase();
+  return phase == pb::PHASE_RUNNING || phase == pb::PHASE_SEALED || phase == pb::PHASE_PAUSED;
+}
+
+inline bool has_finished_job(const JobState& state) {
+  return state.get_phase() != pb::PHASE_NO_JOB && !has_unfinished_job(state);
+}
 
 }  // namespace spotps::protocol

@@ -57,11 +57,44 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
   return false;
 }
 
+Status check_protocol_version(const pb::Message& message) {
+  const uint32_t version = std::max<uint32_t>(message.protocol_version(), 1);
+  if (version == kProtocolVersion) return {};
+  std::string peer =
+      "the sender of " + pb::Message::descriptor()->FindFieldByNumber(message.body_case())->name();
+  if (message.has_worker_hello()) {
+    peer = "worker " + message.worker_hello().name();
+  } else if (message.has_server_hello()) {
+    peer = "server " + message.server_hello().name();
+  } else if (may_send(net::PeerRole::kOperator, message.body_case())) {
+    peer = "the client";
+  } else if (!may_send(net::PeerRole::kServer, message.body_case())) {
+    peer = "the coordinator";
+  }
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "{} has protocol version {}{} and its peer has version {}: upgrade spotps on {}", peer,
+      version, version == 1 ? " (spotps 0.1.0)" : "", kProtocolVersion,
+      version < kProtocolVersion ? peer : "its peer");
+}
+
 }  // namespace
+
+std::string encode_message(const pb::Message& message) {
+  // Concatenated messages parse as their union, which saves a copy of message.
+  static const std::string kVersionField = [] {
+    pb::Message version;
+    version.set_protocol_version(kProtocolVersion);
+    return version.SerializeAsString();
+  }();
+  std::string header = kVersionField;
+  message.AppendToString(&header);
+  return header;
+}
 
 void send_message(net::Transport& transport, net::ConnectionId connection,
                   const pb::Message& message, std::vector<base::Buffer> payload_parts) {
-  transport.send(connection, message.SerializeAsString(), std::move(payload_parts));
+  transport.send(connection, encode_message(message), std::move(payload_parts));
 }
 
 Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender_role) {
@@ -71,6 +104,7 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
     return make_error(ErrorCode::kInvalidArgument, "a frame header of {} bytes is not a message",
                       frame.header.size());
   }
+  RETURN_IF_ERROR(check_protocol_version(message));
   if (sender_role != net::PeerRole::kUnrestricted && !may_send(sender_role, message.body_case())) {
     return make_error(ErrorCode::kPermissionDenied, "{} credentials may not send {}",
                       net::get_role_name(sender_role),

@@ -8,10 +8,17 @@
 
 namespace spotps::protocol {
 
+// Processes of different versions refuse each other.
+constexpr uint32_t kProtocolVersion = 2;
+
+// Returns a frame header: message, with protocol_version set.
+std::string encode_message(const pb::Message& message);
+
 void send_message(net::Transport& transport, net::ConnectionId connection,
                   const pb::Message& message, std::vector<base::Buffer> payload_parts = {});
 
-// Parses a frame's header. Returns kPermissionDenied if sender_role may not send its type.
+// Parses a frame's header. Returns kPermissionDenied if sender_role may not send its type, or
+// if the sender has another protocol version.
 Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender_role);
 
 // Returns an empty message with the job_id and request_id of request.

@@ -5,16 +5,16 @@ namespace spotps::server {
 HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
                      protocol::ServerId server_id, const std::string& job_directory,
                      std::function<void(Status)> on_log_conflict)
-    : context_(context),
+    : context_(&context),
       transport_(transport),
       log_(log),
       job_id_(log.get_state().get_spec().job_id()),
-      replicas_(context, log, server_id, [this] { pulls_.answer_ready_pulls(); }),
-      storage_(context, replicas_, job_directory, std::move(on_log_conflict)),
-      catch_up_(context, transport, replicas_),
-      pulls_(context, transport, replicas_),
+      replicas_(context_, log, server_id, [this] { pulls_.answer_ready_pulls(); }),
+      storage_(context_, replicas_, job_directory, std::move(on_log_conflict)),
+      catch_up_(context_, transport, replicas_),
+      pulls_(context_, transport, replicas_),
       stages_(transport, replicas_, storage_.get_wal()),
-      snapshots_(context, transport, replicas_) {
+      snapshots_(context_, transport, replicas_) {
   storage_.start_recovery();
   catch_up_.start();
 }
@@ -51,6 +51,11 @@ Status HostedJob::dispatch_request(const Request& request) {
           ErrorCode::kInvalidArgument, "{} is a server and does not accept message {}",
           context_.get_options().address, static_cast<int>(request.message.body_case()));
   }
+}
+
+void HostedJob::end(base::Task on_idle) {
+  catch_up_.close_connections();
+  context_.end_job(std::move(on_idle));
 }
 
 void HostedJob::handle_close(net::ConnectionId connection) {

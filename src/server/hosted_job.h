@@ -30,10 +30,13 @@ class HostedJob {
   // Runs the periodic work and returns the heartbeat.
   pb::ServerReport run_maintenance();
 
+  // Stops all work. No other call may follow, and on_idle may destroy this object.
+  void end(base::Task on_idle);
+
  private:
   Status dispatch_request(const Request& request);
 
-  NodeContext& context_;
+  NodeContext context_;
   net::Transport& transport_;
   RetainedLog& log_;
   const uint64_t job_id_;

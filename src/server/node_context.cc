@@ -13,9 +13,15 @@ NodeContext::NodeContext(ServerOptions options, base::Executor& executor,
       file_system_(file_system),
       on_exit_(std::move(on_exit)) {}
 
+NodeContext::NodeContext(NodeContext* node_context)
+    : options_(node_context->options_),
+      executor_(node_context->executor_),
+      file_system_(node_context->file_system_),
+      node_context_(node_context) {}
+
 base::Task NodeContext::skip_if_stopped(base::Task task) {
-  return [this, task = std::move(task)]() mutable {
-    if (!is_stopped_) task();
+  return [this, is_ended = is_stopped_, task = std::move(task)]() mutable {
+    if (!*is_ended && !is_stopped()) task();
   };
 }
 
@@ -26,7 +32,7 @@ void NodeContext::post_after(base::Duration delay, base::Task task) {
 }
 
 void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
-  if (is_stopped_) return;
+  if (is_stopped()) return;
   ++background_task_count_;
   const auto status = std::make_shared<Status>();
   executor_.run_in_background(
@@ -35,7 +41,7 @@ void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
         --background_task_count_;
         if (!status->ok()) stop_with_error(*status);
         completion();
-        start_cleanup_if_idle();
+        notify_if_idle();
       });
 }
 
@@ -47,22 +53,20 @@ void NodeContext::run_in_parallel(size_t task_count, uint64_t total_bytes,
 }
 
 void NodeContext::stop_with_error(Status error, base::Duration exit_delay) {
-  if (std::exchange(is_stopped_, true)) return;
+  if (std::exchange(*is_stopped_, true)) return;
+  if (node_context_ != nullptr) return node_context_->stop_with_error(std::move(error), exit_delay);
   executor_.post_after(exit_delay, [this, error = std::move(error)] { on_exit_(error); });
 }
 
-void NodeContext::stop_with_cleanup(BlockingWork cleanup) {
-  if (std::exchange(is_stopped_, true)) return;
-  cleanup_ = std::move(cleanup);
-  start_cleanup_if_idle();
+void NodeContext::end_job(base::Task on_idle) {
+  *is_stopped_ = true;
+  on_idle_ = std::move(on_idle);
+  notify_if_idle();
 }
 
-void NodeContext::start_cleanup_if_idle() {
-  // A stopped node starts no work, so this point is passed once.
-  if (!cleanup_ || background_task_count_ > 0) return;
-  const auto status = std::make_shared<Status>();
-  executor_.run_in_background([status, this] { *status = cleanup_(); },
-                              [this, status] { on_exit_(*status); });
+void NodeContext::notify_if_idle() {
+  if (on_idle_ && background_task_count_ == 0)
+    node_context_->post(std::exchange(on_idle_, nullptr));
 }
 
 }  // namespace spotps::server

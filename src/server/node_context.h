@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <functional>
+#include <memory>
 
 #include "base/executor.h"
 #include "base/file_system.h"
@@ -18,11 +19,16 @@ class NodeContext {
   NodeContext(ServerOptions options, base::Executor& executor, base::FileSystem& file_system,
               std::function<void(Status)> on_exit);
 
+  // The context of one job. Its tasks also end with the job, and its errors stop the whole node.
+  explicit NodeContext(NodeContext* node_context);
+
   const ServerOptions& get_options() const { return options_; }
   base::FileSystem& get_file_system() const { return file_system_; }
   base::TimePoint now() const { return executor_.now(); }
   uint64_t generate_random() { return executor_.generate_random(); }
-  bool is_stopped() const { return is_stopped_; }
+  bool is_stopped() const {
+    return *is_stopped_ || (node_context_ != nullptr && node_context_->is_stopped());
+  }
 
   // As in Executor, except that task and completion are skipped once the node has stopped.
   void post(base::Task task);
@@ -37,20 +43,23 @@ class NodeContext {
   // Stops the node at once, and reports error after exit_delay.
   void stop_with_error(Status error, base::Duration exit_delay = {});
 
-  // Stops the node, waits for the background work, runs cleanup and reports its result.
-  void stop_with_cleanup(BlockingWork cleanup);
+  // Ends a job's tasks, and posts on_idle once its background work has finished. on_idle may
+  // destroy this context.
+  void end_job(base::Task on_idle);
 
  private:
   base::Task skip_if_stopped(base::Task task);
-  void start_cleanup_if_idle();
+  void notify_if_idle();
 
   const ServerOptions options_;
   base::Executor& executor_;
   base::FileSystem& file_system_;
   std::function<void(Status)> on_exit_;
-  bool is_stopped_ = false;
+  NodeContext* const node_context_ = nullptr;
+  // Shared with timers, which can outlive a job's context.
+  const std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>(false);
   size_t background_task_count_ = 0;
-  BlockingWork cleanup_;
+  base::Task on_idle_;
 };
 
 }  // namespace spotps::server

@@ -3,19 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <list>
 #include <utility>
 
 #include "server/coordinator_link.h"
 #include "server/hosted_job.h"
+#include "server/job_directories.h"
 
 namespace spotps::server {
-namespace {
 
-std::string get_job_directory_name(uint64_t job_id) { return fmt::format("job-{}", job_id); }
-
-}  // namespace
-
-// Follows the coordinator's log, and hosts the job once this process's start is in it.
+// Follows the coordinator's log, and hosts each job once this process's start is in it.
 class ServerNode::Implementation final : public net::TransportHandler {
  public:
   Implementation(ServerOptions options, base::Executor& executor, net::Transport& transport,
@@ -23,7 +20,8 @@ class ServerNode::Implementation final : public net::TransportHandler {
       : context_(std::move(options), executor, file_system, std::move(on_exit)),
         transport_(transport),
         process_nonce_(executor.generate_random()),
-        link_(context_, transport, [this] { return make_hello(); }) {}
+        link_(context_, transport, [this] { return make_hello(); }),
+        directories_(context_) {}
 
   void start() {
     transport_.set_handler(this);
@@ -37,7 +35,7 @@ class ServerNode::Implementation final : public net::TransportHandler {
     if (!message.ok()) {
       protocol::send_message(transport_, connection, protocol::make_refusal({}, message.status()));
       transport_.close(connection);
-      handle_close(connection, {});
+      handle_close(connection, message.status());
     } else if (link_.owns_connection(connection)) {
       stop_on_error(handle_coordinator_message(*message));
     } else {
@@ -61,11 +59,6 @@ class ServerNode::Implementation final : public net::TransportHandler {
  private:
   const ServerOptions& get_options() const { return context_.get_options(); }
   const protocol::JobState& get_state() const { return log_.get_state(); }
-
-  std::string get_job_directory() const {
-    return fmt::format("{}/{}", get_options().data_directory,
-                       get_job_directory_name(get_state().get_spec().job_id()));
-  }
 
   void stop_on_error(const Status& status) {
     if (!status.ok()) context_.stop_with_error(status);
@@ -107,10 +100,16 @@ class ServerNode::Implementation final : public net::TransportHandler {
       *message.mutable_server_report() = job_->run_maintenance();
     }
     link_.send_message(message);
+    remove_ended_jobs();
   }
 
   // A sender can know the job and a shard map before this server does.
   void route_request(Request request) {
+    const uint64_t job_id = request.message.job_id();
+    // The sender learns of the end from the coordinator.
+    if ((!job_ || job_id != job_->get_job_id()) && get_state().has_job_ended(job_id)) {
+      return transport_.close(request.connection);
+    }
     const pb::ShardMap& map = get_state().get_shard_map();
     const bool must_wait =
         !job_ ||
@@ -127,6 +126,13 @@ class ServerNode::Implementation final : public net::TransportHandler {
     if (message.has_not_leader()) link_.try_next_coordinator(message.not_leader());
     if (message.has_refusal()) {
       const Status refusal = protocol::convert_refusal(message.refusal());
+      if (!job_ && refusal.code() == ErrorCode::kDataLoss) {
+        spdlog::warn("{}; following the new log", refusal.message());
+        log_ = {};
+        process_nonce_ = context_.generate_random();
+        link_.restart_session();
+        return {};
+      }
       return make_error(refusal.code(), "coordinator {} refused this server: {}",
                         link_.get_address(), refusal.message());
     }
@@ -140,7 +146,11 @@ class ServerNode::Implementation final : public net::TransportHandler {
     if (context_.is_stopped()) return {};
     const bool is_at_tail = update.tail_index() == log_.get_last_index();
     if (is_at_tail || log_.get_last_index() > previous_index) link_.record_heartbeat();
-    if (is_at_tail && !find_own_server_id()) handle_missing_registration();
+    // A new job has started, or a delayed hello of the previous process was logged after this
+    // one's.
+    if (is_at_tail && has_unfinished_job(get_state()) && !find_own_server_id()) {
+      link_.restart_session();
+    }
     if (!job_) return {};
     job_->get_replicas().apply_batches();
     if (!had_job || get_state().get_shard_map().version() != previous_map_version) {
@@ -185,29 +195,39 @@ class ServerNode::Implementation final : public net::TransportHandler {
   // Starts or ends the hosted job as the log requires.
   Status follow_job_state() {
     const protocol::JobState& state = get_state();
-
-    if (job_) {
-      RETURN_IF_ERROR(check_identity());
-    } else if (!find_own_server_id()) {
-      return {};
-    }
-    if (state.get_phase() == pb::PHASE_FAILED) {
-      return make_error(ErrorCode::kAborted, "the job failed: {} (its files remain in {})",
-                        state.get_failure_reason(), get_job_directory());
-    }
-    if (state.get_phase() == pb::PHASE_EXPORTED) {
-      exit_after_removing(get_job_directory());
-    } else if (const std::optional<protocol::ServerId> server_id =
-                   job_ ? std::nullopt : find_own_server_id()) {
+    if (job_ && has_hosted_job_ended()) end_hosted_job();
+    if (job_) return check_identity();
+    const std::optional<protocol::ServerId> server_id = find_own_server_id();
+    if (server_id && has_unfinished_job(state)) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
       job_ = std::make_unique<HostedJob>(
-          context_, transport_, log_, *server_id, get_job_directory(),
+          context_, transport_, log_, *server_id, directories_.get_path(state.get_spec().job_id()),
           [this](Status error) { report_log_conflict(std::move(error)); });
     }
     return {};
   }
 
-  // Has the coordinator fail the job. If the message is lost, the next start repeats it.
+  bool has_hosted_job_ended() const {
+    const protocol::JobState& state = get_state();
+    return state.get_spec().job_id() == job_->get_job_id()
+               ? !has_unfinished_job(state)
+               : state.has_job_ended(job_->get_job_id());
+  }
+
+  void end_hosted_job() {
+    spdlog::info("job {} has ended", job_->get_job_id());
+    const auto entry = ending_jobs_.insert(ending_jobs_.end(), std::move(job_));
+    (*entry)->end([this, entry] {
+      ending_jobs_.erase(entry);
+      remove_ended_jobs();
+    });
+  }
+
+  void remove_ended_jobs() {
+    if (ending_jobs_.empty()) directories_.remove_ended_jobs(get_state());
+  }
+
+  // Has the coordinator pause the job. If the message is lost, the next start repeats it.
   void report_log_conflict(Status error) {
     pb::Message message;
     message.set_job_id(job_->get_job_id());
@@ -238,46 +258,15 @@ class ServerNode::Implementation final : public net::TransportHandler {
                       server.name(), server.address());
   }
 
-  void handle_missing_registration() {
-    const pb::JobPhase phase = get_state().get_phase();
-    // A delayed hello of the previous process was logged after this one's.
-    if (phase == pb::PHASE_RUNNING || phase == pb::PHASE_SEALED || phase == pb::PHASE_PAUSED)
-      link_.restart_session();
-    if (phase == pb::PHASE_EXPORTED) exit_if_job_has_files();
-  }
-
-  // A server that was down at the export cleans up. One without files waits for the next job.
-  void exit_if_job_has_files() {
-    const uint64_t job_id = get_state().get_spec().job_id();
-    if (std::exchange(inspected_job_id_, job_id) == job_id) return;
-    const auto has_files = std::make_shared<bool>(false);
-    context_.run_in_background(
-        [this, job_id, has_files] {
-          const auto names =
-              context_.get_file_system().list_directory(get_options().data_directory);
-          *has_files = names.ok() && std::ranges::count(*names, get_job_directory_name(job_id)) > 0;
-          return Status();
-        },
-        [this, has_files, directory = get_job_directory()] {
-          if (*has_files && !job_) exit_after_removing(directory);
-        });
-  }
-
-  void exit_after_removing(std::string job_directory) {
-    context_.stop_with_cleanup([this, job_directory = std::move(job_directory)] {
-      return context_.get_file_system().remove_path(job_directory);
-    });
-  }
-
   NodeContext context_;
   net::Transport& transport_;
-  const uint64_t process_nonce_;
+  uint64_t process_nonce_;
   RetainedLog log_;
   CoordinatorLink link_;
+  JobDirectories directories_;
   std::unique_ptr<HostedJob> job_;
+  std::list<std::unique_ptr<HostedJob>> ending_jobs_;  // Their background work is unfinished.
   std::vector<Request> deferred_requests_;
-
-  uint64_t inspected_job_id_ = 0;
 };
 
 ServerNode::ServerNode(ServerOptions options, base::Executor& executor, net::Transport& transport,

@@ -13,8 +13,8 @@ namespace spotps::server {
 // A parameter server: hosts shard replicas, stages updates and applies the commit log.
 class ServerNode {
  public:
-  // on_exit is called once, on the executor: with OK after the job is exported and its files are
-  // deleted, else with the error that stopped the node. The node is inert afterwards.
+  // on_exit is called once, on the executor, with the error that stopped the node. The node is
+  // inert afterwards. It outlives its jobs.
   ServerNode(ServerOptions options, base::Executor& executor, net::Transport& transport,
              base::FileSystem& file_system, std::function<void(Status)> on_exit);
   ~ServerNode();

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,9 @@ struct ServerOptions {
   // slices.
   uint32_t thread_count = 1;
   uint64_t bytes_per_thread = uint64_t{48} << 10;
+
+  // Called on a background thread after a job's rows have been freed.
+  std::function<void()> release_free_memory = [] {};
 };
 
 }  // namespace spotps::server

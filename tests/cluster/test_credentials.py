@@ -20,8 +20,9 @@ HTTP_REQUEST = b"GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n
 # Field numbers of Message in src/protocol/messages.proto.
 COMMIT_REQUEST, PULL_REQUEST, STAGE_REQUEST = 7, 9, 11
 WORKER_HELLO, SERVER_HELLO, SNAPSHOT_REQUEST, REPLICA_QUERY = 16, 18, 19, 21
-STATUS_REQUEST, SUBMIT_REQUEST, HISTORY_REQUEST, FINISH_REQUEST = 23, 25, 28, 30
+STATUS_REQUEST, SUBMIT_REQUEST, HISTORY_REQUEST, CONTROL_REQUEST = 23, 25, 28, 40
 LOG_UPDATE, COORDINATOR_PING = 14, 32
+PROTOCOL_VERSION_FIELD = bytes([15 << 3, 2])
 
 
 def encode_frame(header):
@@ -31,7 +32,8 @@ def encode_frame(header):
 def encode_request(field_number):
     """Returns a frame whose message has an empty body of that type."""
     tag = field_number << 3 | 2
-    return encode_frame(bytes([tag, 0] if tag < 128 else [tag & 127 | 128, tag >> 7, 0]))
+    body = bytes([tag, 0] if tag < 128 else [tag & 127 | 128, tag >> 7, 0])
+    return encode_frame(PROTOCOL_VERSION_FIELD + body)
 
 
 def connect_to(address, credentials=None):
@@ -111,7 +113,7 @@ def test_coordinator_port_checks_roles(cluster):
                                       encode_request(STATUS_REQUEST))
     for request_type, permitted_roles in [
             (STATUS_REQUEST, ["operator", "coordinator"]), (SUBMIT_REQUEST, ["operator"]),
-            (FINISH_REQUEST, ["operator"]), (HISTORY_REQUEST, ["operator"]),
+            (CONTROL_REQUEST, ["operator"]), (HISTORY_REQUEST, ["operator"]),
             (WORKER_HELLO, ["worker", "operator"]), (COMMIT_REQUEST, ["worker", "operator"]),
             (SERVER_HELLO, ["server"]), (COORDINATOR_PING, ["coordinator"])]:
         check_request_is_refused(cluster, address, request_type, permitted_roles)

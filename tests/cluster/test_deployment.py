@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import ssl
 
@@ -13,7 +14,7 @@ from integer_job import check_job_result, make_job_arguments
 
 
 def run_fleet_job(start_spotps, directory, addresses, settings, coordinator_settings=""):
-    """Runs a job on coordinators at addresses, and checks that every process then exits."""
+    """Runs a job on coordinators at addresses, and checks that only the worker then exits."""
     configuration = directory / "spotps.conf"
     configuration.write_text(
         f"# Shared by all roles.\ncoordinators = {','.join(addresses)}\n{settings}\n"
@@ -31,7 +32,11 @@ def run_fleet_job(start_spotps, directory, addresses, settings, coordinator_sett
     run_spotps("submit", "--config", configuration, *make_job_arguments(5))
     check_job_result(directory / "out", 5)
     os.rename(directory / "out", directory / f"out-{processes[0].pid}")
-    for process in processes:
+    processes[0].wait_for_success()
+    assert all(process.is_running() for process in processes[1:])
+    for process in processes[1:]:
+        process.send_signal(signal.SIGTERM)
+    for process in processes[1:]:
         process.wait_for_success()
 
 

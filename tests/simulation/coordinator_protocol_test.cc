@@ -360,8 +360,12 @@ TEST_F(CoordinatorProtocolTest, ALateSubmitterLearnsTheOutcomeAndTheNextJobStart
   EXPECT_THAT(submitter.call(finish).refusal().reason(), HasSubstr("not sealed"));
   finish.mutable_control_request()->set_action(pb::ControlRequest::CANCEL);
   EXPECT_EQ(submitter.call(finish).job_reply().phase(), pb::PHASE_CANCELLED);
-  wait_until([&] { return exit_status.has_value(); });
-  EXPECT_TRUE(exit_status.value_or(Status(ErrorCode::kAborted, "")).ok());
+  simulator.run_for(60s);
+  EXPECT_FALSE(exit_status);
+  EXPECT_EQ(read_store("spotps/").size(), 2);  // The snapshot and the tail.
+  for (ScriptedPeer& peer : peers) {
+    if (&peer != &submitter) peer.stop();
+  }
 
   restart_coordinator();
   ScriptedPeer& next_server = add_peer();

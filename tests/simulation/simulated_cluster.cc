@@ -70,7 +70,6 @@ bool SimulatedCluster::check_export() {
 }
 
 bool SimulatedCluster::check_completion() {
-  // A server that first registers after the job's end waits for the next job instead of exiting.
   const auto is_registered = [this](const Host& host) {
     return std::ranges::count(job_state_.get_shard_map().servers(), host.process_nonce,
                               &pb::ShardMap::Server::process_nonce) > 0;
@@ -88,9 +87,12 @@ bool SimulatedCluster::check_completion() {
     }
   }
   if (const auto history = submitter.read_history()) checker.check_history(*history);
-  const auto have_servers_exited = [this] { return std::ranges::none_of(servers, &Host::process); };
-  if (submitter.finish_job() && !simulator.run_until(have_servers_exited, kLivenessTimeout)) {
-    simulator.report_violation("liveness: a server did not exit");
+  const auto has_files = [](const Host& server) {
+    return !server.disk->list_directory("/data")->empty();
+  };
+  const auto are_files_deleted = [&] { return std::ranges::none_of(servers, has_files); };
+  if (submitter.finish_job() && !simulator.run_until(are_files_deleted, kLivenessTimeout)) {
+    simulator.report_violation("liveness: a server did not delete the job's files");
   }
   return simulator.get_violation().empty();
 }

@@ -82,7 +82,7 @@ void LeaderMonitor::handle_close() {
   }
 }
 
-void LeaderMonitor::tick(bool has_job_ended) {
+void LeaderMonitor::tick() {
   const ElectionOptions& options = context_.options.election;
   if (term_.term() == 0 || term_.coordinator_address() == context_.options.address ||
       context_.get_time_since(ping_time_) < options.ping_interval) {
@@ -96,7 +96,6 @@ void LeaderMonitor::tick(bool has_job_ended) {
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
   ping.set_term(term_.term());
-  ping.set_has_job_ended(has_job_ended);
   ping.set_can_read_store(has_recent_read() &&
                           last_read_time_ - first_read_time_ >= options.takeover_timeout);
   count_redirects(ping);

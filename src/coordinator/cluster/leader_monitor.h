@@ -29,7 +29,7 @@ class LeaderMonitor {
   }
   void handle_ping_reply(const pb::CoordinatorPing& reply);
   void handle_close();
-  void tick(bool has_job_ended);
+  void tick();
   void disconnect();
 
  private:

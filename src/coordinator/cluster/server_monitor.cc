@@ -34,14 +34,6 @@ void ServerMonitor::handle_session_end(protocol::ServerId server_id, const std::
   probes_[server_id] = context_.transport.connect(address, net::PeerRole::kServer);
 }
 
-void ServerMonitor::repeat_probes(const pb::ShardMap& map) {
-  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    if (std::exchange(servers_[server_id].is_port_closed, false)) {
-      handle_session_end(server_id, map.servers(server_id).address());
-    }
-  }
-}
-
 void ServerMonitor::record_contact(protocol::ServerId server_id) {
   servers_[server_id].contact_time = context_.get_running_time();
 }

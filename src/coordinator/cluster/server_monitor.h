@@ -47,8 +47,6 @@ class ServerMonitor {
   // server_id is at most the number of servers.
   void handle_session_start(protocol::ServerId server_id, bool is_new_process);
   void handle_session_end(protocol::ServerId server_id, const std::string& address);
-  // Probes the closed ports again, in case their servers have restarted.
-  void repeat_probes(const pb::ShardMap& map);
   void record_contact(protocol::ServerId server_id);
   void record_report(protocol::ServerId server_id, const pb::ServerReport& report);
   void handle_close(net::ConnectionId connection);

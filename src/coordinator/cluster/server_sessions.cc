@@ -40,6 +40,7 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
   Session& session = sessions_[connection];
   session.job_id = message.job_id();
   session.hello = hello;
+  session.contact_time = context_.get_running_time();
   admit_server(connection, session);
 }
 
@@ -48,6 +49,10 @@ void ServerSessions::handle_report(net::ConnectionId connection, const pb::Serve
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
   if (session.stream) session.stream->acknowledge(report.received_index());
+  session.contact_time = context_.get_running_time();
+  const protocol::JobState& state = log_.get_durable_state();
+  if (has_finished_job(state) && report.received_index() >= state.get_log_index())
+    session.job_id = 0;
   if (!session.server_id) return;
   if (!report.log_conflict().empty()) return log_.pause_job(report.log_conflict());
   const protocol::ServerId server_id = *session.server_id;
@@ -68,14 +73,19 @@ void ServerSessions::handle_close(net::ConnectionId connection) {
   sessions_.erase(entry);
 }
 
-void ServerSessions::handle_durable_state(bool has_job_ended) {
+void ServerSessions::handle_durable_state() {
   const protocol::JobState& state = log_.get_durable_state();
-  if (has_job_ended && !has_job_ended_) monitor_.repeat_probes(state.get_shard_map());
-  has_job_ended_ = has_job_ended;
-  if (state.get_created_index() != created_index_) {
+  if (has_finished_job(state)) {
+    release_servers();
+  } else if (state.get_created_index() != created_index_) {
     created_index_ = state.get_created_index();
-    close_sessions([](const Session& session) { return session.is_admitted; });
     monitor_.reset(state.get_shard_map());
+    // A server that has yet to learn of the last job's end follows the log, and then reconnects.
+    for (auto& [connection, session] : sessions_) {
+      if (session.job_id != 0) continue;
+      session.is_admitted = false;
+      session.stream.reset();
+    }
     admit_waiting_servers();
   }
   for (auto& [connection, session] : sessions_) {
@@ -86,7 +96,9 @@ void ServerSessions::handle_durable_state(bool has_job_ended) {
 void ServerSessions::tick(FleetSize fleet) {
   monitor_.tick(fleet);
   close_sessions([&](const Session& session) {
-    return session.server_id && get_servers()[*session.server_id].liveness == Liveness::kLost;
+    if (session.server_id) return get_servers()[*session.server_id].liveness == Liveness::kLost;
+    return context_.get_time_since(session.contact_time) >=
+           context_.options.placement.server_timeout;
   });
   admit_waiting_servers();
   for (auto& [connection, session] : sessions_) {
@@ -104,11 +116,27 @@ void ServerSessions::tick(FleetSize fleet) {
   }
 }
 
-bool ServerSessions::are_servers_informed() const {
-  const protocol::LogIndex tail_index = log_.get_cache().get_tail_index();
-  return std::ranges::all_of(get_servers(), [&](const ServerHealth& server) {
-    return server.is_port_closed || server.report.received_index() >= tail_index;
-  });
+void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
+  status.set_under_replicated_shard_count(0);
+  auto& servers = *status.mutable_servers();
+  for (pb::ServerStatus& server : servers) {
+    server.clear_replica_count();
+    server.clear_synced_replica_count();
+    server.set_state(server.state() == "live" ? "lost" : "drained");
+  }
+  for (const auto& [connection, session] : sessions_) {
+    const auto listed = std::ranges::find(servers, session.hello.name(), &pb::ServerStatus::name);
+    pb::ServerStatus& server = listed == servers.end() ? *servers.Add() : *listed;
+    server.set_name(session.hello.name());
+    server.set_address(session.hello.address());
+    server.set_machine(session.hello.machine());
+    server.set_state("live");
+  }
+}
+
+void ServerSessions::release_servers() {
+  for (auto& [connection, session] : sessions_) session.server_id.reset();
+  monitor_.reset({});
 }
 
 Status ServerSessions::check_log_position(const pb::ServerHello& hello) const {
@@ -137,16 +165,18 @@ void ServerSessions::admit_waiting_servers() {
 // Leaves the session waiting if there is no job, or if another process has its name.
 void ServerSessions::admit_server(net::ConnectionId connection, Session& session) {
   const protocol::JobState& state = log_.get_durable_state();
-  if (!check_job_id(state, session.job_id).ok() ||
+  const bool hosts_ended_job = state.has_job_ended(session.job_id);
+  if ((!hosts_ended_job && !check_job_id(state, session.job_id).ok()) ||
       !validate_server_hello(session.hello, get_pending_map()).ok()) {
     context_.transport.close(connection);  // Its next hello is refused.
     sessions_.erase(connection);
     return;
   }
-  if (log_.is_job_open()) {
+  if (log_.is_job_open() && !hosts_ended_job) {
     session.server_id = register_server(session.hello);
     if (!session.server_id) return;
-  } else if (!has_finished_job(state) || (!has_job_ended_ && session.job_id == 0)) {
+    session.job_id = state.get_spec().job_id();
+  } else if (!hosts_ended_job && !has_finished_job(state)) {
     return;
   }
   session.is_admitted = true;

@@ -17,33 +17,33 @@ class ServerSessions {
   // Ends every session. No other call may follow.
   void close_connections();
 
-  // Requires that the message's job_id is 0 or the durable job's.
+  // Requires that the message's job_id is 0, the durable job's or an ended job's.
   void handle_hello(net::ConnectionId connection, const pb::Message& message);
   void handle_report(net::ConnectionId connection, const pb::ServerReport& report);
   void handle_close(net::ConnectionId connection);
 
-  // has_job_ended is false for a job that was finished before this coordinator started; servers
-  // of no job then wait for the next one.
-  void handle_durable_state(bool has_job_ended);
+  void handle_durable_state();
   void tick(FleetSize fleet);
 
   // While the job is open, one entry for each server of the pending shard map.
   const std::vector<ServerHealth>& get_servers() const { return monitor_.get_servers(); }
 
-  // Returns whether every server has received the whole log or has exited.
-  bool are_servers_informed() const;
+  // Between jobs: lists the connected servers, and those of the last job that are missing.
+  void fill_idle_status(pb::JobStatus& status) const;
 
  private:
   struct Session {
-    uint64_t job_id = 0;
+    uint64_t job_id = 0;  // The job that the server may be hosting.
     pb::ServerHello hello;
     bool is_admitted = false;
     std::optional<protocol::ServerId> server_id;  // Unset while it waits, and after the job's end.
     std::optional<LogStream> stream;              // Set once its registration is durable.
     base::TimePoint heartbeat_time;
+    base::TimePoint contact_time;
   };
 
   Status check_log_position(const pb::ServerHello& hello) const;
+  void release_servers();
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);
   void start_stream(net::ConnectionId connection);
@@ -57,7 +57,6 @@ class ServerSessions {
   ServerMonitor monitor_;
   std::map<net::ConnectionId, Session> sessions_;
   protocol::LogIndex created_index_ = 0;
-  bool has_job_ended_ = false;
 };
 
 }  // namespace spotps::coordinator

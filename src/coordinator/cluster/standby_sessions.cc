@@ -6,7 +6,10 @@ namespace spotps::coordinator {
 
 void StandbySessions::handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping) {
   standbys_[connection] = {.ping = ping, .ping_time = context_.get_running_time()};
-  send_ping(connection, /*is_exiting=*/false);
+  pb::Message reply;
+  reply.mutable_coordinator_ping()->set_term(term_);
+  reply.mutable_coordinator_ping()->set_is_active(true);
+  protocol::send_message(context_.transport, connection, reply);
 }
 
 void StandbySessions::tick() {
@@ -37,19 +40,6 @@ bool StandbySessions::may_standby_reach_store() const {
   if (standbys_.empty()) return context_.options.coordinator_addresses.size() > 1;
   return std::ranges::any_of(standbys_,
                              [](const auto& entry) { return entry.second.ping.can_read_store(); });
-}
-
-void StandbySessions::announce_exit() {
-  for (const auto& [connection, standby] : standbys_) send_ping(connection, /*is_exiting=*/true);
-}
-
-void StandbySessions::send_ping(net::ConnectionId connection, bool is_exiting) {
-  pb::Message message;
-  auto& ping = *message.mutable_coordinator_ping();
-  ping.set_term(term_);
-  ping.set_is_active(true);
-  ping.set_is_exiting(is_exiting);
-  protocol::send_message(context_.transport, connection, message);
 }
 
 }  // namespace spotps::coordinator

@@ -32,17 +32,11 @@ class StandbySessions {
   // Returns false if no standby is configured, or if those that ping all fail to read the store.
   bool may_standby_reach_store() const;
 
-  // Tells the standbys that the job has ended, so that they exit without reading the store, whose
-  // members exit with the coordinators.
-  void announce_exit();
-
  private:
   struct Standby {
     pb::CoordinatorPing ping;
     base::TimePoint ping_time;
   };
-
-  void send_ping(net::ConnectionId connection, bool is_exiting);
 
   CoordinatorContext& context_;
   uint64_t term_;

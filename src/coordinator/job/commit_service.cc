@@ -118,7 +118,9 @@ void CommitService::send_reply(const PendingReply& pending) {
 
 // A repeated request is counted once.
 void CommitService::count_rejection(protocol::AttemptId attempt_id) {
-  if (recent_rejections_.insert(attempt_id).second) workers_.count_rejected_push();
+  if (recent_rejections_.emplace(log_.get_durable_state().get_created_index(), attempt_id).second) {
+    workers_.count_rejected_push();
+  }
   if (recent_rejections_.size() > kMaxRecentRejectionCount) {
     recent_rejections_.erase(recent_rejections_.begin());
   }

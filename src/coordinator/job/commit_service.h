@@ -39,7 +39,8 @@ class CommitService {
   // The created_index and map version for which has_separate_replicas_ was computed.
   std::pair<protocol::LogIndex, uint64_t> checked_map_;
   bool has_separate_replicas_ = false;
-  std::set<protocol::AttemptId> recent_rejections_;
+  // By created_index and attempt ID, which recurs in the jobs of one term.
+  std::set<std::pair<protocol::LogIndex, protocol::AttemptId>> recent_rejections_;
 };
 
 }  // namespace spotps::coordinator

@@ -4,15 +4,6 @@
 
 namespace spotps::coordinator {
 
-inline bool has_unfinished_job(const protocol::JobState& state) {
-  return state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED ||
-         state.get_phase() == pb::PHASE_PAUSED;
-}
-
-inline bool has_finished_job(const protocol::JobState& state) {
-  return state.get_phase() != pb::PHASE_NO_JOB && !has_unfinished_job(state);
-}
-
 inline bool has_shard_map(const protocol::JobState& state) {
   return !state.get_shard_map().shards().empty();
 }
@@ -29,6 +20,10 @@ inline Status check_bad_row_count(const protocol::JobState& state) {
 inline Status check_job_id(const protocol::JobState& state, uint64_t job_id) {
   const uint64_t current_job_id = state.get_spec().job_id();
   if (job_id == 0 || job_id == current_job_id) return {};
+  if (state.has_job_ended(job_id)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "job {} has ended, and job {} has followed it", job_id, current_job_id);
+  }
   if (current_job_id == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the request is for job {}, but the coordinators have no job", job_id);

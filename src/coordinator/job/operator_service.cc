@@ -13,7 +13,6 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
   if (request.has_status_request()) {
     pb::Message reply = protocol::make_reply(request);
     *reply.mutable_status_reply() = callbacks_.get_status(request.status_request().detailed());
-    if (connection == submitter_connection_) record_outcome_sent(connection);
     send_reply(connection, reply);
   } else if (request.has_submit_request()) {
     submit_job(connection, request);
@@ -32,16 +31,6 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
   }
 }
 
-void OperatorService::handle_close(net::ConnectionId connection) {
-  if (connection == submitter_connection_) submitter_connection_ = 0;
-}
-
-bool OperatorService::is_submitter_informed() const {
-  return outcome_time_ &&
-         (submitter_connection_ == 0 ||
-          context_.get_time_since(*outcome_time_) >= 2 * context_.options.peer_linger_timeout);
-}
-
 void OperatorService::submit_job(net::ConnectionId connection, const pb::Message& request) {
   const pb::JobSpec& spec = request.submit_request().spec();
   if (const Status error = validate_job_spec(spec); !error.ok()) {
@@ -56,7 +45,6 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
     spdlog::info("job {} starts: model {}, {} partitions, {} clocks", spec.job_id(), spec.model(),
                  spec.partition_count(), spec.clock_count());
     log_.create_job(spec);
-    outcome_time_.reset();
   }
   reply_when_durable(connection, request, {});
 }
@@ -117,7 +105,7 @@ Status OperatorService::end_job(const pb::ControlRequest& request) {
     record.mutable_model_exported();
   }
   spdlog::info("job {} ends: {}", state.get_spec().job_id(), record.ShortDebugString());
-  log_.append(std::move(record));
+  log_.end_job(std::move(record));
   return {};
 }
 
@@ -168,33 +156,23 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
           send_reply(connection, refusal);
         });
   }
-  const bool is_submitter = request.has_submit_request() || request.has_control_request() ||
-                            (request.has_job_request() && request.job_id() != 0);
-  log_.call_when_durable(
-      [this, connection, is_submitter, reply = protocol::make_reply(request)]() mutable {
-        const protocol::JobState& state = log_.get_durable_state();
-        auto& job = *reply.mutable_job_reply();
-        job.set_phase(state.get_phase());
-        *job.mutable_spec() = state.get_spec();
-        *job.mutable_shard_map() = state.get_shard_map();
-        job.set_sealed_index(state.get_sealed_index());
-        job.set_sealed_hash(state.get_sealed_hash());
-        job.set_log_index(state.get_log_index());
-        job.set_failure_reason(state.get_failure_reason());
-        if (is_submitter) record_outcome_sent(connection);
-        send_reply(connection, reply);
-      });
-}
-
-void OperatorService::record_outcome_sent(net::ConnectionId connection) {
-  submitter_connection_ = connection;
-  if (has_finished_job(log_.get_durable_state())) outcome_time_ = context_.get_running_time();
+  log_.call_when_durable([this, connection, reply = protocol::make_reply(request)]() mutable {
+    const protocol::JobState& state = log_.get_durable_state();
+    auto& job = *reply.mutable_job_reply();
+    job.set_phase(state.get_phase());
+    *job.mutable_spec() = state.get_spec();
+    *job.mutable_shard_map() = state.get_shard_map();
+    job.set_sealed_index(state.get_sealed_index());
+    job.set_sealed_hash(state.get_sealed_hash());
+    job.set_log_index(state.get_log_index());
+    job.set_failure_reason(state.get_failure_reason());
+    send_reply(connection, reply);
+  });
 }
 
 void OperatorService::send_reply(net::ConnectionId connection, const pb::Message& reply) {
   if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {
-    context_.transport.close(connection);
-    return handle_close(connection);
+    return context_.transport.close(connection);
   }
   protocol::send_message(context_.transport, connection, reply);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "coordinator/callback_guard.h"
 #include "coordinator/log/log_writer.h"
 #include "protocol/messages.pb.h"
@@ -22,11 +20,6 @@ class OperatorService {
 
   // Requires that request is a SubmitRequest, or that its job_id is 0 or the durable job's.
   void handle_request(net::ConnectionId connection, const pb::Message& request);
-  void handle_close(net::ConnectionId connection);
-
-  // Returns whether the submitter has been told the job's outcome, and has since disconnected or
-  // has had the time to ask again.
-  bool is_submitter_informed() const;
 
  private:
   void submit_job(net::ConnectionId connection, const pb::Message& request);
@@ -38,14 +31,11 @@ class OperatorService {
                          pb::HistoryReply units);
   void reply_when_durable(net::ConnectionId connection, const pb::Message& request,
                           const Status& status);
-  void record_outcome_sent(net::ConnectionId connection);
   void send_reply(net::ConnectionId connection, const pb::Message& reply);
 
   CoordinatorContext& context_;
   LogWriter& log_;
   const Callbacks callbacks_;
-  net::ConnectionId submitter_connection_ = 0;
-  std::optional<base::TimePoint> outcome_time_;
   CallbackGuard guard_;
 };
 

@@ -56,9 +56,19 @@ void LogWriter::create_job(const pb::JobSpec& spec) {
   SPOTPS_CHECK(!has_unfinished_job(get_durable_state()) && !has_unfinished_job(pending_state_));
   pb::LogRecord record;
   *record.mutable_job_created() = spec;
+  append_and_replace_log(std::move(record));
+}
+
+void LogWriter::end_job(pb::LogRecord record) {
+  SPOTPS_CHECK(is_job_open());
+  append_and_replace_log(std::move(record));
+  call_when_durable([this] { context_.store.compact(); });
+}
+
+void LogWriter::append_and_replace_log(pb::LogRecord record) {
   append(std::move(record));
   if (!open_batch_.records().empty()) close_write();
-  closed_writes_.back().creates_job = true;
+  closed_writes_.back().replaces_log = true;
   closed_writes_.back().base_state = pending_state_;
   truncation_limit_ = 0;
 }
@@ -159,7 +169,7 @@ void LogWriter::start_write() {
 void LogWriter::build_transaction(Write& write) {
   etcd::Transaction& transaction = write.transaction;
   transaction.condition = {keys_.get_tail_key(), cache_.get_tail_value()};
-  if (write.creates_job) {
+  if (write.replaces_log) {
     transaction.puts.push_back(
         {keys_.get_base_key(), write.base_state->make_snapshot().SerializeAsString()});
     transaction.deletions.push_back(keys_.get_history_range(0));

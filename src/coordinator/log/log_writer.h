@@ -43,8 +43,9 @@ class LogWriter {
   // See LogOptions::group_fraction.
   void set_units_in_flight(size_t unit_count) { in_flight_unit_count_ = unit_count; }
 
-  // Appends job_created, and removes the previous job's log and history in the same transaction.
+  // Both replace the log and the history with a snapshot, in the transaction of their record.
   void create_job(const pb::JobSpec& spec);
+  void end_job(pb::LogRecord record);
 
   // Pauses the job if it is open and not paused yet. Its open attempts are aborted, its workers
   // exit, and its committed work stays until it is resumed or cancelled.
@@ -70,12 +71,13 @@ class LogWriter {
     std::string batch;  // Empty for a write that only proves leadership.
     std::vector<base::Task> tasks;
     std::optional<protocol::JobState> base_state;  // Replaces the stored snapshot.
-    bool creates_job = false;
+    bool replaces_log = false;
     pb::LogTail tail;
     etcd::Transaction transaction;
   };
 
   void start_term();
+  void append_and_replace_log(pb::LogRecord record);
   void close_write();
   void schedule_write();
   void start_due_write();

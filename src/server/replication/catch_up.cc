@@ -221,6 +221,10 @@ void CatchUp::install_snapshot(const Transfer& transfer, protocol::LogPosition p
   replicas_.apply_batches();
 }
 
+void CatchUp::close_connections() {
+  for (const auto& [server_id, peer] : peers_) transport_.close(peer.connection);
+}
+
 void CatchUp::handle_close(net::ConnectionId connection) {
   const auto entry = std::ranges::find_if(
       peers_, [&](const auto& candidate) { return candidate.second.connection == connection; });

@@ -22,6 +22,9 @@ class CatchUp {
   void handle_reply(net::ConnectionId connection, const pb::Message& reply, base::Buffer payload);
   void handle_close(net::ConnectionId connection);
 
+  // No other call may follow.
+  void close_connections();
+
   void fill_report(pb::ServerReport& report) const;
 
  private:

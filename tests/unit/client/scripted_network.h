@@ -45,7 +45,7 @@ class ScriptedNetwork final : public base::Executor, public net::Transport {
                        std::string_view payload = {}) {
     if (!is_open(connection)) return;
     handler_->handle_frame(connection, net::PeerRole::kUnrestricted,
-                           {message.SerializeAsString(), base::Buffer::copy_from(payload)});
+                           {protocol::encode_message(message), base::Buffer::copy_from(payload)});
     run_for({});
   }
 

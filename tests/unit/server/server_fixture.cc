@@ -154,7 +154,7 @@ uint64_t ServerFixture::deliver_message(net::ConnectionId connection, pb::Messag
   message.set_job_id(state_.get_spec().job_id());
   message.set_request_id(++request_count_);
   deliver_frame(connection, net::PeerRole::kUnrestricted,
-                {message.SerializeAsString(), std::move(payload)});
+                {protocol::encode_message(message), std::move(payload)});
   return message.request_id();
 }
 

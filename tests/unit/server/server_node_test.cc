@@ -254,14 +254,16 @@ TEST_F(ServerNodeTest, CheckpointOfARolledBackLogFailsTheJob) {
   expect_exit_with_error("etcd was rolled back");
 }
 
-TEST_F(ServerNodeTest, ExportRemovesTheJobsFilesAndExits) {
+TEST_F(ServerNodeTest, ExportRemovesTheJobsFilesAndKeepsThoseOfUnknownJobs) {
+  std::filesystem::create_directory(directory_ + "/job-7");
   start_server();
   push_value(1);
   pb::LogRecord record;
   record.mutable_model_exported();
   append_record(record);
-  EXPECT_TRUE(exit_status_ && exit_status_->ok());
-  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+  run_for(200ms);
+  EXPECT_FALSE(exit_status_);
+  EXPECT_THAT(*base::get_posix_file_system().list_directory(directory_), ElementsAre("job-7"));
 }
 
 TEST_F(ServerNodeTest, TriesOtherCoordinatorsAndSkipsASilentOne) {

@@ -1,0 +1,48 @@
+#include "server/job_directories.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace spotps::server {
+namespace {
+
+constexpr const char* kNamePrefix = "job-";
+
+}  // namespace
+
+std::string JobDirectories::get_path(uint64_t job_id) const {
+  return fmt::format("{}/{}{}", context_.get_options().data_directory, kNamePrefix, job_id);
+}
+
+void JobDirectories::remove_ended_jobs(const protocol::JobState& state) {
+  const std::pair job(state.get_spec().job_id(), state.get_phase());
+  if (is_removing_ || std::exchange(checked_job_, job) == job) return;
+  is_removing_ = true;
+  context_.run_in_background(
+      [this,
+       job_ids = std::set(state.get_ended_job_ids().begin(), state.get_ended_job_ids().end())] {
+        if (const Status error = remove_directories(job_ids); !error.ok()) {
+          spdlog::warn("cannot delete the files of an ended job: {}", error.message());
+        }
+        context_.get_options().release_free_memory();
+        return Status();
+      },
+      [this] { is_removing_ = false; });
+}
+
+Status JobDirectories::remove_directories(const std::set<uint64_t>& job_ids) const {
+  base::FileSystem& file_system = context_.get_file_system();
+  ASSIGN_OR_RETURN(const auto names,
+                   file_system.list_directory(context_.get_options().data_directory));
+  for (absl::string_view name : names) {
+    uint64_t job_id = 0;
+    if (!absl::ConsumePrefix(&name, kNamePrefix) || !absl::SimpleAtoi(name, &job_id)) continue;
+    if (job_ids.contains(job_id)) RETURN_IF_ERROR(file_system.remove_path(get_path(job_id)));
+  }
+  return {};
+}
+
+}  // namespace spotps::server
