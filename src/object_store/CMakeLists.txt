@@ -1,2 +1,3 @@
 find_package(pugixml REQUIRED)
-spotps_add_library(object_store spotps_base absl::strings pugixml::pugixml)
+spotps_add_library(object_store spotps_base absl::strings absl::time pugixml::pugixml
+                   nlohmann_json::nlohmann_json OpenSSL::Crypto)

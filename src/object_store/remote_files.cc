@@ -13,43 +13,59 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A mistyped URL should fail soon; a running job should outlast an outage of the storage.
+// A mistyped URL should fail soon.
 constexpr auto kListingRetryTimeout = 4s;
-constexpr auto kReadRetryTimeout = 120s;
-constexpr size_t kMaxErrorBodySize = 16 << 10;
 constexpr size_t kMaxListingBodySize = 16 << 20;
 
+Status make_read_error(const std::string& url, const Status& error) {
+  return make_error(error.code(), "cannot read {}: {}", redact_location(url), error.message());
+}
+
 Result<HttpResponse> send_request(const std::string& url, const HttpRequest& request) {
-  Result<HttpResponse> response = send_get_request(request);
+  Result<HttpResponse> response =
+      is_s3_url(url) ? send_s3_request(request)
+                     : retry_request(request.retry, [&] { return send_request_once(request); });
   if (response.ok()) return response;
-  return make_error(response.status().code(), "cannot read {}: {}", redact_location(url),
-                    response.status().message());
+  return make_read_error(url, response.status());
 }
 
 Status make_response_error(const std::string& url, const HttpResponse& response) {
   if (response.status_code == 200) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cannot read {}: the server does not support Range requests",
-                      redact_location(url));
+    return make_read_error(
+        url, {ErrorCode::kInvalidArgument, "the server does not support Range requests"});
   }
-  ErrorCode code = ErrorCode::kIoError;
-  if (response.status_code == 404) code = ErrorCode::kNotFound;
-  if (response.status_code == 401 || response.status_code == 403 ||
-      response.has_s3_error_code("ExpiredToken")) {
-    code = ErrorCode::kPermissionDenied;
-  }
-  return make_error(code, "cannot read {}: HTTP status {}{}", redact_location(url),
-                    response.status_code,
-                    parse_s3_location(url) ? describe_s3_error(response) : "");
+  return make_read_error(url, is_s3_url(url) ? make_s3_error(response) : make_http_error(response));
 }
 
-HttpRequest make_range_request(const std::string& url, uint64_t offset, size_t size) {
-  const std::optional<S3Location> location = parse_s3_location(url);
-  HttpRequest request = location ? make_s3_object_request(*location) : HttpRequest{.url = url};
-  request.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + size - 1));
-  request.max_body_size = size + kMaxErrorBodySize;
-  return request;
-}
+// Requests ranges of the bytes of one file as they are stored.
+class RangeClient {
+ public:
+  RangeClient(std::string url, RetryPolicy retry)
+      : url_(std::move(url)), retry_(std::move(retry)) {}
+
+  Result<HttpResponse> fetch_range(uint64_t offset, size_t size, const std::string& version) {
+    HttpRequest request{.url = is_s3_url(url_) ? resolve_s3_url(url_) : url_,
+                        .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)},
+                        .max_body_size = size + kMaxErrorBodySize,
+                        .accepts_gzip = is_stored_as_gzip_,
+                        .retry = retry_};
+    // If-Match never matches a weak ETag.
+    if (version.starts_with('"')) request.headers.push_back("If-Match: " + version);
+    ASSIGN_OR_RETURN(HttpResponse response, send_request(url_, request));
+    if (is_stored_as_gzip_ || response.get_header("x-goog-stored-content-encoding") != "gzip") {
+      return response;
+    }
+    // Unless gzip is accepted, Cloud Storage decompresses such an object and ignores Range. It is
+    // not accepted from the start, because a web server would then compress plain files.
+    request.accepts_gzip = is_stored_as_gzip_ = true;
+    return send_request(url_, request);
+  }
+
+ private:
+  const std::string url_;
+  const RetryPolicy retry_;
+  bool is_stored_as_gzip_ = false;
+};
 
 // Returns the ETag or else the modification time, in printable ASCII.
 std::string get_version(const HttpResponse& response) {
@@ -68,56 +84,20 @@ std::optional<uint64_t> get_file_size(const HttpResponse& response) {
   return size;
 }
 
-// Uses GET, because a presigned URL does not permit HEAD.
-Result<std::vector<FileInfo>> describe_file(const std::string& url) {
-  HttpRequest request = make_range_request(url, 0, 1);
-  request.retry_timeout = kListingRetryTimeout;
-  ASSIGN_OR_RETURN(const HttpResponse response, send_request(url, request));
-  const bool is_empty =
-      response.status_code == 416 || (response.status_code == 200 && response.body.empty());
-  const std::optional<uint64_t> size = is_empty ? 0 : get_file_size(response);
-  if (!size || (!is_empty && response.status_code != 206))
-    return make_response_error(url, response);
-  std::vector<FileInfo> files(1);
-  files[0].location = url;
-  files[0].byte_count = *size;
-  files[0].version = get_version(response);
-  return files;
-}
-
-Result<std::vector<FileInfo>> list_s3_prefix(const std::string& url, const S3Location& prefix) {
-  std::vector<FileInfo> files;
-  std::string continuation_token;
-  do {
-    HttpRequest request = make_s3_list_request(prefix, continuation_token);
-    request.max_body_size = kMaxListingBodySize;
-    request.retry_timeout = kListingRetryTimeout;
-    ASSIGN_OR_RETURN(const HttpResponse response, send_request(url, request));
-    if (response.status_code != 200) return make_response_error(url, response);
-    const std::optional<S3ListPage> page = parse_s3_list_page(prefix.bucket, response.body);
-    if (!page || (!continuation_token.empty() && page->continuation_token == continuation_token)) {
-      return make_error(ErrorCode::kIoError, "cannot list {}: the response is not a valid listing",
-                        url);
-    }
-    files.insert(files.end(), page->files.begin(), page->files.end());
-    continuation_token = page->continuation_token;
-  } while (!continuation_token.empty());
-  std::ranges::sort(files, {}, &FileInfo::location);
-  return files;
-}
-
-Result<std::vector<FileInfo>> list_s3_files(const std::string& url, S3Location location) {
+Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryPolicy& retry) {
+  S3Location location = parse_s3_url(url);
   Status object_error;
   if (!location.key.empty() && !location.key.ends_with('/')) {
-    Result<std::vector<FileInfo>> object = describe_file(url);
-    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes, and
-    // other servers answer 400 for a key with a wildcard.
-    if (object.ok() || object.status().code() == ErrorCode::kUnavailable) return object;
+    const Result<FileInfo> object = describe_remote_file(url, retry);
+    if (object.ok()) return std::vector{*object};
+    if (object.status().code() == ErrorCode::kUnavailable) return object.status();
+    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes.
     if (object.status().code() != ErrorCode::kNotFound) object_error = object.status();
     location.key += '/';
   }
-  location.key = location.key.substr(0, location.key.find_first_of("*?["));
-  Result<std::vector<FileInfo>> listing = list_s3_prefix(url, location);
+  const std::string key_prefix = location.key.substr(0, location.key.find_first_of("*?["));
+  Result<std::vector<FileInfo>> listing =
+      list_s3_prefix(fmt::format("s3://{}/{}", location.bucket, key_prefix), retry);
   if (!object_error.ok() && (!listing.ok() || listing->empty())) return object_error;
   ASSIGN_OR_RETURN(std::vector<FileInfo> files, std::move(listing));
   return select_objects(url, std::move(files));
@@ -125,7 +105,8 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, S3Location l
 
 class RemoteSource final : public ByteSource {
  public:
-  explicit RemoteSource(FileInfo file) : file_(std::move(file)) {}
+  RemoteSource(const FileInfo& file, const RetryPolicy& retry)
+      : file_(file), client_(file.location, retry) {}
 
   Status read_at(uint64_t offset, std::span<char> bytes) override {
     while (!bytes.empty()) {
@@ -140,12 +121,9 @@ class RemoteSource final : public ByteSource {
 
  private:
   // Returns the number of bytes read, at least 1. A server may send only the start of a range.
-  Result<size_t> read_some(uint64_t offset, std::span<char> bytes) const {
-    HttpRequest request = make_range_request(file_.location, offset, bytes.size());
-    request.retry_timeout = kReadRetryTimeout;
-    // If-Match never matches a weak ETag.
-    if (file_.version.starts_with('"')) request.headers.push_back("If-Match: " + file_.version);
-    ASSIGN_OR_RETURN(const HttpResponse response, send_request(file_.location, request));
+  Result<size_t> read_some(uint64_t offset, std::span<char> bytes) {
+    ASSIGN_OR_RETURN(const HttpResponse response,
+                     client_.fetch_range(offset, bytes.size(), file_.version));
     if (has_changed(response)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} changed during the job: it no longer has {} bytes and version {}",
@@ -176,17 +154,53 @@ class RemoteSource final : public ByteSource {
   }
 
   const FileInfo file_;
+  RangeClient client_;
 };
 
 }  // namespace
 
 Result<std::vector<FileInfo>> list_remote_files(const std::string& url) {
-  const std::optional<S3Location> location = parse_s3_location(url);
-  return location ? list_s3_files(url, *location) : describe_file(url);
+  const RetryPolicy retry{.timeout = kListingRetryTimeout};
+  if (is_s3_url(url)) return list_s3_files(url, retry);
+  ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(url, retry));
+  return std::vector{file};
 }
 
-std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file) {
-  return std::make_unique<RemoteSource>(file);
+Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const RetryPolicy& retry) {
+  std::vector<FileInfo> files;
+  std::string continuation_token;
+  do {
+    const HttpRequest request{.url = make_s3_list_url(prefix, continuation_token),
+                              .max_body_size = kMaxListingBodySize,
+                              .retry = retry};
+    ASSIGN_OR_RETURN(const HttpResponse response, send_request(prefix, request));
+    if (response.status_code != 200) return make_response_error(prefix, response);
+    const auto page = parse_s3_list_page(parse_s3_url(prefix).bucket, response.body);
+    if (!page || (!continuation_token.empty() && page->continuation_token == continuation_token)) {
+      return make_error(ErrorCode::kIoError, "cannot list {}: the response is not a valid listing",
+                        prefix);
+    }
+    files.insert(files.end(), page->files.begin(), page->files.end());
+    continuation_token = page->continuation_token;
+  } while (!continuation_token.empty());
+  std::ranges::sort(files, {}, &FileInfo::location);
+  return files;
+}
+
+// Uses GET, because a presigned URL does not permit HEAD.
+Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(const HttpResponse response, RangeClient(url, retry).fetch_range(0, 1, ""));
+  const bool is_empty =
+      response.status_code == 416 || (response.status_code == 200 && response.body.empty());
+  const std::optional<uint64_t> size = is_empty ? 0 : get_file_size(response);
+  if (!size || (!is_empty && response.status_code != 206)) {
+    return make_response_error(url, response);
+  }
+  return FileInfo{url, *size, get_version(response)};
+}
+
+std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry) {
+  return std::make_unique<RemoteSource>(file, retry);
 }
 
 }  // namespace spotps::object_store

@@ -1,45 +1,30 @@
 #include "object_store/s3_requests.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/algorithm/container.h>
 #include <absl/strings/escaping.h>
+#include <openssl/sha.h>
 
 #include <pugixml.hpp>
 
 #include "base/environment.h"
+#include "object_store/credentials/aws_profile.h"
+#include "object_store/credentials/credential_cache.h"
+#include "object_store/credentials/credential_chain.h"
 
 namespace spotps::object_store {
 namespace {
 
 constexpr std::string_view kScheme = "s3://";
 constexpr size_t kMaxHostLabelSize = 63;
-constexpr const char* kEmptyPayloadHash =
-    "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
-
-// libcurl 7.88 signs the URL as given, so it must be in the canonical form of Signature Version 4:
-// every reserved byte encoded, and the query parameters sorted.
-std::string encode_uri(std::string_view text, bool keeps_slashes) {
-  std::string encoded;
-  for (const unsigned char byte : text) {
-    const bool is_kept = absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_' ||
-                         byte == '~' || (byte == '/' && keeps_slashes);
-    encoded += is_kept ? std::string(1, byte) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
-std::string get_region() {
-  const std::string region = base::get_environment_value({"AWS_REGION", "AWS_DEFAULT_REGION"});
-  return region.empty() ? "us-east-1" : region;
-}
+constexpr const char* kInvalidCredentialCodes[] = {
+    "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidTokenId", "InvalidAccessKeyId"};
 
 std::string make_bucket_url(const std::string& bucket) {
-  const std::string name = encode_uri(bucket, false);
+  const std::string name = encode_uri(bucket);
   std::string endpoint = base::get_environment_value({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
   while (endpoint.ends_with('/')) endpoint.pop_back();
   if (!endpoint.empty()) return fmt::format("{}/{}/", endpoint, name);
-  const std::string region = get_region();
-  const std::string host =
-      fmt::format("s3.{}.amazonaws.com{}", region, region.starts_with("cn-") ? ".cn" : "");
+  const std::string host = get_aws_host("s3");
   // The wildcard certificate does not cover a name with dots, and a legacy name with uppercase
   // letters or underscores is not a host name.
   const bool is_host_label =
@@ -49,39 +34,82 @@ std::string make_bucket_url(const std::string& bucket) {
   return fmt::format("https://{}.{}/", name, host);
 }
 
-HttpRequest make_signed_request(std::string url) {
-  HttpRequest request{.url = std::move(url)};
-  const std::string access_key_id = base::get_environment_value({"AWS_ACCESS_KEY_ID"});
-  if (access_key_id.empty()) return request;
-  request.credentials = {get_region(), access_key_id,
-                         base::get_environment_value({"AWS_SECRET_ACCESS_KEY"})};
-  request.headers.push_back(fmt::format("x-amz-content-sha256: {}", kEmptyPayloadHash));
-  const std::string token = base::get_environment_value({"AWS_SESSION_TOKEN"});
-  if (!token.empty()) request.headers.push_back("x-amz-security-token: " + token);
-  return request;
+CredentialCache& get_credential_cache() {
+  static CredentialCache cache(load_aws_credentials);
+  return cache;
+}
+
+// S3 verifies the body against this header.
+std::string make_payload_hash_header(std::string_view body) {
+  unsigned char digest[SHA256_DIGEST_LENGTH];
+  SHA256(reinterpret_cast<const unsigned char*>(body.data()), body.size(), digest);
+  return fmt::format("x-amz-content-sha256: {:02x}", fmt::join(digest, ""));
+}
+
+Result<HttpResponse> send_with_credentials(HttpRequest request, const AwsCredentials& credentials) {
+  if (!credentials.is_anonymous()) {
+    request.signing_key = {get_aws_region(), credentials.access_key_id,
+                           credentials.secret_access_key};
+    request.headers.push_back(make_payload_hash_header(request.body));
+    if (!credentials.session_token.empty()) {
+      request.headers.push_back("x-amz-security-token: " + credentials.session_token);
+    }
+  }
+  return send_request_once(request);
+}
+
+bool reports_invalid_credentials(const HttpResponse& response) {
+  return absl::c_any_of(kInvalidCredentialCodes,
+                        [&](const char* code) { return response.has_aws_error_code(code); });
+}
+
+Result<HttpResponse> send_with_current_credentials(const HttpRequest& request) {
+  CredentialCache& cache = get_credential_cache();
+  ASSIGN_OR_RETURN(const AwsCredentials credentials,
+                   cache.get_credentials(std::chrono::system_clock::now()));
+  ASSIGN_OR_RETURN(HttpResponse response, send_with_credentials(request, credentials));
+  const bool is_rejected = credentials.is_anonymous() ? response.status_code == 403
+                                                      : reports_invalid_credentials(response);
+  if (!is_rejected) return response;
+  ASSIGN_OR_RETURN(const AwsCredentials new_credentials,
+                   cache.replace_credentials(credentials, std::chrono::system_clock::now()));
+  if (new_credentials == credentials) return response;
+  return send_with_credentials(request, new_credentials);
+}
+
+std::string describe_credentials() {
+  const auto credentials = get_credential_cache().get_credentials(std::chrono::system_clock::now());
+  if (!credentials.ok()) return credentials.status().message();
+  return (credentials->is_anonymous() ? "the request was anonymous: " : "credentials from ") +
+         credentials->origin;
 }
 
 }  // namespace
 
-std::optional<S3Location> parse_s3_location(std::string_view location) {
-  if (!location.starts_with(kScheme)) return std::nullopt;
-  location.remove_prefix(kScheme.size());
-  const size_t slash_index = location.find('/');
-  if (slash_index == std::string_view::npos) return S3Location{std::string(location), {}};
-  return S3Location{std::string(location.substr(0, slash_index)),
-                    std::string(location.substr(slash_index + 1))};
+S3Location parse_s3_url(std::string_view url) {
+  url.remove_prefix(kScheme.size());
+  const size_t slash_index = url.find('/');
+  if (slash_index == std::string_view::npos) return {std::string(url), {}};
+  return {std::string(url.substr(0, slash_index)), std::string(url.substr(slash_index + 1))};
 }
 
-HttpRequest make_s3_object_request(const S3Location& location) {
-  return make_signed_request(make_bucket_url(location.bucket) + encode_uri(location.key, true));
+std::string resolve_s3_url(std::string_view url) {
+  const S3Location location = parse_s3_url(url);
+  return make_bucket_url(location.bucket) + encode_uri(location.key, /*keeps_slashes=*/true);
 }
 
-HttpRequest make_s3_list_request(const S3Location& prefix, const std::string& continuation_token) {
-  std::string url = make_bucket_url(prefix.bucket) + '?';
+// libcurl 7.88 signs a query as given, so its parameters must be sorted and have an equals sign.
+std::string make_s3_list_url(std::string_view url, const std::string& continuation_token) {
+  const S3Location prefix = parse_s3_url(url);
+  std::string list_url = make_bucket_url(prefix.bucket) + '?';
   if (!continuation_token.empty()) {
-    url += fmt::format("continuation-token={}&", encode_uri(continuation_token, false));
+    list_url += fmt::format("continuation-token={}&", encode_uri(continuation_token));
   }
-  return make_signed_request(url + "list-type=2&prefix=" + encode_uri(prefix.key, false));
+  return list_url + "list-type=2&prefix=" + encode_uri(prefix.key);
+}
+
+Result<HttpResponse> send_s3_request(const HttpRequest& request) {
+  return retry_request(request.retry, [&] { return send_with_current_credentials(request); });
 }
 
 std::optional<S3ListPage> parse_s3_list_page(const std::string& bucket, const std::string& body) {
@@ -101,22 +129,24 @@ std::optional<S3ListPage> parse_s3_list_page(const std::string& bucket, const st
   return page;
 }
 
-std::string describe_s3_error(const HttpResponse& response) {
-  std::string description;
+Status make_s3_error(const HttpResponse& response) {
+  const Status http_error = make_http_error(response);
+  const ErrorCode code =
+      reports_invalid_credentials(response) ? ErrorCode::kPermissionDenied : http_error.code();
+  std::string message = http_error.message();
   pugi::xml_document document;
   document.load_buffer(response.body.data(), response.body.size());
   if (const pugi::xml_node error = document.child("Error")) {
-    description = fmt::format(" ({}: {})", absl::CHexEscape(error.child_value("Code")),
-                              absl::CHexEscape(error.child_value("Message")));
+    message += fmt::format(" ({}: {})", absl::CHexEscape(error.child_value("Code")),
+                           absl::CHexEscape(error.child_value("Message")));
   }
   const std::string region = response.get_header("x-amz-bucket-region");
-  if (!region.empty() && region != get_region()) {
-    description += fmt::format(" (set AWS_REGION={})", absl::CHexEscape(region));
-  } else if (response.status_code == 403 &&
-             base::get_environment_value({"AWS_ACCESS_KEY_ID"}).empty()) {
-    description += " (the request was anonymous; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)";
+  if (!region.empty() && region != get_aws_region()) {
+    message += fmt::format(" (set AWS_REGION={})", absl::CHexEscape(region));
+  } else if (code == ErrorCode::kPermissionDenied) {
+    message += fmt::format(" ({})", describe_credentials());
   }
-  return description;
+  return {code, message};
 }
 
 }  // namespace spotps::object_store

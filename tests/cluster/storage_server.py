@@ -1,10 +1,14 @@
 """A loopback HTTP server with range reads, a subset of the S3 API, and injected faults."""
 
+import gzip
 import hashlib
 import hmac
+import math
 import re
 import ssl
 import threading
+import time
+import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, quote, unquote, urlsplit
 from xml.sax.saxutils import escape
@@ -46,8 +50,9 @@ class StorageHandler(BaseHTTPRequestHandler):
     def log_message(self, *arguments):
         pass
 
-    def do_GET(self):
-        self.fault = self.server.select_fault()
+    def handle_request(self):
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.fault = self.server.select_fault() or self.server.select_request_fault(self)
         url = urlsplit(self.path)
         if self.fault == "disconnect":
             self.close_connection = True
@@ -62,6 +67,14 @@ class StorageHandler(BaseHTTPRequestHandler):
             self.send_body(307, headers={"Location": self.server.redirect_url + self.path})
         elif self.server.requires_signature and not self.has_valid_signature():
             self.send_body(403, b"<Error><Code>SignatureDoesNotMatch</Code></Error>")
+        elif self.server.requires_signature and self.has_expired_token():
+            self.server.expired_request_count += 1
+            self.send_body(400, b"<Error><Code>ExpiredToken</Code></Error>")
+        elif self.fault == "deny":
+            self.send_body(403, b"<Error><Code>AccessDenied</Code></Error>")
+        elif self.command != "GET":
+            with self.server.write_lock:
+                self.modify_object(unquote(url.path), dict(parse_qsl(url.query, True)))
         elif "list-type=2" in url.query:
             self.send_listing(url.path, dict(parse_qsl(url.query)))
         elif url.path.startswith("/redirect/"):
@@ -73,14 +86,57 @@ class StorageHandler(BaseHTTPRequestHandler):
         else:
             self.send_body(404, b"<Error><Code>NoSuchKey</Code></Error>")
 
+    do_GET = do_PUT = do_POST = do_DELETE = handle_request
+
+    def modify_object(self, path, query):
+        body_hash = hashlib.sha256(self.body).hexdigest()
+        if self.headers.get("x-amz-content-sha256", body_hash) != body_hash:
+            self.send_body(400, b"<Error><Code>XAmzContentSHA256Mismatch</Code></Error>")
+        elif "uploads" in query:
+            upload_id = f"{uuid.uuid4()}+/="
+            self.server.uploads[upload_id] = {}
+            self.send_body(200, f"<Result><UploadId>{upload_id}</UploadId></Result>".encode())
+        elif "uploadId" in query:
+            self.modify_upload(path, query["uploadId"], query.get("partNumber"))
+        elif self.command == "DELETE":
+            self.server.objects.pop(path, None)
+            self.send_body(204)
+        elif self.headers["If-None-Match"] == "*" and path in self.server.objects:
+            self.send_body(412, b"<Error><Code>PreconditionFailed</Code></Error>")
+        else:
+            self.server.put_object(path, self.body)
+            self.send_body(200)
+
+    def modify_upload(self, path, upload_id, part_number):
+        if upload_id not in self.server.uploads:
+            self.send_body(404, b"<Error><Code>NoSuchUpload</Code></Error>")
+        elif self.command == "PUT":
+            self.server.uploads[upload_id][part_number] = self.body
+            self.send_body(200, headers={"ETag": f'"{part_number}"'})
+        elif self.fault == "late_error":
+            self.send_body(200, b"  <Error><Code>InternalError</Code></Error>")
+        else:
+            parts = self.server.uploads.pop(upload_id)
+            if self.command == "POST":
+                numbers = re.findall(r"<PartNumber>(\d+)<", self.body.decode())
+                self.server.put_object(path, b"".join(parts[number] for number in numbers))
+            self.send_body(200)
+
+    def has_expired_token(self):
+        token = self.headers["x-amz-security-token"]
+        return self.server.token_expiration_times.get(token, 0) < time.time()
+
     def has_valid_signature(self):
         match = re.search(r"SignedHeaders=(.*), ?Signature=(\w+)",
                           self.headers.get("Authorization", ""))
         names = match[1].split(";") if match else []
         return "x-amz-security-token" in names and \
-            match[2] == compute_signature("GET", self.path, self.headers, names)
+            match[2] == compute_signature(self.command, self.path, self.headers, names)
 
     def send_body(self, status_code, body=b"", headers=None):
+        if self.fault == "drop_response":
+            self.close_connection = True
+            return
         self.send_response(status_code)
         for name, value in {"Content-Length": len(body), **(headers or {})}.items():
             self.send_header(name, value)
@@ -95,13 +151,18 @@ class StorageHandler(BaseHTTPRequestHandler):
             last = min(last, first + 49_999)
         if self.fault == "ignore_range":
             self.send_body(200, contents)
+        elif self.fault == "transcode" and self.headers["Accept-Encoding"] != "gzip":
+            self.send_body(200, gzip.decompress(contents),
+                           {"ETag": f"W/{tag}", "x-goog-stored-content-encoding": "gzip"})
         elif self.fault != "ignore_if_match" and self.headers.get("If-Match", tag) != tag:
             self.send_body(412)
         elif first > last:
             self.send_body(416)
         else:
-            self.send_body(206, contents[first:last + 1],
-                           {"ETag": tag, "Content-Range": f"bytes {first}-{last}/{len(contents)}"})
+            headers = {"ETag": tag, "Content-Range": f"bytes {first}-{last}/{len(contents)}"}
+            if self.fault == "transcode":
+                headers |= {"Content-Encoding": "gzip", "x-goog-stored-content-encoding": "gzip"}
+            self.send_body(206, contents[first:last + 1], headers)
 
     def send_listing(self, bucket_path, query):
         previous_path = query.get("continuation-token", "")
@@ -119,7 +180,8 @@ class StorageHandler(BaseHTTPRequestHandler):
 
 
 class StorageServer(ThreadingHTTPServer):
-    """select_fault() returns None, or the name of the fault to apply to the next request."""
+    """select_fault() returns None, or the name of the fault to apply to the next request.
+    select_request_fault(handler) does the same for a given request, and may block to delay it."""
 
     request_queue_size = 128
 
@@ -129,6 +191,11 @@ class StorageServer(ThreadingHTTPServer):
         self.requires_signature = False
         self.redirect_url = None
         self.select_fault = lambda: None
+        self.select_request_fault = lambda handler: None
+        self.uploads = {}
+        self.write_lock = threading.Lock()
+        self.token_expiration_times = {"token": math.inf}
+        self.expired_request_count = 0
         self.url = f"{'https' if certificate_path else 'http'}://127.0.0.1:{self.server_port}"
         if certificate_path:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)

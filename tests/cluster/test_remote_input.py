@@ -125,6 +125,13 @@ def test_input_errors_omit_the_signature_of_a_url(server, tmp_path, contents):
     assert "secret" not in message
 
 
+def test_an_object_with_content_encoding_gzip_is_read_as_stored(server, tmp_path, criteo_text):
+    server.put_object("/bucket/clicks/part.tsv", gzip.compress(criteo_text.encode(), 1))
+    server.select_fault = lambda: "transcode"
+    for location in ["s3://bucket/clicks/", f"{server.url}/bucket/clicks/part.tsv"]:
+        assert "wrote 9000 rows" in run_convert(location, tmp_path, make_environment(server.url))
+
+
 def test_https_requires_a_trusted_certificate(start_train, tmp_path, criteo_text):
     certificate_path = tmp_path / "certificate.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/errors.h"
+
+namespace spotps::object_store {
+
+struct AwsProfile {
+  std::string name;
+  std::map<std::string, std::string> properties;
+
+  // Returns the value of the environment variable, if given and set, or else of the property.
+  std::string get_setting(const std::string& property, const char* variable = "") const;
+};
+
+// Reads the profile AWS_PROFILE, or "default", from the shared config and credentials files. Fails
+// if AWS_PROFILE names a profile that neither has.
+Result<AwsProfile> read_aws_profile();
+
+// Returns the region of the environment, else that of the profile unless the environment has the
+// credentials, else us-east-1.
+std::string get_aws_region();
+
+// Returns the host name of service in get_aws_region().
+std::string get_aws_host(std::string_view service);
+
+}  // namespace spotps::object_store

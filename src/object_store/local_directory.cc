@@ -1,0 +1,108 @@
+#include "object_store/local_directory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/file_system.h"
+#include "base/random.h"
+
+namespace spotps::object_store {
+namespace {
+
+class LocalWriter final : public FileWriter {
+ public:
+  LocalWriter(std::string path, std::unique_ptr<base::File> file)
+      : path_(std::move(path)), file_(std::move(file)) {}
+
+  ~LocalWriter() override {
+    if (file_) ::unlink(path_.c_str());
+  }
+
+  Status append_bytes(std::string_view bytes) override {
+    RETURN_IF_ERROR(file_->write_at(size_, std::as_bytes(std::span(bytes))));
+    size_ += bytes.size();
+    return {};
+  }
+
+  Status finish_file(std::string_view header) override {
+    RETURN_IF_ERROR(file_->write_at(0, std::as_bytes(std::span(header))));
+    RETURN_IF_ERROR(file_->sync());
+    file_.reset();
+    return {};
+  }
+
+ private:
+  const std::string path_;
+  std::unique_ptr<base::File> file_;
+  uint64_t size_ = 0;
+};
+
+class LocalDirectory final : public Directory {
+ public:
+  using Directory::Directory;
+
+  Result<std::unique_ptr<FileWriter>> create_file(const std::string& name) override {
+    ASSIGN_OR_RETURN(auto file, files_.open_file(locate_file(name), base::OpenMode::kCreate));
+    return std::make_unique<LocalWriter>(locate_file(name), std::move(file));
+  }
+
+  Status write_file(const std::string& name, std::string_view contents) override {
+    return files_.write_file_atomically(locate_file(name), contents);
+  }
+
+  Status write_file_if_absent(const std::string& name, std::string_view contents) override {
+    const std::string path = locate_file(name);
+    const std::string temporary_path = fmt::format("{}.{:x}", path, base::generate_system_random());
+    const absl::Cleanup remove_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
+    RETURN_IF_ERROR(files_.write_file_atomically(temporary_path, contents));
+    if (::link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST) {
+      return make_errno_error("create", path);
+    }
+    return files_.sync_directory(locate_file(""));
+  }
+
+  Result<uint64_t> get_file_size(const std::string& name) override {
+    ASSIGN_OR_RETURN(const auto file, files_.open_file(locate_file(name), base::OpenMode::kRead));
+    return file->get_size();
+  }
+
+  Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
+                                                    uint64_t byte_count) override {
+    const std::string path = locate_file(name);
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return make_errno_error("open", path);
+    const absl::Cleanup close_descriptor = [descriptor] { ::close(descriptor); };
+    struct stat attributes {};
+    if (::fstat(descriptor, &attributes) != 0) return make_errno_error("stat", path);
+    RETURN_IF_ERROR(compare_sizes(name, attributes.st_size, byte_count));
+    void* address = ::mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor, 0);
+    if (address == MAP_FAILED) return make_errno_error("map", path);
+    return std::shared_ptr<const std::byte>(
+        static_cast<const std::byte*>(address),
+        [address, byte_count](const std::byte*) { ::munmap(address, byte_count); });
+  }
+
+  Result<std::vector<std::string>> list_names() override {
+    return files_.list_directory(locate_file(""));
+  }
+
+  Status remove_file(const std::string& name) override {
+    return files_.remove_path(locate_file(name));
+  }
+
+ private:
+  base::FileSystem& files_ = base::get_posix_file_system();
+};
+
+}  // namespace
+
+std::unique_ptr<Directory> make_local_directory(const std::string& path) {
+  return std::make_unique<LocalDirectory>(path);
+}
+
+}  // namespace spotps::object_store
