@@ -2,11 +2,12 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-# These two files define the public API. The rest comes from the static libraries, whose symbols
+# These files define the public API. The rest comes from the static libraries, whose symbols
 # stay hidden, so that a user's program needs none of their dependencies' headers.
-add_library(spotps_shared SHARED src/client/runtime/unit.cc src/client/runtime/worker.cc)
+add_library(spotps_shared SHARED src/client/runtime/unit.cc src/client/runtime/worker.cc
+                                 src/models/custom/unit_input.cc)
 add_library(spotps::client ALIAS spotps_shared)
-target_link_libraries(spotps_shared PRIVATE spotps_client)
+target_link_libraries(spotps_shared PRIVATE spotps_models)
 target_link_options(spotps_shared PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed
                                           LINKER:--no-undefined)
 target_compile_features(spotps_shared PUBLIC cxx_std_20)

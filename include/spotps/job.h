@@ -14,9 +14,11 @@ enum class ValueType { kFloat32, kInt64 };
 struct TableInfo {
   std::string name;
   ValueType value_type = ValueType::kFloat32;
-  uint32_t dimension = 0;         // Values for each key in a pull.
-  uint32_t update_dimension = 0;  // Values for each key in an update.
-  uint32_t stored_row_bytes = 0;  // Bytes for each key in an assignment.
+  uint32_t dimension = 0;          // Values for each key in a pull.
+  uint32_t update_dimension = 0;   // Values for each key in an update.
+  uint32_t stored_row_bytes = 0;   // Bytes for each key in an assignment.
+  std::string optimizer;           // As in --table.
+  uint64_t initial_row_count = 0;  // The rows that a warm start has loaded.
 };
 
 // The immutable description of a job.
@@ -32,6 +34,8 @@ struct JobInfo {
   std::string workload;
   // The complete specification, as a serialized spotps.pb.JobSpec.
   std::string serialized_spec;
+  // With --validation, this many of the last clocks have validation units.
+  int64_t validation_clock_count = 0;
 };
 
 }  // namespace spotps

@@ -6,7 +6,9 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
+#include "spotps/examples.h"
 #include "spotps/job.h"
 #include "spotps/status.h"
 
@@ -33,6 +35,12 @@ struct UnitMetrics {
   double loss_sum = 0;
   double label_sum = 0;
   uint64_t bad_row_count = 0;
+};
+
+// One table's part of Unit::start_pulls.
+struct TableKeys {
+  TableId table = 0;
+  std::span<const uint64_t> keys;
 };
 
 // A pull in progress. Not thread-safe.
@@ -87,6 +95,15 @@ class Unit {
   int64_t get_clock() const;
   uint64_t get_attempt_id() const;
 
+  // Returns whether the unit has rows of --validation. Its pulls read the final model, its updates
+  // are discarded, and the loss in its metrics is the job's held-out loss.
+  bool is_validation() const;
+
+  // Returns the unit's rows, possibly none, in a job with --data. The first call blocks on I/O and
+  // sets example_count and label_sum in the metrics. On an error it fails the unit, and the caller
+  // goes on to the next one.
+  Result<std::shared_ptr<const Examples>> read_examples();
+
   // Returns whether the push is known to be rejected, so that a long computation can stop early.
   bool is_revoked() const;
 
@@ -106,9 +123,15 @@ class Unit {
   // Starts a pull without blocking.
   Result<PendingPull> start_pull(TableId table, std::span<const uint64_t> keys);
 
-  // Buffers values[i * update_dimension] as an update of keys[i]. All of a unit's updates of one
+  // Starts pulls of several tables, which share one request to each server and kMaxRequestBytes.
+  Result<std::vector<PendingPull>> start_pulls(std::span<const TableKeys> requests);
+
+  // Buffers values[i * dimension] as an update of keys[i]. All of a unit's updates of one
   // key are summed before the table's optimizer sees them. Returns kInvalidArgument, and buffers
   // nothing, for a wrong table, type or size or a value that is not finite.
+  //
+  // For admission, a key counts its occurrences in the unit's examples, or else once each time that
+  // it is listed. Alternatively, each row has update_dimension values and ends with the count.
   Status update(TableId table, std::span<const uint64_t> keys, std::span<const float> values);
   Status update(TableId table, std::span<const uint64_t> keys, std::span<const int64_t> values);
 
@@ -120,6 +143,10 @@ class Unit {
   // Buffers whole stored rows, of stored_row_bytes each, that replace the rows of keys. For
   // loaders.
   Status assign(TableId table, std::span<const uint64_t> keys, std::span<const std::byte> rows);
+
+  // Like assign, but a row that exists at the commit is kept. For initial values.
+  Status assign_if_absent(TableId table, std::span<const uint64_t> keys,
+                          std::span<const std::byte> rows);
 
   // Returns kInvalidArgument if a sum is not finite.
   Status set_metrics(const UnitMetrics& metrics);

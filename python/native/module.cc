@@ -1,59 +1,25 @@
 // The extension module spotps._native. spotps/worker.py converts arguments and documents the API.
 
-#include <pybind11/numpy.h>
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <mutex>
 
+#include "binding_support.h"
 #include "models/store/stored_model.h"
+#include "models/workload.h"
+#include "protocol/window_state.h"
 #include "spotps/worker.h"
 
 namespace spotps {
 namespace {
 
-namespace py = pybind11;
 using namespace py::literals;
-
-template <typename Value>
-using Array = py::array_t<Value, py::array::c_style>;
 
 // Runs Python's signal handlers. An exception that one raises stays pending for raise_if_error.
 Status check_signals() {
   const py::gil_scoped_acquire acquire;
   return PyErr_CheckSignals() == 0 ? Status() : Status(ErrorCode::kAborted, "interrupted");
-}
-
-void raise_if_error(const Status& status) {
-  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-  if (status.ok()) return;
-  py::object type = py::module_::import("spotps.errors")
-                        .attr(status.code() == ErrorCode::kAborted ? "JobEnded" : "Error");
-  if (status.code() == ErrorCode::kInvalidArgument) {
-    type = py::reinterpret_borrow<py::object>(PyExc_ValueError);
-  }
-  const py::object message = py::bytes(status.message()).attr("decode")("utf-8", "replace");
-  PyErr_SetObject(type.ptr(), message.ptr());
-  throw py::error_already_set();
-}
-
-template <typename Function>
-auto call_without_gil(Function function) {
-  const py::gil_scoped_release release;
-  return function();
-}
-
-template <typename T>
-T unwrap_result(Result<T> result) {
-  raise_if_error(result.status());
-  return *std::move(result);
-}
-
-template <typename Value>
-std::span<const Value> view_array(const Array<Value>& array) {
-  return {array.data(), static_cast<size_t>(array.size())};
 }
 
 // Calls release the GIL, so a lock keeps Python threads that share a unit from corrupting it.
@@ -90,6 +56,30 @@ void update_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
       [&](Unit& unit) { return unit.update(table, view_array(keys), view_array(values)); }));
 }
 
+std::vector<PendingPull> start_pulls(
+    SharedUnit& shared, const std::vector<std::pair<TableId, Array<uint64_t>>>& requests) {
+  std::vector<TableKeys> views;
+  views.reserve(requests.size());
+  for (const auto& [table, keys] : requests) views.push_back({table, view_array(keys)});
+  return unwrap_result(shared.call([&](Unit& unit) { return unit.start_pulls(views); }));
+}
+
+void assign_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
+                 const Array<uint8_t>& rows, bool if_absent) {
+  const auto assign = if_absent ? &Unit::assign_if_absent : &Unit::assign;
+  raise_if_error(shared.call([&](Unit& unit) {
+    return (unit.*assign)(table, view_array(keys), std::as_bytes(view_array(rows)));
+  }));
+}
+
+// Returns nullptr, and has ended the unit, if its input cannot be read.
+std::shared_ptr<Examples> read_examples(SharedUnit& shared) {
+  const auto examples = shared.call(&Unit::read_examples);
+  if (examples.ok()) return std::const_pointer_cast<Examples>(*examples);
+  spdlog::warn("cannot read a unit's input: {}", examples.status().message());
+  return nullptr;
+}
+
 void bind_job(py::module_& module) {
   py::class_<TableInfo>(module, "TableInfo")
       .def_readonly("name", &TableInfo::name)
@@ -97,13 +87,22 @@ void bind_job(py::module_& module) {
           "is_integer",
           [](const TableInfo& table) { return table.value_type == ValueType::kInt64; })
       .def_readonly("dimension", &TableInfo::dimension)
-      .def_readonly("update_dimension", &TableInfo::update_dimension);
+      .def_readonly("update_dimension", &TableInfo::update_dimension)
+      .def_readonly("stored_row_bytes", &TableInfo::stored_row_bytes)
+      .def_readonly("optimizer", &TableInfo::optimizer)
+      .def_readonly("initial_row_count", &TableInfo::initial_row_count);
   py::class_<JobInfo>(module, "JobInfo")
       .def_readonly("job_id", &JobInfo::job_id)
       .def_readonly("partition_count", &JobInfo::partition_count)
       .def_readonly("clock_count", &JobInfo::clock_count)
       .def_readonly("staleness_bound", &JobInfo::staleness_bound)
       .def_readonly("seed", &JobInfo::seed)
+      .def_readonly("validation_clock_count", &JobInfo::validation_clock_count)
+      .def_property_readonly(
+          "field_count",
+          [](const JobInfo& job) {
+            return unwrap_result(models::parse_workload(job.workload)).model().field_count();
+          })
       .def_readonly("tables", &JobInfo::tables);
 }
 
@@ -128,11 +127,10 @@ void bind_unit(py::module_& module) {
       .def("get_attempt_id", [](SharedUnit& shared) { return shared.get_unit().get_attempt_id(); })
       .def("is_revoked", [](SharedUnit& shared) { return shared.get_unit().is_revoked(); })
       .def("has_ended", [](SharedUnit& shared) { return shared.call(&Unit::has_ended); })
-      .def("start_pull",
-           [](SharedUnit& shared, TableId table, const Array<uint64_t>& keys) {
-             return unwrap_result(
-                 shared.call([&](Unit& unit) { return unit.start_pull(table, view_array(keys)); }));
-           })
+      .def("is_validation", [](SharedUnit& shared) { return shared.get_unit().is_validation(); })
+      .def("read_examples", &read_examples)
+      .def("start_pulls", &start_pulls)
+      .def("assign", &assign_rows)
       .def("update", &update_rows<float>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update", &update_rows<int64_t>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("set_metrics",
@@ -189,13 +187,28 @@ void verify_model(const std::string& directory) {
 
 }  // namespace
 
+void raise_if_error(const Status& status) {
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  if (status.ok()) return;
+  py::object type = py::module_::import("spotps.errors")
+                        .attr(status.code() == ErrorCode::kAborted ? "JobEnded" : "Error");
+  if (status.code() == ErrorCode::kInvalidArgument) {
+    type = py::reinterpret_borrow<py::object>(PyExc_ValueError);
+  }
+  const py::object message = py::bytes(status.message()).attr("decode")("utf-8", "replace");
+  PyErr_SetObject(type.ptr(), message.ptr());
+  throw py::error_already_set();
+}
+
 PYBIND11_MODULE(_native, module) {
   // The default logger writes to standard output, which belongs to the user's program.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(
       "spotps", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   module.attr("version") = SPOTPS_VERSION;
+  module.attr("max_row_matrix_count") = protocol::kMaxRowMatrixCount;
   bind_job(module);
   bind_requests(module);
+  bind_examples(module);
   bind_unit(module);
   bind_worker(module);
   module.def("verify_model", &verify_model);

@@ -3,13 +3,14 @@
 from spotps._native import version as __version__
 from spotps.cluster import Job, LocalCluster, Table, submit_job
 from spotps.errors import Error, JobEnded, UnknownOutcome
+from spotps.examples import Examples, read_examples
 from spotps.job_info import JobInfo, TableInfo
 from spotps.model import Model, ModelTable, load_model
 from spotps.unit import PendingPull, PendingPush, Unit
 from spotps.worker import Worker
 
 __all__ = [
-    "Error", "Job", "JobEnded", "JobInfo", "LocalCluster", "Model", "ModelTable", "PendingPull",
-    "PendingPush", "Table", "TableInfo", "Unit", "UnknownOutcome", "Worker", "__version__",
-    "load_model", "submit_job",
+    "Error", "Examples", "Job", "JobEnded", "JobInfo", "LocalCluster", "Model", "ModelTable",
+    "PendingPull", "PendingPush", "Table", "TableInfo", "Unit", "UnknownOutcome", "Worker",
+    "__version__", "load_model", "read_examples", "submit_job",
 ]

@@ -36,12 +36,24 @@ def convert_key(key: Any) -> int:
 def convert_updates(table: TableInfo, key_count: int, values: ArrayLike) -> NDArray[Any]:
     """Returns contiguous values of the table's type."""
     array = np.asarray(values)
-    expected_shape = (key_count, table.update_dimension)
-    is_flat = array.shape == (key_count,) and (table.update_dimension == 1 or key_count == 0)
-    if array.shape != expected_shape and not is_flat:
+    expected_shape = (key_count, table.dimension)
+    is_flat = array.shape == (key_count,) and (table.dimension == 1 or key_count == 0)
+    if array.shape not in (expected_shape, (key_count, table.update_dimension)) and not is_flat:
         raise ValueError(
             f"values for table {table.name!r} has shape {array.shape}; expected {expected_shape}")
     if array.size > 0 and not np.can_cast(array.dtype, table.dtype, "same_kind"):
         raise TypeError(
             f"values for table {table.name!r} has dtype {array.dtype}; expected {table.dtype}")
     return np.require(array, table.dtype, ["C", "A"])
+
+
+def convert_stored_rows(table: TableInfo, key_count: int, values: ArrayLike) -> NDArray[Any]:
+    """Returns values padded with zeros to whole stored rows."""
+    array = np.asarray(values)
+    rows = np.zeros((key_count, table.stored_row_bytes // table.dtype.itemsize), table.dtype)
+    if (array.ndim != 2 or len(array) != key_count
+            or not table.dimension <= array.shape[1] <= rows.shape[1]):
+        raise ValueError(f"values for table {table.name!r} has shape {array.shape}; expected "
+                         f"{key_count} rows of {table.dimension} to {rows.shape[1]} values")
+    np.copyto(rows[:, :array.shape[1]], array, "same_kind")
+    return rows

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from spotps.errors import Error
+from spotps.examples import Locations, list_locations
 from spotps.model import Model, load_model
 from spotps.worker import Worker
 
@@ -25,8 +26,8 @@ STOP_TIMEOUT_SECONDS = 30
 class Table:
     """A sparse table of 64-bit keys, each with `dimension` values.
 
-    dtype is "float32" or "int64". optimizer is "add", "sgd", "adagrad", "damped-adagrad" or "ftrl".
-    options are those of `--table`, such as learning_rate and initial_stddev.
+    dtype is "float32" or "int64". optimizer is "add", "sgd", "adagrad", "damped-adagrad", "ftrl",
+    "muon" or "adam". options are those of `--table`, such as learning_rate and initial_stddev.
     """
 
     name: str
@@ -42,20 +43,30 @@ class Table:
 
 @dataclass(frozen=True)
 class Job:
-    """A job for the user's own workers: partition_count * clock_count units."""
+    """A job for the user's own workers: partition_count * clock_count units.
+
+    With data, each unit has examples, and both counts default from the input and the fleet.
+    """
 
     tables: Sequence[Table]
-    partition_count: int
-    clock_count: int
+    partition_count: int | None = None
+    clock_count: int | None = None
     staleness_bound: int = 3
     server_count: int = 3
     init_model: str | os.PathLike[str] | None = None
+    data: Locations = ()
+    validation: Locations = ()
 
     def format_arguments(self) -> list[str]:
-        arguments = ["--model=custom", f"--partitions={self.partition_count}",
-                     f"--clocks={self.clock_count}", f"--staleness={self.staleness_bound}",
+        arguments = ["--model=custom", f"--staleness={self.staleness_bound}",
                      f"--servers={self.server_count}",
-                     *(f"--table={table.format_argument()}" for table in self.tables)]
+                     *(f"--table={table.format_argument()}" for table in self.tables),
+                     *(f"--data={location}" for location in list_locations(self.data)),
+                     *(f"--validation={location}" for location in list_locations(self.validation))]
+        if self.partition_count is not None:
+            arguments.append(f"--partitions={self.partition_count}")
+        if self.clock_count is not None:
+            arguments.append(f"--clocks={self.clock_count}")
         if self.init_model is not None:
             arguments.append(f"--init-model={os.fspath(self.init_model)}")
         return arguments
@@ -131,6 +142,11 @@ class LocalCluster:
         except subprocess.TimeoutExpired:
             raise TimeoutError(f"the job has not ended within {timeout_seconds} s") from None
         return load_model(self.output_directory / "model")
+
+    def read_report(self) -> dict[str, Any]:
+        """Returns the content of report.json, which exists once wait has returned."""
+        report: dict[str, Any] = json.loads((self.output_directory / "report.json").read_bytes())
+        return report
 
     def stop(self) -> None:
         """Stops every process of the cluster."""

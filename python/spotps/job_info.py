@@ -18,6 +18,9 @@ class TableInfo:
     dtype: "np.dtype[Any]"
     dimension: int
     update_dimension: int  # Exceeds dimension only if the table counts occurrences for admission.
+    stored_row_bytes: int
+    optimizer: str
+    initial_row_count: int  # The rows that a warm start has loaded.
 
 
 @dataclass(frozen=True)
@@ -28,17 +31,20 @@ class JobInfo:
     staleness_bound: int
     seed: int
     tables: Mapping[str, TableInfo]
+    validation_clock_count: int
+    field_count: int  # 0 if and only if the job has no --data.
 
 
 def convert_job_info(job: _native.JobInfo) -> JobInfo:
     tables = {
         table.name: TableInfo(table.name, index,
                               np.dtype("int64" if table.is_integer else "float32"),
-                              table.dimension, table.update_dimension)
+                              table.dimension, table.update_dimension, table.stored_row_bytes,
+                              table.optimizer, table.initial_row_count)
         for index, table in enumerate(job.tables)
     }
     return JobInfo(job.job_id, job.partition_count, job.clock_count, job.staleness_bound, job.seed,
-                   tables)
+                   tables, job.validation_clock_count, job.field_count)
 
 
 def find_table(tables: Mapping[str, TableType], name: str) -> TableType:

@@ -23,6 +23,7 @@ class ModelTable:
         specification = metadata["spec"]
         self.name: str = specification["name"]
         self.dimension: int = specification["dimension"]
+        self.optimizer: str = specification["optimizer"].split("_", 1)[1].lower().replace("_", "-")
         self.dtype = np.dtype(specification["value_type"].lower())
         self._parts = [np.load(directory / part["file"], mmap_mode="r")
                        for part in metadata["parts"]]
@@ -52,6 +53,13 @@ class ModelTable:
             rows[order[is_present]] = self.values.take(indexes[is_present], axis=0)
         return rows
 
+    def read_record(self, key: int) -> Any:
+        """Returns the stored record of key, with its optimizer state. Raises KeyError if absent."""
+        for part in self._parts:
+            for index in np.flatnonzero(part["key"] == convert_keys([key])):
+                return part[index]
+        raise KeyError(key)
+
     @functools.cached_property
     def _sorted_rows(self) -> tuple[NDArray[np.uint64], NDArray[Any]]:
         keys = np.concatenate([np.empty(0, np.uint64), *(part["key"] for part in self._parts)])
@@ -65,6 +73,7 @@ class Model:
     """An exported model. model[name] is a table, and metadata is the content of model.json."""
 
     def __init__(self, directory: Path) -> None:
+        self.directory = directory
         self.metadata: dict[str, Any] = json.loads((directory / "model.json").read_bytes())
         tables = [ModelTable(directory, table) for table in self.metadata["tables"]]
         self.tables = {table.name: table for table in tables}

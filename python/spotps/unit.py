@@ -1,13 +1,17 @@
 """One attempt at a unit of work, and its requests in progress."""
 
+from __future__ import annotations
+
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from spotps import _native
-from spotps.arrays import convert_keys, convert_updates
-from spotps.errors import UnknownOutcome
+from spotps.arrays import convert_keys, convert_stored_rows, convert_updates
+from spotps.errors import Error, UnknownOutcome
+from spotps.examples import Examples
 from spotps.job_info import JobInfo, TableInfo, find_table
 
 
@@ -59,9 +63,22 @@ class Unit:
         self.partition = native_unit.get_partition()
         self.clock = native_unit.get_clock()
         self.attempt_id = native_unit.get_attempt_id()
+        self.is_validation = native_unit.is_validation()
+        self._examples: Examples | None = None
+        if job.field_count > 0 and (native_examples := native_unit.read_examples()) is not None:
+            self._examples = Examples(native_examples)
+            if len(self._examples) == 0:
+                self.start_push()
 
     def __repr__(self) -> str:
         return f"Unit(partition={self.partition}, clock={self.clock}, attempt_id={self.attempt_id})"
+
+    @property
+    def examples(self) -> Examples:
+        """The unit's rows of --data, or of --validation if is_validation. Never empty."""
+        if self._examples is None:
+            raise Error("a unit has examples only in a job with --data")
+        return self._examples
 
     def is_revoked(self) -> bool:
         """Returns whether the push is known to be rejected, so that computing can stop early."""
@@ -81,10 +98,19 @@ class Unit:
 
     def start_pull(self, table: str, keys: ArrayLike) -> PendingPull:
         """Starts a pull without blocking."""
-        table_info = find_table(self.job.tables, table)
-        key_array = convert_keys(keys)
-        native_pull = self._native_unit.start_pull(table_info.index, key_array)
-        return PendingPull(native_pull, table_info, len(key_array))
+        return self.start_pulls({table: keys})[table]
+
+    def pull_tables(self, keys: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
+        """Returns the rows of keys[table] for each table, in one round trip."""
+        return {table: pull.wait() for table, pull in self.start_pulls(keys).items()}
+
+    def start_pulls(self, keys: Mapping[str, ArrayLike]) -> dict[str, PendingPull]:
+        """Starts pull_tables without blocking."""
+        requests = [(find_table(self.job.tables, name), convert_keys(keys[name])) for name in keys]
+        native_pulls = self._native_unit.start_pulls(
+            [(table.index, key_array) for table, key_array in requests])
+        return {table.name: PendingPull(native_pull, table, len(key_array))
+                for (table, key_array), native_pull in zip(requests, native_pulls)}
 
     def update(self, table: str, keys: ArrayLike, values: ArrayLike) -> None:
         """Buffers values[i] as an update of keys[i].
@@ -97,9 +123,28 @@ class Unit:
         self._native_unit.update(table_info.index, key_array,
                                  convert_updates(table_info, len(key_array), values))
 
+    def assign(self, table: str, keys: ArrayLike, values: ArrayLike, *,
+               if_absent: bool = False) -> None:
+        """Buffers values[i] as the new row of keys[i], which precedes the unit's updates.
+
+        Columns beyond the table's dimension are the optimizer's state, whose rest becomes zero.
+        With if_absent, a row that exists at the commit is kept.
+        """
+        table_info = find_table(self.job.tables, table)
+        key_array = convert_keys(keys)
+        rows = convert_stored_rows(table_info, len(key_array), values)
+        self._native_unit.assign(table_info.index, key_array, rows.view(np.uint8), if_absent)
+
     def set_metrics(self, example_count: int, loss_sum: float = 0, label_sum: float = 0) -> None:
         """Sets what the unit adds to status and the report, if it is saved."""
         self._native_unit.set_metrics(example_count, loss_sum, label_sum)
+
+    def set_loss(self, loss_sum: float) -> None:
+        """Sets the metrics from examples and the sum of their losses, each times its weight."""
+        examples = self.examples
+        scale = len(examples) / (float(examples.weights.sum()) or 1)
+        self.set_metrics(len(examples), scale * loss_sum,
+                         scale * float((examples.weights * examples.labels).sum()))
 
     def push(self) -> bool:
         """Applies all buffered updates atomically, or none. Blocks.

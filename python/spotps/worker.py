@@ -82,12 +82,12 @@ class Worker:
         Do not block while holding an unpushed unit: the staleness bound may be waiting for it.
         """
         native_worker = self._native_worker
-        native_unit = native_worker.take_unit(block) if native_worker else None
-        if native_unit is None:
-            return None
-        unit = Unit(native_unit, self.job)
-        self._units.add(unit)
-        return unit
+        while native_worker and (native_unit := native_worker.take_unit(block)) is not None:
+            unit = Unit(native_unit, self.job)
+            if not unit.has_ended():  # It has if its input is empty or cannot be read.
+                self._units.add(unit)
+                return unit
+        return None
 
     def drain(self) -> None:
         """Takes no more units. Those already returned can still be pushed."""

@@ -51,6 +51,11 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
                   "Drop a feature that N consecutive warm-started runs have not seen");
   group.add_count("--seed", options.seed, "Seed of the initial values")->capture_default_str();
   group.add("--table", options.tables, "custom: NAME:TYPE:DIMENSION:OPTIMIZER[:OPTION=VALUE]...");
+  static const std::map<std::string, pb::LabelType> kLabelTypes = {{"binary", pb::LABEL_BINARY},
+                                                                   {"real", pb::LABEL_REAL}};
+  group.add("--label-type", options.label_type, "custom: binary or real [from the input]")
+      ->transform(CLI::CheckedTransformer(kLabelTypes).description(""))
+      ->type_name("TEXT");
   group.add_count("--keys", options.key_count, "integer without --data: key range [1000000]");
   group.add_count("--keys-per-unit", options.keys_per_unit,
                   "integer without --data: updates per unit [1000]");
@@ -83,6 +88,10 @@ void add_job_options(CLI::App& command, submit::JobOptions& options) {
   add_input_options(command, options.input);
   add_model_options({command, "Model"}, options);
   add_schedule_options({command, "Schedule"}, options);
+  command
+      .add_flag("--no-in-flight-limit", options.disables_in_flight_limit,
+                "custom: use every worker, even if that makes the gradients too stale")
+      ->group("Schedule");
 }
 
 }  // namespace spotps::cli

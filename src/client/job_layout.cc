@@ -19,16 +19,21 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
            .staleness_bound = spec.staleness_bound(),
            .seed = spec.seed(),
            .workload = spec.workload(),
-           .serialized_spec = spec.SerializeAsString()},
+           .serialized_spec = spec.SerializeAsString(),
+           .validation_clock_count = spec.validation_clock_count()},
       shard_count(spec.shard_count()) {
   for (const pb::TableSpec& table : spec.tables()) {
     const protocol::RowLayout& row = rows.emplace_back(protocol::make_row_layout(table));
+    const auto initial_rows = spec.initial_row_counts().find(table.name());
     info.tables.push_back(
         {.name = table.name(),
          .value_type = table.value_type() == pb::INT64 ? ValueType::kInt64 : ValueType::kFloat32,
          .dimension = row.pull_dimension,
          .update_dimension = row.push_dimension,
-         .stored_row_bytes = row.row_bytes});
+         .stored_row_bytes = row.row_bytes,
+         .optimizer = std::string(protocol::get_optimizer_name(table.optimizer())),
+         .initial_row_count =
+             initial_rows == spec.initial_row_counts().end() ? 0 : initial_rows->second});
   }
 }
 

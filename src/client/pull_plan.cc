@@ -32,13 +32,14 @@ std::vector<ShardRead> PullPlan::encode_reads() const {
 }
 
 template <typename Value>
-Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values) const {
+Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,
+                               size_t first_read_index) const {
   const TableId table = partition_.get_table();
   RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, partition_.get_key_count(),
                                         values.size(), /*is_update=*/false));
   const protocol::RowLayout& row = layout_->rows[table];
   RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
-  size_t read_index = 0;
+  size_t read_index = first_read_index;
   for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
     const std::span<const uint32_t> indexes = partition_.get_indexes(shard);
     if (indexes.empty()) continue;
@@ -48,7 +49,7 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   return {};
 }
 
-template Status PullPlan::decode_values(const PulledValues&, std::span<float>) const;
-template Status PullPlan::decode_values(const PulledValues&, std::span<int64_t>) const;
+template Status PullPlan::decode_values(const PulledValues&, std::span<float>, size_t) const;
+template Status PullPlan::decode_values(const PulledValues&, std::span<int64_t>, size_t) const;
 
 }  // namespace spotps::client

@@ -18,9 +18,11 @@ class PullPlan {
   // Returns a read for each shard that has some of the keys.
   std::vector<ShardRead> encode_reads() const;
 
-  // Stores the row of keys[i] at values[i * dimension]. Value is float or int64_t.
+  // Stores the row of keys[i] at values[i * dimension]. Value is float or int64_t. The plan's reads
+  // start at first_read_index among those of pulled.
   template <typename Value>
-  Status decode_values(const PulledValues& pulled, std::span<Value> values) const;
+  Status decode_values(const PulledValues& pulled, std::span<Value> values,
+                       size_t first_read_index = 0) const;
 
   const KeyPartition& get_partition() const { return partition_; }
 

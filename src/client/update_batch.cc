@@ -76,7 +76,8 @@ Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Val
 }
 
 Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> keys,
-                                    std::span<const std::byte> rows) {
+                                    std::span<const std::byte> rows,
+                                    protocol::Operation operation) {
   RETURN_IF_ERROR(layout_->check_table(table));
   const uint32_t row_bytes = layout_->rows[table].row_bytes;
   if (rows.size() != keys.size() * row_bytes) {
@@ -85,8 +86,7 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
-  encode_rows(KeyPartition(table, keys, layout_->shard_count), protocol::Operation::kAssign,
-              row_bytes,
+  encode_rows(KeyPartition(table, keys, layout_->shard_count), operation, row_bytes,
               /*is_bfloat16=*/false, rows);
   return {};
 }

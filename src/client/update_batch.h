@@ -25,7 +25,8 @@ class UpdateBatch {
   Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values);
 
   Status add_assignments(TableId table, std::span<const uint64_t> keys,
-                         std::span<const std::byte> rows);
+                         std::span<const std::byte> rows,
+                         protocol::Operation operation = protocol::Operation::kAssign);
 
   // Returns a checksummed slice for each shard. Assignments precede updates.
   Result<std::vector<base::Buffer>> encode_slices() &&;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/shard_map.h"
+#include "protocol/training_clocks.h"
 
 namespace spotps::protocol {
 namespace {
@@ -245,7 +246,9 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
   }
   if (commit.clock() == kLoadClock) return;
   fields_.set_committed_unit_count(get_committed_unit_count() + 1);
-  add_metrics(commit.metrics(), *fields_.mutable_totals());
+  add_metrics(commit.metrics(), commit.clock() < get_training_clock_count(get_spec())
+                                    ? *fields_.mutable_totals()
+                                    : *fields_.mutable_validation_totals());
 }
 
 void JobState::mark_committed(UnitId unit) {

@@ -52,6 +52,7 @@ class JobState {
   const std::string& get_failure_reason() const { return fields_.failure_reason(); }
   const pb::ShardMap& get_shard_map() const { return fields_.shard_map(); }
   const pb::UnitMetrics& get_totals() const { return fields_.totals(); }
+  const pb::UnitMetrics& get_validation_totals() const { return fields_.validation_totals(); }
   const pb::JobCounters& get_counters() const { return fields_.counters(); }
 
   // The lowest incomplete clock: kLoadClock during a warm start, clock_count at the end.

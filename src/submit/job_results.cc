@@ -9,6 +9,7 @@
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/commit_history.h"
+#include "submit/custom_validation.h"
 #include "submit/prepare_job.h"
 #include "submit/shard_export.h"
 #include "submit/validation.h"
@@ -45,7 +46,7 @@ class ResultWriter {
     measurements.export_seconds = get_seconds_since(export_start_time);
 
     const base::TimePoint evaluation_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(const protocol::Json validation, evaluate_model());
+    ASSIGN_OR_RETURN(const protocol::Json validation, evaluate_model(status));
     measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     return publish_results(make_report(status, metadata, measurements, validation));
@@ -104,8 +105,8 @@ class ResultWriter {
     return {};
   }
 
-  Result<protocol::Json> evaluate_model() {
-    if (!index_) return protocol::Json::object();
+  Result<protocol::Json> evaluate_model(const pb::JobStatus& status) {
+    if (!index_) return make_custom_validation(workload_, status);
     const models::ModelScorer scorer(workload_.model(), *std::move(index_));
     RETURN_IF_ERROR(fail_job_if_invalid(models::check_convergence(job_.spec(), scorer)));
     if (options_.validation_paths.empty()) return protocol::Json::object();

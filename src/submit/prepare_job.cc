@@ -7,17 +7,20 @@
 #include "data/parallel_scan.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
+#include "submit/custom_validation.h"
 #include "submit/warm_start.h"
 
 namespace spotps::submit {
 namespace {
 
 // Reads every row, because a bad one would otherwise be found only after the training.
-Status check_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options, spec));
-  return data::scan_rows<bool>(
-             manifest, [](const data::ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
-      .status();
+Status add_validation(const RunOptions& options, pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(pb::Manifest manifest, make_validation_manifest(options, spec));
+  RETURN_IF_ERROR(
+      data::scan_rows<bool>(
+          manifest, [](const data::ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
+          .status());
+  return spec.model() == "custom" ? add_validation_clocks(std::move(manifest), spec) : Status();
 }
 
 Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
@@ -41,13 +44,13 @@ std::string get_validation_scratch_directory(const RunOptions& options) {
 
 Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-  if (!models::is_predictive(workload.model().kind())) {
-    return make_error(ErrorCode::kInvalidArgument, "--model is {}; expected lr, fm or mf",
-                      spec.model());
+  if (workload.model().kind() == pb::MODEL_INTEGER || !workload.has_manifest()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--model is {}; expected lr, fm, mf, or custom with --data", spec.model());
   }
   return models::make_model_manifest(models::get_model_schema(workload),
                                      {.locations = options.validation_paths,
-                                      .label_type = models::get_label_type(workload.model().kind()),
+                                      .label_type = workload.manifest().label_type(),
                                       .max_bad_row_count = spec.max_bad_row_count()},
                                      get_validation_scratch_directory(options));
 }
@@ -58,7 +61,7 @@ Status name_option(std::string_view option, const Status& status) {
 
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
   if (!options.validation_paths.empty()) {
-    RETURN_IF_ERROR(name_option("--validation", check_validation_input(options, spec)));
+    RETURN_IF_ERROR(name_option("--validation", add_validation(options, spec)));
   }
   if (!options.init_model_directory.empty()) {
     RETURN_IF_ERROR(name_option("--init-model " + options.init_model_directory,

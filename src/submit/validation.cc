@@ -20,17 +20,17 @@ size_t get_bin_index(float probability) {
   return position > 0 ? static_cast<size_t>(std::min(position, kBinCount - 1.0F)) : 0;
 }
 
-double compute_entropy(double rate) {
-  if (rate <= 0 || rate >= 1) return 0;
-  return -rate * std::log(rate) - (1 - rate) * std::log1p(-rate);
-}
-
 struct ScoredChunk {
   std::vector<float> predictions;
   std::vector<float> labels;
 };
 
 }  // namespace
+
+double compute_entropy(double rate) {
+  if (rate <= 0 || rate >= 1) return 0;
+  return -rate * std::log(rate) - (1 - rate) * std::log1p(-rate);
+}
 
 void QualityMetrics::Bin::add_bin(const Bin& other) {
   count += other.count;

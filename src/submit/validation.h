@@ -7,6 +7,9 @@
 
 namespace spotps::submit {
 
+// Returns the log-loss of predicting rate for labels whose mean it is.
+double compute_entropy(double rate);
+
 // Accumulates the quality of predictions in constant memory.
 class QualityMetrics {
  public:

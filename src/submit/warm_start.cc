@@ -110,6 +110,7 @@ Status plan_warm_start(const models::StoredModel& model, pb::JobSpec& spec) {
   for (const pb::ModelTable& table : metadata.tables()) {
     ASSIGN_OR_RETURN(const TableId table_id, find_job_table(spec, table.spec().name()));
     RETURN_IF_ERROR(protocol::check_warm_start_compatible(table.spec(), spec.tables(table_id)));
+    (*spec.mutable_initial_row_counts())[table.spec().name()] = table.row_count();
   }
   spec.set_load_unit_count(make_load_units(model).size());
   adapt_to_warm_start(metadata.example_count(), spec);

@@ -36,19 +36,23 @@ struct PaddedMatrix {
 SPOTPS_VECTORIZED [[gnu::flatten]] void multiply_matrices(const PaddedMatrix& left,
                                                           const PaddedMatrix& right,
                                                           PaddedMatrix& product) {
-  using Lanes [[gnu::vector_size(kTileColumnCount * sizeof(float))]] = float;
+  // GCC keeps a vector that is wider than the registers in memory, 5 times slower with AVX2.
+  constexpr size_t kLaneCount = 8;
+  using Lanes [[gnu::vector_size(kLaneCount * sizeof(float))]] = float;
   for (size_t column = 0; column < product.column_count; column += kTileColumnCount) {
     for (size_t row = 0; row < product.row_count; row += kTileRowCount) {
-      Lanes sums[kTileRowCount] = {};
+      Lanes sums[kTileRowCount][kTileColumnCount / kLaneCount] = {};
       for (size_t inner = 0; inner < left.column_count; ++inner) {
-        Lanes factors;
-        std::memcpy(&factors, &right.at(inner, column), sizeof(factors));
-        for (size_t offset = 0; offset < kTileRowCount; ++offset) {
-          sums[offset] += left.at(row + offset, inner) * factors;
+        for (size_t part = 0; part < kTileColumnCount / kLaneCount; ++part) {
+          Lanes factors;
+          std::memcpy(&factors, &right.at(inner, column + part * kLaneCount), sizeof(factors));
+          for (size_t offset = 0; offset < kTileRowCount; ++offset) {
+            sums[offset][part] += left.at(row + offset, inner) * factors;
+          }
         }
       }
       for (size_t offset = 0; offset < kTileRowCount; ++offset) {
-        std::memcpy(&product.at(row + offset, column), &sums[offset], sizeof(Lanes));
+        std::memcpy(&product.at(row + offset, column), sums[offset], sizeof(sums[offset]));
       }
     }
   }

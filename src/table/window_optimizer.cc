@@ -100,7 +100,6 @@ void take_adam_step(const MatrixView& matrix, float* second_moments,
 template <typename Element>
 SPOTPS_VECTORIZED [[gnu::flatten]] void add_wire_values(protocol::WireValues<Element> updates,
                                                         std::span<float> sums) {
-#pragma GCC ivdep
   for (size_t index = 0; index < sums.size(); ++index) sums[index] += updates[index];
 }
 

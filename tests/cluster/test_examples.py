@@ -2,13 +2,14 @@
 
 import json
 import os
-import re
 import signal
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+import spotps
 from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY, get_status, wait_until
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
@@ -37,7 +38,10 @@ def test_python_worker_is_exact_under_kills_and_pauses(start_train):
 def test_deepfm_learns_through_revocations(start_process, tmp_path):
     pytest.importorskip("torch")
     output_directory = tmp_path / "out"
+    data = "synthetic:pairwise,max_cardinality=5,rows="
+    validation = f"{data}5e4,held_out"
     process = start_process([sys.executable, EXAMPLE_DIRECTORY / "deepfm.py", "--workers", 3,
+                             "--data", f"{data}819200", "--validation", validation,
                              "--output", output_directory])
     cluster_path = output_directory / "cluster.json"
     wait_until(cluster_path.exists, "cluster.json")
@@ -48,10 +52,13 @@ def test_deepfm_learns_through_revocations(start_process, tmp_path):
     for pid, signal_number in zip(pids, [signal.SIGKILL, signal.SIGTERM, signal.SIGKILL]):
         os.kill(pid, signal_number)
     process.wait_for_success()
-    base_loss, loss, true_loss = map(float, re.findall(r"log-loss, .*: (.*)", process.read_log()))
-    assert base_loss - loss > 0.9 * (base_loss - true_loss)
     report = json.loads((output_directory / "report.json").read_text())
-    assert report["example_count"] == 200 * 8 * 512
+    base_loss, loss = report["validation_base_log_loss"], float(process.read_log().split()[-1])
+    labels, probabilities = [np.concatenate([rows.labels for rows in spotps.read_examples(source)])
+                             for source in [validation, f"{validation},soft_labels"]]
+    true_loss = -np.log(np.where(labels == 1, probabilities, 1 - probabilities)).mean()
+    assert 0.9 * (base_loss - true_loss) < base_loss - loss < base_loss - true_loss
+    assert report["example_count"] == 819200
     assert report["revocation_count"] > 0
 
 

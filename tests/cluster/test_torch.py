@@ -49,3 +49,42 @@ def test_training_matches_local_sgd(tmp_path):
         optimizer.step()
     assert not torch.allclose(reference(torch.arange(10)), initial_outputs, atol=1e-2)
     assert torch.allclose(network(torch.arange(10)), reference(torch.arange(10)), atol=1e-5)
+
+
+def test_padding_id_gives_zeros_and_has_no_row(tmp_path):
+    network = spotps_torch.Embedding("embedding", 2, padding_idx=-1, initial_stddev=1)
+    job = spotps.Job(spotps_torch.make_tables(network), 1, 2)
+    with spotps.LocalCluster(job, tmp_path / "out") as cluster:
+        with cluster.connect_worker() as worker:
+            for unit in worker.units():
+                with spotps_torch.train_unit(network, unit):
+                    rows = network(torch.tensor([4, -1]))
+                    assert rows[0].all() and not rows[1].any()
+                    rows.sum().backward()
+                assert unit.push()
+        assert cluster.wait(DEFAULT_TIMEOUT_SECONDS)["embedding"].keys.tolist() == [4]
+
+
+def test_field_embedding_matches_autograd(tmp_path):
+    data = "synthetic:rows=40,real_values,max_cardinality=5"
+    network = spotps_torch.FieldEmbedding("factors", 3, optimizer="sgd", learning_rate=0.001,
+                                          initial_stddev=1)
+    job = spotps.Job(spotps_torch.make_tables(network), partition_count=1, data=data)
+    with spotps.LocalCluster(job, tmp_path / "out", arguments=["--unit-size=40"]) as cluster:
+        with cluster.connect_worker() as worker:
+            unit = worker.next_unit()
+            examples = unit.examples
+            rows = torch.from_numpy(unit.pull("factors", examples.distinct_keys)).requires_grad_()
+            with spotps_torch.train_unit(network, unit):
+                sums = network(examples)
+                sums.sin().sum().backward()
+            assert unit.push()
+        model = cluster.wait(DEFAULT_TIMEOUT_SECONDS)
+    row_indexes = torch.repeat_interleave(torch.from_numpy(examples.offsets).diff())
+    expected_sums = torch.zeros(40, 39, 3).index_put(
+        (row_indexes, torch.from_numpy(examples.fields)),
+        rows[examples.key_indexes] * torch.from_numpy(examples.values)[:, None], accumulate=True)
+    expected_sums.sin().sum().backward()
+    torch.testing.assert_close(sums, expected_sums)
+    torch.testing.assert_close(torch.from_numpy(model["factors"].lookup(examples.distinct_keys)),
+                               rows - 0.001 * rows.grad)

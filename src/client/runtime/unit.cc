@@ -21,7 +21,7 @@ Status wait_for_values(const client::PullState& state, std::span<Value> values) 
   RETURN_IF_ERROR(state.completion->wait(state.runtime->get_interrupt_check()));
   const Result<client::PulledValues>& pulled = state.completion->get_value();
   RETURN_IF_ERROR(pulled.status());
-  return state.plan.decode_values(*pulled, values);
+  return state.plan.decode_values(*pulled, values, state.first_read_index);
 }
 
 template <typename Value>
@@ -60,6 +60,10 @@ Unit::~Unit() = default;
 uint32_t Unit::get_partition() const { return state_->attempt->grant.unit.partition; }
 int64_t Unit::get_clock() const { return state_->attempt->grant.unit.clock; }
 uint64_t Unit::get_attempt_id() const { return state_->attempt->grant.attempt_id; }
+bool Unit::is_validation() const {
+  const JobInfo& job = state_->runtime->get_layout().info;
+  return get_clock() >= job.clock_count - job.validation_clock_count;
+}
 bool Unit::is_revoked() const { return state_->attempt->is_revoked; }
 bool Unit::has_ended() const { return state_->has_ended; }
 
@@ -72,17 +76,47 @@ Status Unit::pull(TableId table, std::span<const uint64_t> keys, std::span<int64
 }
 
 Result<PendingPull> Unit::start_pull(TableId table, std::span<const uint64_t> keys) {
+  const TableKeys request = {table, keys};
+  ASSIGN_OR_RETURN(std::vector<PendingPull> pulls, start_pulls({&request, 1}));
+  return std::move(pulls[0]);
+}
+
+Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> requests) {
   RETURN_IF_ERROR(check_open(*state_));
-  ASSIGN_OR_RETURN(client::PullPlan plan,
-                   client::PullPlan::create(state_->runtime->get_layout(), table, keys));
-  auto completion = state_->runtime->start_pull(get_attempt_id(), plan.encode_reads());
-  return PendingPull(std::make_shared<client::PullState>(
-      client::PullState{state_->runtime, std::move(plan), std::move(completion)}));
+  const client::JobLayout& layout = state_->runtime->get_layout();
+  std::vector<PendingPull> pulls;
+  std::vector<client::ShardRead> reads;
+  size_t request_bytes = 0;
+  for (const auto& [table, keys] : requests) {
+    ASSIGN_OR_RETURN(client::PullPlan plan, client::PullPlan::create(layout, table, keys));
+    request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
+    const size_t first_read_index = reads.size();
+    std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
+    pulls.push_back(PendingPull(std::make_shared<client::PullState>(
+        client::PullState{state_->runtime, std::move(plan), nullptr, first_read_index})));
+  }
+  if (request_bytes > kMaxRequestBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the keys and rows of the pulls take {} bytes; expected at most {}",
+                      request_bytes, kMaxRequestBytes);
+  }
+  const auto completion = state_->runtime->start_pull(get_attempt_id(), std::move(reads));
+  for (const PendingPull& pull : pulls) pull.state_->completion = completion;
+  return pulls;
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_updates(table, keys, values);
+  const client::JobLayout& layout = state_->runtime->get_layout();
+  RETURN_IF_ERROR(layout.check_table(table));
+  const protocol::RowLayout& row = layout.rows[table];
+  if (row.push_dimension == row.dimension || values.size() != keys.size() * row.dimension) {
+    return state_->updates.add_updates(table, keys, values);
+  }
+  client::OccurrenceCounter& counter =
+      state_->occurrence_counters.try_emplace(table, state_->examples.get()).first->second;
+  return state_->updates.add_updates<float>(table, keys,
+                                            counter.append_counts(keys, values, row.dimension));
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys,
@@ -107,6 +141,12 @@ Status Unit::assign(TableId table, std::span<const uint64_t> keys,
   return state_->updates.add_assignments(table, keys, rows);
 }
 
+Status Unit::assign_if_absent(TableId table, std::span<const uint64_t> keys,
+                              std::span<const std::byte> rows) {
+  RETURN_IF_ERROR(check_open(*state_));
+  return state_->updates.add_assignments(table, keys, rows, protocol::Operation::kAssignIfAbsent);
+}
+
 Status Unit::set_metrics(const UnitMetrics& metrics) {
   RETURN_IF_ERROR(check_open(*state_));
   if (!std::isfinite(metrics.loss_sum) || !std::isfinite(metrics.label_sum)) {
@@ -127,12 +167,14 @@ Result<PendingPush> Unit::start_push() {
   RETURN_IF_ERROR(check_open(*state_));
   client::UpdateBatch updates =
       std::exchange(state_->updates, client::UpdateBatch(state_->runtime->get_layout()));
+  if (is_validation()) updates = client::UpdateBatch(state_->runtime->get_layout());
   Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices();
   if (!slices.ok()) {
     fail(slices.status().message());
     return slices.status();
   }
   state_->has_ended = true;
+  state_->metrics.bad_row_count += state_->skipped_row_count;
   return PendingPush(std::make_shared<client::PushState>(client::PushState{
       state_->runtime,
       state_->runtime->start_push(get_attempt_id(), *std::move(slices), state_->metrics)}));

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
+#include "client/occurrence_counter.h"
 #include "client/pull_plan.h"
 #include "client/runtime/worker_runtime.h"
 #include "client/update_batch.h"
@@ -12,6 +14,7 @@ struct PullState {
   std::shared_ptr<WorkerRuntime> runtime;
   PullPlan plan;
   std::shared_ptr<PullCompletion> completion;
+  size_t first_read_index = 0;  // Several pulls may share a completion.
 };
 
 struct PushState {
@@ -34,6 +37,9 @@ struct UnitState {
   UpdateBatch updates;
   UnitMetrics metrics;
   bool has_ended = false;
+  std::shared_ptr<const Examples> examples;  // Set by Unit::read_examples.
+  uint64_t skipped_row_count = 0;            // The malformed rows among the unit's input.
+  std::map<TableId, OccurrenceCounter> occurrence_counters;
 };
 
 }  // namespace spotps::client

@@ -46,6 +46,9 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_staleness_bound(spec.staleness_bound());
   status.set_committed_unit_count(state.get_committed_unit_count());
   *status.mutable_totals() = state.get_totals();
+  if (spec.validation_clock_count() > 0) {
+    *status.mutable_validation_totals() = state.get_validation_totals();
+  }
   *status.mutable_counters() = state.get_counters();
   status.set_shard_count(spec.shard_count());
   status.set_under_replicated_shard_count(state.count_under_replicated_shards());

@@ -179,8 +179,8 @@ void Scheduler::update_pending_units() {
 }
 
 bool Scheduler::is_in_flight_limit_reached() const {
-  if (min_clock_ == protocol::kLoadClock) return false;
-  const uint64_t unit_count = uint64_t{partition_count_} * clock_count_;
+  if (min_clock_ == protocol::kLoadClock || min_clock_ >= training_clock_count_) return false;
+  const uint64_t unit_count = uint64_t{partition_count_} * training_clock_count_;
   return units_.size() >= protocol::get_in_flight_limit(spec_, committed_unit_count_, unit_count);
 }
 

@@ -24,6 +24,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   const Scope with_input = {has_input, "--data"};
   const Scope without_input = {!has_input, "a job without --data"};
   const Scope predictive = {models::is_predictive(kind), "--model lr, fm or mf"};
+  const Scope trained = {kind != pb::MODEL_INTEGER, "--model lr, fm, mf or custom"};
   const Scope factorized = {kind == pb::MODEL_FM || kind == pb::MODEL_MF, "--model fm or mf"};
   const Scope ftrl = {options.optimizer == "ftrl", "--optimizer ftrl"};
   const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
@@ -40,8 +41,8 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("damping", options.damping, predictive, 0, 1e6);
   visit("l1", options.l1, ftrl, 0, 1e12);
   visit("l2", options.l2, ftrl, 0, 1e12);
-  visit("admission-count", options.admission_count, predictive, 1, protocol::kMaxAdmissionCount);
-  visit("expiry-runs", options.expiry_run_count, predictive, 1, protocol::kMaxExpiryRunCount);
+  visit("admission-count", options.admission_count, trained, 1, protocol::kMaxAdmissionCount);
+  visit("expiry-runs", options.expiry_run_count, trained, 1, protocol::kMaxExpiryRunCount);
   visit("factors", options.factor_count, factorized, 1, 256);
   visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
   visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
@@ -65,9 +66,10 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   const bool is_custom = kind == pb::MODEL_CUSTOM;
   RETURN_IF_ERROR(require(has_input || !models::is_predictive(kind),
                           fmt::format("--model {} requires --data", options.model)));
-  RETURN_IF_ERROR(require(!has_input || !is_custom,
-                          "--data does not apply to --model custom, whose workers read their own "
-                          "input; use --partitions and --clocks"));
+  RETURN_IF_ERROR(require((is_custom && has_input) || !options.label_type,
+                          "--label-type requires --model custom and --data"));
+  RETURN_IF_ERROR(require(is_custom || !options.disables_in_flight_limit,
+                          "--no-in-flight-limit requires --model custom"));
   RETURN_IF_ERROR(require(is_custom || options.tables.empty(), "--table requires --model custom"));
   RETURN_IF_ERROR(
       require(!is_custom || !options.tables.empty(), "--model custom requires --table"));
@@ -76,7 +78,8 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   return options.optimizer ? protocol::parse_optimizer_name(*options.optimizer).status() : Status();
 }
 
-// Identifies the input by its contents' metadata, so that a changed file is a changed setting.
+}  // namespace
+
 std::string describe_input(const pb::Manifest& manifest) {
   uint64_t hash = base::hash_bytes(manifest.synthetic().SerializeAsString());
   uint64_t byte_count = 0;
@@ -88,8 +91,6 @@ std::string describe_input(const pb::Manifest& manifest) {
   return fmt::format("{} files, {} bytes, fingerprint {:016x}", manifest.files_size(), byte_count,
                      hash);
 }
-
-}  // namespace
 
 Result<pb::ModelKind> validate_job_options(const JobOptions& options) {
   pb::ModelKind kind = pb::MODEL_CUSTOM;
@@ -124,6 +125,8 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
                          });
   if (options.optimizer) settings["optimizer"] = *options.optimizer;
   if (!options.tables.empty()) settings["table"] = fmt::to_string(fmt::join(options.tables, " "));
+  if (options.label_type) settings["label-type"] = pb::LabelType_Name(*options.label_type);
+  if (options.disables_in_flight_limit) settings["no-in-flight-limit"] = "true";
   if (workload.has_manifest()) {
     settings["data"] = describe_input(workload.manifest());
     settings["format"] = workload.manifest().schema().ShortDebugString();

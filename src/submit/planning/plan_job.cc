@@ -1,14 +1,13 @@
 #include "submit/planning/plan_job.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/random.h"
 #include "data/input_files.h"
 #include "models/training/integer_updates.h"
 #include "protocol/identifiers.h"
-#include "protocol/table_spec.h"
 #include "submit/planning/job_settings.h"
+#include "submit/planning/plan_custom_job.h"
 #include "submit/planning/plan_table.h"
 #include "submit/planning/plan_units.h"
 #include "submit/planning/small_job.h"
@@ -49,18 +48,6 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
   return spec;
 }
 
-Status add_custom_tables(const JobOptions& options, pb::JobSpec& spec) {
-  std::set<std::string> names;
-  for (const std::string& text : options.tables) {
-    ASSIGN_OR_RETURN(pb::TableSpec table, protocol::parse_table_spec(text));
-    if (!names.insert(table.name()).second) {
-      return make_error(ErrorCode::kInvalidArgument, "--table defines \"{}\" twice", table.name());
-    }
-    *spec.add_tables() = std::move(table);
-  }
-  return {};
-}
-
 pb::TableSpec make_integer_table() {
   pb::TableSpec table;
   table.set_name("sums");
@@ -98,9 +85,10 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
   if (kind == pb::MODEL_FM || kind == pb::MODEL_MF) {
     workload.mutable_model()->set_factor_count(options.factor_count.value_or(kDefaultFactorCount));
   }
-  RETURN_IF_ERROR(add_custom_tables(options, spec));
   if (kind == pb::MODEL_INTEGER) *spec.add_tables() = make_integer_table();
-  if (!options.input.locations.empty()) {
+  if (kind == pb::MODEL_CUSTOM) {
+    RETURN_IF_ERROR(plan_custom_job(options, scratch_directory, workload, spec));
+  } else if (!options.input.locations.empty()) {
     RETURN_IF_ERROR(plan_input(options, scratch_directory, workload, spec));
   } else if (kind == pb::MODEL_INTEGER) {
     pb::IntegerFormula& formula = *workload.mutable_integer_formula();

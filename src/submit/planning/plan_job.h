@@ -48,6 +48,8 @@ struct JobOptions {
 
   // custom: one text for parse_table_spec for each table.
   std::vector<std::string> tables;
+  std::optional<pb::LabelType> label_type;
+  bool disables_in_flight_limit = false;
 };
 
 // Validates options, samples the input and returns the job, with a new random job_id. Errors name

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace spotps {
+
+// Input rows in compressed sparse row form. A row may have no features, or one key twice.
+struct Examples {
+  // For each row.
+  std::vector<float> labels;
+  std::vector<float> weights;
+  // Row i has the features [offsets[i], offsets[i + 1]).
+  std::vector<uint32_t> offsets = {0};
+
+  // For each feature.
+  std::vector<uint64_t> keys;
+  std::vector<float> values;
+  std::vector<uint32_t> fields;       // The index of its column among the feature columns.
+  std::vector<uint32_t> key_indexes;  // keys[i] is distinct_keys[key_indexes[i]].
+
+  std::vector<uint64_t> distinct_keys;
+  uint32_t field_count = 0;  // Of the whole input.
+
+  size_t get_row_count() const { return labels.size(); }
+};
+
+}  // namespace spotps

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <span>
+
+#include "spotps/status.h"
+
+namespace spotps {
+
+namespace py = pybind11;
+
+template <typename Value>
+using Array = py::array_t<Value, py::array::c_style>;
+
+// Raises a pending Python exception, or else the one for status.
+void raise_if_error(const Status& status);
+
+template <typename Function>
+auto call_without_gil(Function function) {
+  const py::gil_scoped_release release;
+  return function();
+}
+
+template <typename T>
+T unwrap_result(Result<T> result) {
+  raise_if_error(result.status());
+  return *std::move(result);
+}
+
+template <typename Value>
+std::span<const Value> view_array(const Array<Value>& array) {
+  return {array.data(), static_cast<size_t>(array.size())};
+}
+
+void bind_examples(py::module_& module);
+
+}  // namespace spotps

@@ -1,0 +1,112 @@
+// Binds input rows. spotps/examples.py documents the API.
+
+#include <cmath>
+
+#include "binding_support.h"
+#include "models/custom/custom_manifest.h"
+#include "models/custom/examples_builder.h"
+#include "models/custom/field_pooling.h"
+#include "models/input_sample.h"
+#include "models/store/model_input.h"
+#include "models/store/stored_model.h"
+
+namespace spotps {
+namespace {
+
+using namespace py::literals;
+
+// Reads an input from start to end, outside a job.
+class InputReader {
+ public:
+  InputReader(pb::Manifest manifest, uint32_t field_count)
+      : manifest_(std::move(manifest)), builder_(manifest_, field_count) {}
+
+  // model_directory may be empty.
+  static Result<std::unique_ptr<InputReader>> open(const std::vector<std::string>& locations,
+                                                   const std::string& model_directory,
+                                                   const std::string& scratch_directory,
+                                                   bool has_labels) {
+    pb::ModelMetadata model;
+    if (!model_directory.empty()) {
+      ASSIGN_OR_RETURN(model, models::read_model_metadata(model_directory));
+    }
+    const auto make_manifest = [&](pb::LabelType label_type) {
+      return models::make_model_manifest(model.input_schema(),
+                                         {.locations = locations, .label_type = label_type},
+                                         scratch_directory);
+    };
+    ASSIGN_OR_RETURN(pb::Manifest manifest,
+                     has_labels ? models::make_manifest_with_detected_labels(make_manifest)
+                                : make_manifest(pb::LABEL_IGNORED));
+    uint32_t field_count = model.model_settings().field_count();
+    if (field_count == 0) {
+      ASSIGN_OR_RETURN(field_count, models::count_fields(manifest));
+    }
+    return std::make_unique<InputReader>(std::move(manifest), field_count);
+  }
+
+  // Returns about row_count rows, or nullptr at the end.
+  Result<std::shared_ptr<Examples>> read_examples(uint32_t row_count) {
+    if (range_.end == manifest_.position_count()) return nullptr;
+    range_ = {range_.end,
+              std::min(range_.end + models::estimate_position_count(manifest_, row_count),
+                       manifest_.position_count())};
+    uint64_t bad_row_count = 0;
+    ASSIGN_OR_RETURN(Examples examples, builder_.read_ranges({&range_, 1}, bad_row_count));
+    return std::make_shared<Examples>(std::move(examples));
+  }
+
+ private:
+  const pb::Manifest manifest_;
+  models::ExamplesBuilder builder_;
+  models::PositionRange range_;
+};
+
+// Python gets copies, because the native code relies on the offsets and indexes.
+template <typename Value>
+auto make_array_getter(std::vector<Value> Examples::*member) {
+  return [member](const Examples& examples) {
+    return Array<Value>((examples.*member).size(), (examples.*member).data());
+  };
+}
+
+template <auto kProduct>
+void compute_product(const Examples& examples, size_t dimension, const Array<float>& input,
+                     Array<float>& output) {
+  const std::span<float> output_values(output.mutable_data(), output.size());
+  raise_if_error(call_without_gil(
+      [&] { return kProduct(examples, dimension, view_array(input), output_values); }));
+}
+
+}  // namespace
+
+void bind_examples(py::module_& module) {
+  py::class_<Examples, std::shared_ptr<Examples>>(module, "Examples")
+      .def_readonly("field_count", &Examples::field_count)
+      .def("get_row_count", &Examples::get_row_count)
+      .def("copy_labels", make_array_getter(&Examples::labels))
+      .def("copy_weights", make_array_getter(&Examples::weights))
+      .def("copy_offsets", make_array_getter(&Examples::offsets))
+      .def("copy_keys", make_array_getter(&Examples::keys))
+      .def("copy_values", make_array_getter(&Examples::values))
+      .def("copy_fields", make_array_getter(&Examples::fields))
+      .def("copy_key_indexes", make_array_getter(&Examples::key_indexes))
+      .def("copy_distinct_keys", make_array_getter(&Examples::distinct_keys))
+      .def("sum_rows_by_field", &compute_product<models::sum_rows_by_field>, "dimension"_a,
+           "input"_a, "output"_a.noconvert())
+      .def("sum_gradients_by_key", &compute_product<models::sum_gradients_by_key>, "dimension"_a,
+           "input"_a, "output"_a.noconvert());
+  py::class_<InputReader>(module, "InputReader")
+      .def(
+          py::init([](const std::vector<std::string>& locations, const std::string& model_directory,
+                      const std::string& scratch_directory, bool has_labels) {
+            return unwrap_result(call_without_gil([&] {
+              return InputReader::open(locations, model_directory, scratch_directory, has_labels);
+            }));
+          }))
+      .def("read_examples", [](InputReader& reader, uint32_t row_count) {
+        return unwrap_result(call_without_gil([&] { return reader.read_examples(row_count); }));
+      });
+}
+
+}  // namespace spotps

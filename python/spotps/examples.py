@@ -1,0 +1,99 @@
+"""Input rows as NumPy arrays."""
+
+from __future__ import annotations
+
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import Union
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotps import _native
+from spotps.model import Model
+
+Locations = Union[str, "os.PathLike[str]", Sequence[Union[str, "os.PathLike[str]"]]]
+
+
+class Examples:
+    """Rows in compressed sparse row form: row i has the features offsets[i] to offsets[i + 1].
+
+    labels and weights have an element for each row; keys, values, fields and key_indexes have one
+    for each feature. field_count is the number of feature columns in the whole input.
+    """
+
+    def __init__(self, native_examples: _native.Examples) -> None:
+        self._native_examples = native_examples
+        self.field_count = native_examples.field_count
+
+    def __len__(self) -> int:
+        return self._native_examples.get_row_count()
+
+    @cached_property
+    def labels(self) -> NDArray[np.float32]:
+        return self._native_examples.copy_labels()
+
+    @cached_property
+    def weights(self) -> NDArray[np.float32]:
+        return self._native_examples.copy_weights()
+
+    @cached_property
+    def offsets(self) -> NDArray[np.int64]:
+        return self._native_examples.copy_offsets().astype(np.int64)
+
+    @cached_property
+    def keys(self) -> NDArray[np.uint64]:
+        return self._native_examples.copy_keys()
+
+    @cached_property
+    def values(self) -> NDArray[np.float32]:
+        return self._native_examples.copy_values()
+
+    @cached_property
+    def fields(self) -> NDArray[np.int64]:
+        return self._native_examples.copy_fields().astype(np.int64)
+
+    @cached_property
+    def distinct_keys(self) -> NDArray[np.uint64]:
+        return self._native_examples.copy_distinct_keys()
+
+    @cached_property
+    def key_indexes(self) -> NDArray[np.int64]:
+        """distinct_keys[key_indexes] equals keys."""
+        return self._native_examples.copy_key_indexes().astype(np.int64)
+
+    def sum_rows_by_field(self, rows: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Maps the rows of distinct_keys to [len(self), field_count, dimension]: the sum of each
+        field's rows, each times its feature's value. An empty field gives zeros."""
+        sums = np.empty((len(self), self.field_count, rows.shape[-1]), np.float32)
+        self._native_examples.sum_rows_by_field(rows.shape[-1], rows, sums)
+        return sums
+
+    def sum_gradients_by_key(self, gradients: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Maps the gradient of sum_rows_by_field's result to that of its argument."""
+        sums = np.empty((len(self.distinct_keys), gradients.shape[-1]), np.float32)
+        self._native_examples.sum_gradients_by_key(gradients.shape[-1], gradients, sums)
+        return sums
+
+
+def list_locations(locations: Locations) -> list[str]:
+    if isinstance(locations, (str, os.PathLike)):
+        return [os.fspath(locations)]
+    return [os.fspath(location) for location in locations]
+
+
+def read_examples(data: Locations, model: Model | None = None, *, row_count: int = 4096,
+                  has_labels: bool = True) -> Iterator[Examples]:
+    """Yields the rows of data in order, about row_count at a time. data is as `--data`.
+
+    With model, the columns are read as in its training. If has_labels is false, the label column
+    may be absent, and labels is unspecified.
+    """
+    with tempfile.TemporaryDirectory(prefix="spotps-") as scratch_directory:
+        reader = _native.InputReader(list_locations(data), str(model.directory) if model else "",
+                                     scratch_directory, has_labels)
+        while (native_examples := reader.read_examples(row_count)) is not None:
+            if native_examples.get_row_count() > 0:
+                yield Examples(native_examples)

@@ -1,0 +1,16 @@
+"""PyTorch modules whose parameters are tables on the servers.
+
+    with spotps.torch.train_unit(network, unit):
+        loss(network(inputs), labels).backward()
+    unit.push()
+
+The table's optimizer applies the gradients, so no torch.optim optimizer is used.
+"""
+
+from spotps.torch.dense import Dense
+from spotps.torch.embedding import Embedding, FieldEmbedding
+from spotps.torch.network import attach_model, make_tables, train_unit
+from spotps.torch.table_module import TableModule
+
+__all__ = ["Dense", "Embedding", "FieldEmbedding", "TableModule", "attach_model", "make_tables",
+           "train_unit"]

@@ -1,0 +1,108 @@
+"""Modules that look up the rows of a sparse table."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from spotps.cluster import Table
+from spotps.examples import Examples
+from spotps.torch.table_module import TableModule
+from spotps.unit import Unit
+
+DEFAULT_INITIAL_STDDEV = 0.01
+GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
+
+
+class SparseModule(TableModule):
+    """dimension, optimizer and options define the table for make_tables, as in spotps.Table."""
+
+    def __init__(self, table: str, dimension: int | None = None, *,
+                 optimizer: str = "damped-adagrad", **options: Any) -> None:
+        super().__init__(table)
+        self._dimension = dimension
+        self._optimizer = optimizer
+        self._options = options
+        # The keys of each lookup, its leaf tensor, and the map from that tensor's gradient to rows.
+        self._lookups: list[tuple[NDArray[Any], torch.Tensor, GradientMap]] = []
+
+    def make_table(self) -> Table:
+        if self._dimension is None:
+            raise ValueError(f"the embedding of table {self.table!r} has no dimension")
+        stddev = DEFAULT_INITIAL_STDDEV if self._dimension > 1 else 0
+        return Table(self.table, "float32", self._dimension, self._optimizer,
+                     {"initial_stddev": stddev, **self._options})
+
+    def detach_source(self) -> None:
+        super().detach_source()
+        self._lookups = []
+
+    def buffer_updates(self, unit: Unit) -> None:
+        for keys, leaf, map_gradient in self._lookups:
+            if leaf.grad is not None:
+                unit.update(self.table, keys, map_gradient(leaf.grad.cpu().numpy()))
+
+    def _read_rows(self, keys: NDArray[Any]) -> NDArray[Any]:
+        source = self._get_source()
+        if isinstance(source, Unit):
+            return source.pull(self.table, keys)
+        return source[self.table].lookup(keys)
+
+    def _record_lookup(self, keys: NDArray[Any], leaf: torch.Tensor,
+                       map_gradient: GradientMap) -> None:
+        if isinstance(self._source, Unit) and torch.is_grad_enabled():
+            self._lookups.append((keys, leaf.requires_grad_(), map_gradient))
+
+
+class Embedding(SparseModule):
+    """Maps int64 IDs of any shape and any value to rows: [...] becomes [..., dimension].
+
+    The ID padding_idx gives zeros, and has no row in the table.
+    """
+
+    def __init__(self, table: str, dimension: int | None = None, *, padding_idx: int | None = None,
+                 **options: Any) -> None:
+        super().__init__(table, dimension, **options)
+        self.padding_idx = padding_idx
+
+    def forward(self, ids: torch.Tensor) -> torch.Tensor:
+        keys, row_indexes = np.unique(ids.cpu().numpy().ravel(), return_inverse=True)
+        values = self._read_rows(keys)
+        is_stored: Any = slice(None)
+        if self.padding_idx is not None:
+            is_stored = keys != self.padding_idx
+            values[~is_stored] = 0
+        rows = torch.from_numpy(values).to(ids.device)
+        self._record_lookup(keys[is_stored], rows, lambda gradient: gradient[is_stored])
+        indexes = torch.from_numpy(row_indexes).to(ids.device)
+        return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
+
+
+class FieldEmbedding(SparseModule):
+    """Maps Examples to a CPU tensor of shape [rows, field_count, dimension].
+
+    A field's vector is the sum of its features' rows, each times the feature's value.
+    """
+
+    _unit_rows: NDArray[Any]
+
+    def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
+        return unit.examples.distinct_keys if unit.job.field_count > 0 else None
+
+    def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
+        super().attach_unit(unit, rows)
+        if self.table in rows:
+            self._unit_rows = rows[self.table]
+
+    def forward(self, examples: Examples) -> torch.Tensor:
+        source = self._get_source()
+        is_pulled = (isinstance(source, Unit) and source.job.field_count > 0
+                     and examples is source.examples)
+        rows = self._unit_rows if is_pulled else self._read_rows(examples.distinct_keys)
+        sums = torch.from_numpy(examples.sum_rows_by_field(rows))
+        self._record_lookup(examples.distinct_keys, sums, examples.sum_gradients_by_key)
+        return sums

@@ -1,0 +1,72 @@
+"""Connects all table modules of a network to a job, a unit or a model."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator
+
+import torch
+
+from spotps.cluster import Table
+from spotps.model import Model
+from spotps.torch.dense import Dense
+from spotps.torch.table_module import TableModule
+from spotps.unit import Unit
+
+
+def list_table_modules(network: torch.nn.Module) -> list[TableModule]:
+    return [module for module in network.modules() if isinstance(module, TableModule)]
+
+
+def check_parameters_are_stored(network: torch.nn.Module, modules: list[TableModule]) -> None:
+    """Raises ValueError for a parameter that would stay untrained or share another's rows."""
+    dense_modules = [module for module in modules if isinstance(module, Dense)]
+    stored_ids = {id(parameter) for module in dense_modules for parameter in module.parameters()}
+    for name, parameter in network.named_parameters():
+        if parameter.requires_grad and id(parameter) not in stored_ids:
+            raise ValueError(f"parameter {name!r} is in no table; wrap its module in "
+                             "spotps.torch.Dense, or set its requires_grad to False")
+    tables = [module.table for module in modules]
+    for module in dense_modules:
+        if tables.count(module.table) > 1:
+            raise ValueError(f"table {module.table!r} is shared; a Dense module needs its own")
+
+
+def make_tables(network: torch.nn.Module) -> list[Table]:
+    """Returns the tables of network's modules, for a Job."""
+    tables: dict[str, Table] = {}
+    for module in list_table_modules(network):
+        table = module.make_table()
+        if tables.setdefault(table.name, table) != table:
+            raise ValueError(f"two modules define one table as {tables[table.name]} and {table}")
+    return list(tables.values())
+
+
+@contextlib.contextmanager
+def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
+    """Makes network read through unit, and at the end buffers its gradients as unit's updates.
+
+    In a validation unit, network is in evaluation mode.
+    """
+    modules = list_table_modules(network)
+    check_parameters_are_stored(network, modules)
+    rows = unit.pull_tables({module.table: keys for module in modules
+                             if (keys := module.list_known_keys(unit)) is not None})
+    with contextlib.ExitStack() as cleanup:
+        if unit.is_validation:
+            for submodule in network.modules():
+                cleanup.callback(setattr, submodule, "training", submodule.training)
+            network.eval()
+        for module in modules:
+            cleanup.callback(module.detach_source)
+            module.attach_unit(unit, rows)
+        yield
+        if not unit.is_validation:
+            for module in modules:
+                module.buffer_updates(unit)
+
+
+def attach_model(network: torch.nn.Module, model: Model) -> None:
+    """Makes network read from an exported model, for inference."""
+    for module in list_table_modules(network):
+        module.attach_model(model)

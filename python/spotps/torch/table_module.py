@@ -1,0 +1,54 @@
+"""The base of the modules that read a table."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from spotps.cluster import Table
+from spotps.errors import Error
+from spotps.model import Model
+from spotps.unit import Unit
+
+
+class TableModule(torch.nn.Module):
+    """A module that reads one float32 table, through a unit or from an exported model."""
+
+    def __init__(self, table: str) -> None:
+        super().__init__()
+        self.table = table
+        self._source: Unit | Model | None = None
+
+    def extra_repr(self) -> str:
+        return f"table={self.table!r}"
+
+    def make_table(self) -> Table:
+        """Returns the definition of the module's table, for a Job."""
+        raise NotImplementedError
+
+    def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
+        """Returns the keys that can be pulled before the forward pass, if any."""
+        return None
+
+    def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
+        """Makes the module read through unit. rows has those of the known keys, by table."""
+        self._source = unit
+
+    def attach_model(self, model: Model) -> None:
+        self._source = model
+
+    def detach_source(self) -> None:
+        self._source = None
+
+    def buffer_updates(self, unit: Unit) -> None:
+        """Passes the gradients and changes since attach_unit to unit."""
+        raise NotImplementedError
+
+    def _get_source(self) -> Unit | Model:
+        if self._source is None:
+            raise Error(f"the module of table {self.table!r} is used outside train_unit, and has "
+                        "no model from attach_model")
+        return self._source

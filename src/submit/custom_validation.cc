@@ -1,0 +1,48 @@
+#include "submit/custom_validation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "data/input_files.h"
+#include "models/workload.h"
+#include "submit/planning/job_settings.h"
+#include "submit/validation.h"
+
+namespace spotps::submit {
+
+Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
+  const double clock_row_count =
+      std::max<double>(spec.estimated_example_count(), 1) / spec.clock_count();
+  spec.set_validation_clock_count(
+      std::max(std::llround(manifest.estimated_row_count() / clock_row_count), 1LL));
+  spec.set_clock_count(spec.clock_count() + spec.validation_clock_count());
+  (*spec.mutable_settings())["validation"] = describe_input(manifest);
+  RETURN_IF_ERROR(data::add_fingerprints(manifest));
+  *workload.mutable_validation_manifest() = std::move(manifest);
+  spec.set_workload(workload.SerializeAsString());
+  return {};
+}
+
+protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status) {
+  if (!workload.has_validation_manifest()) return protocol::Json::object();
+  const pb::UnitMetrics& totals = status.validation_totals();
+  if (totals.example_count() == 0 || totals.loss_sum() == 0) {
+    spdlog::warn("the model is not validated: no validation unit has a loss_sum in its metrics");
+    return protocol::Json::object();
+  }
+  const double loss = totals.loss_sum() / totals.example_count();
+  const double mean_label = totals.label_sum() / totals.example_count();
+  protocol::Json fields = {{"validation_example_count", totals.example_count()},
+                           {"validation_mean_label", mean_label},
+                           {"validation_loss", loss}};
+  if (workload.manifest().label_type() == pb::LABEL_BINARY) {
+    fields["validation_log_loss"] = loss;
+    fields["validation_base_log_loss"] = compute_entropy(mean_label);
+    fields["validation_auc"] = nullptr;
+  }
+  return fields;
+}
+
+}  // namespace spotps::submit

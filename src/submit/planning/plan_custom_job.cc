@@ -1,0 +1,136 @@
+#include "submit/planning/plan_custom_job.h"
+
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "data/input_files.h"
+#include "models/custom/custom_manifest.h"
+#include "models/input_sample.h"
+#include "protocol/in_flight_limit.h"
+#include "protocol/table_spec.h"
+#include "protocol/window_state.h"
+#include "submit/planning/input_profile.h"
+
+namespace spotps::submit {
+namespace {
+
+// journal/dense-optimizer.md has the measurements behind the constants of this file.
+constexpr double kMaxRoundCount = 3000;
+// Below this size, a unit's fixed cost in a framework exceeds that of its rows.
+constexpr double kMinUnitRowCount = 512;
+constexpr double kMaxUnitFeatureCount = 1 << 18;
+
+bool takes_gradients(const pb::TableSpec& table) { return table.optimizer() != pb::OPTIMIZER_ADD; }
+
+// Returns the length of the chain of dependent updates that a model needs; the reciprocal is the
+// fraction of the job that may be in flight. row_count is 0 if unknown.
+double choose_round_count(double row_count) {
+  return std::clamp<double>(std::round(std::sqrt(row_count) / 5), protocol::kMinWindowCount,
+                            kMaxRoundCount);
+}
+
+// A prediction moves by the sum of its features' steps, so longer rows need shorter steps.
+void scale_defaults_to_input(const std::string& text, const pb::Manifest& manifest,
+                             pb::TableSpec& table) {
+  if (table.optimizer() != pb::OPTIMIZER_DAMPED_ADAGRAD) return;
+  const double feature_count = std::max(manifest.mean_feature_count(), 2.0);
+  pb::ColumnGroup& group = *table.mutable_column_groups(0);
+  if (!absl::StrContains(text, ":learning_rate=")) group.set_learning_rate(0.8 / feature_count);
+  if (!absl::StrContains(text, ":damping=")) {
+    group.set_damping(feature_count * std::max(table.dimension() / 8.0, 1.0));
+  }
+}
+
+Status add_tables(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec) {
+  for (const std::string& text : options.tables) {
+    ASSIGN_OR_RETURN(pb::TableSpec table, protocol::parse_table_spec(text));
+    if (std::ranges::count(spec.tables(), table.name(), &pb::TableSpec::name) > 0) {
+      return make_error(ErrorCode::kInvalidArgument, "--table defines \"{}\" twice", table.name());
+    }
+    if (table.value_type() == pb::FLOAT32 && !protocol::is_windowed(table.optimizer())) {
+      if (table.admission_count() == 0)
+        table.set_admission_count(options.admission_count.value_or(0));
+      if (table.expiry_run_count() == 0)
+        table.set_expiry_run_count(options.expiry_run_count.value_or(0));
+    }
+    if (workload.has_manifest()) scale_defaults_to_input(text, workload.manifest(), table);
+    *spec.add_tables() = std::move(table);
+  }
+  return {};
+}
+
+Status add_manifest(const JobOptions& options, const std::string& scratch_directory,
+                    pb::Workload& workload) {
+  data::InputOptions input = options.input;
+  const auto make_manifest = [&](pb::LabelType label_type) {
+    input.label_type = label_type;
+    return data::make_manifest(input, scratch_directory);
+  };
+  ASSIGN_OR_RETURN(*workload.mutable_manifest(),
+                   options.label_type ? make_manifest(*options.label_type)
+                                      : models::make_manifest_with_detected_labels(make_manifest));
+  RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
+  ASSIGN_OR_RETURN(const uint32_t field_count, models::count_fields(workload.manifest()));
+  workload.mutable_model()->set_field_count(field_count);
+  return {};
+}
+
+// A clock is one round, and so one window of the dense optimizers, whatever the fleet's size.
+void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec& spec) {
+  const pb::Manifest& manifest = workload.manifest();
+  workload.mutable_layout()->set_epoch_count(options.epoch_count.value_or(1));
+  spec.set_estimated_example_count(manifest.estimated_row_count() *
+                                   workload.layout().epoch_count());
+  const double row_count = std::max<double>(spec.estimated_example_count(), 1);
+  const double clock_row_count = std::max(row_count / choose_round_count(row_count), 1.0);
+  if (!options.partition_count) {
+    const double max_row_count = options.unit_size.value_or(
+        std::max(kMaxUnitFeatureCount / std::max(manifest.mean_feature_count(), 1.0), 1.0));
+    const double min_row_count = options.unit_size.value_or(kMinUnitRowCount);
+    const double useful_count =
+        std::min<double>(std::floor(clock_row_count / min_row_count), spec.partition_count());
+    spec.set_partition_count(
+        std::max({useful_count, std::round(clock_row_count / max_row_count), 1.0}));
+  }
+  const double unit_row_count = options.unit_size
+                                    ? *options.unit_size
+                                    : std::max(clock_row_count / spec.partition_count(), 1.0);
+  spec.set_clock_count(
+      std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
+}
+
+Status choose_order(const pb::JobSpec& spec, pb::Workload& workload) {
+  constexpr double kBlocksPerClock = 256;
+  const pb::Manifest& manifest = workload.manifest();
+  ASSIGN_OR_RETURN(const SampledRows sample, sample_rows(manifest, /*rows_per_probe=*/128));
+  if (!profile_input(sample, manifest.label_type()).is_grouped_by_label) return {};
+  workload.mutable_layout()->set_shuffle_block_size(models::estimate_position_count(
+      manifest, spec.estimated_example_count() / kBlocksPerClock /
+                    choose_round_count(spec.estimated_example_count())));
+  return {};
+}
+
+}  // namespace
+
+Status plan_custom_job(const JobOptions& options, const std::string& scratch_directory,
+                       pb::Workload& workload, pb::JobSpec& spec) {
+  if (!options.input.locations.empty()) {
+    RETURN_IF_ERROR(add_manifest(options, scratch_directory, workload));
+    divide_input(options, workload, spec);
+  }
+  RETURN_IF_ERROR(add_tables(options, workload, spec));
+  if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
+  if (workload.has_manifest()) RETURN_IF_ERROR(choose_order(spec, workload));
+  if (options.disables_in_flight_limit) return {};
+  protocol::limit_units_in_flight(1 / choose_round_count(spec.estimated_example_count()), spec);
+  if (spec.scheduling().max_units_in_flight() < options.worker_count) {
+    spdlog::info("the job's size allows {} units in flight, so some of the {} workers will be idle",
+                 spec.scheduling().max_units_in_flight(), options.worker_count);
+  }
+  return {};
+}
+
+}  // namespace spotps::submit
