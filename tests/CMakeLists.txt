@@ -20,8 +20,10 @@ endforeach()
 add_subdirectory(reference)
 add_subdirectory(simulation)
 
-add_library(disk_faults MODULE cluster/disk_faults.cc)
-set_target_properties(disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+foreach(library disk_faults dns_faults)
+  add_library(${library} MODULE cluster/${library}.cc)
+  set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endforeach()
 add_subdirectory(fuzz)
 
 # Every GoogleTest program, identified by the suffix _test.

@@ -15,6 +15,7 @@
 #include "etcd/member_supervisor.h"
 #include "net/address.h"
 #include "net/certificates.h"
+#include "protocol/messaging.h"
 
 namespace spotps::cli {
 namespace {
@@ -138,6 +139,7 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(const coordinator::CoordinatorOptions options, make_node_options(arguments_));
     ASSIGN_OR_RETURN(transport_,
                      net::TcpTransport::create(loop_, arguments_.connection.credentials_directory));
+    transport_->set_worker_classifier(protocol::is_worker_frame);
     RETURN_IF_ERROR(transport_->listen(arguments_.listen_address).status());
     ASSIGN_OR_RETURN(const auto dashboard,
                      start_optional_dashboard(arguments_.dashboard_address,

@@ -11,6 +11,7 @@
 #include "cli/connection_options.h"
 #include "net/address.h"
 #include "net/threaded_transport.h"
+#include "protocol/messaging.h"
 #include "server/server_node.h"
 
 namespace spotps::cli {
@@ -56,9 +57,9 @@ Status run_server(const ServerArguments& arguments) {
                    base::DirectoryLock::acquire(data_directory, kLockTimeout));
 
   net::EventLoop loop;
-  ASSIGN_OR_RETURN(const auto transport,
-                   net::ThreadedTransport::create(loop, arguments.connection.credentials_directory,
-                                                  arguments.listen_address));
+  ASSIGN_OR_RETURN(const auto transport, net::ThreadedTransport::create(
+                                             loop, arguments.connection.credentials_directory,
+                                             arguments.listen_address, protocol::is_worker_frame));
   ASSIGN_OR_RETURN(const server::ServerOptions options,
                    complete_options(arguments, transport->get_port()));
   spdlog::info("server {} listens on {}", options.name, options.address);

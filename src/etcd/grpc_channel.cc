@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "net/address.h"
+#include "net/name_lookup.h"
 #include "net/source_address.h"
 #include "net/tls_context.h"
 
@@ -100,16 +101,18 @@ class Http2Channel final : public GrpcChannel {
   Status open_socket(const net::Address& address, base::Duration timeout) {
     ASSIGN_OR_RETURN(const auto source_address, net::read_source_address());
     asio::error_code error;
-    const auto endpoints =
-        tcp::resolver(io_context_).resolve(address.host, std::to_string(address.port), error);
-    Status status = convert_error(error);
-    for (const auto& entry : endpoints) {
+    ASSIGN_OR_RETURN(
+        const net::HostAddresses hosts,
+        net::resolve_host(address.host, std::max<base::Duration>(timeout, net::kConnectTimeout)));
+    Status status;
+    for (const asio::ip::address& host : hosts) {
+      const tcp::endpoint endpoint(host, address.port);
       socket_.close(error);
-      socket_.open(entry.endpoint().protocol(), error);
+      socket_.open(endpoint.protocol(), error);
       if (!error) socket_.set_option(tcp::no_delay(true), error);
       if (!error && source_address) socket_.bind({*source_address, 0}, error);
       status = error ? convert_error(error) : run_operation(timeout, [&](auto handler) {
-                                                socket_.async_connect(entry.endpoint(), handler);
+                                                socket_.async_connect(endpoint, handler);
                                               }).status();
       if (status.ok()) break;
     }

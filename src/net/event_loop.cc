@@ -13,7 +13,11 @@
 namespace spotps::net {
 namespace {
 
-constexpr size_t kComputationThreadCount = 4;
+// Bulk tasks yield to other tasks after this long.
+constexpr base::Duration kBulkTimeSlice = std::chrono::milliseconds(1);
+
+// The other half of the CPUs is for established connections.
+size_t get_computation_thread_count() { return std::clamp(base::get_cpu_count() / 2, 1, 8); }
 
 struct SignalHandler {
   SignalHandler(asio::io_context& io_context, std::function<void(int)> callback)
@@ -43,9 +47,10 @@ struct EventLoop::State {
   asio::io_context io_context{1};
   std::list<SignalHandler> signal_handlers;
   std::deque<base::Task> deferred_tasks;
+  std::deque<base::Task> bulk_tasks;  // run_bulk_tasks is posted or running unless this is empty.
   std::mt19937_64 random_engine = make_random_engine();
   base::BackgroundThreads background_threads;
-  base::BackgroundThreads computation_threads{kComputationThreadCount};
+  base::BackgroundThreads computation_threads{get_computation_thread_count()};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
@@ -76,6 +81,21 @@ void EventLoop::run_deferred_tasks() {
   }
 }
 
+void EventLoop::post_bulk(base::Task task) {
+  if (state_->bulk_tasks.empty()) post([this] { run_bulk_tasks(); });
+  state_->bulk_tasks.push_back(std::move(task));
+}
+
+void EventLoop::run_bulk_tasks() {
+  const base::TimePoint end_time = now() + kBulkTimeSlice;
+  for (std::deque<base::Task>& tasks = state_->bulk_tasks; !tasks.empty(); tasks.pop_front()) {
+    if (now() >= end_time || state_->io_context.stopped())
+      return post([this] { run_bulk_tasks(); });
+    tasks.front()();
+    run_deferred_tasks();
+  }
+}
+
 void EventLoop::stop() { state_->io_context.stop(); }
 
 void EventLoop::shut_down() {
@@ -99,7 +119,9 @@ void EventLoop::post(base::Task task) { asio::post(state_->io_context, std::move
 
 void EventLoop::post_after(base::Duration delay, base::Task task) {
   auto timer = std::make_shared<asio::steady_timer>(state_->io_context, delay);
-  timer->async_wait([timer, task = std::move(task)](asio::error_code) mutable { task(); });
+  timer->async_wait([this, timer, task = std::move(task)](asio::error_code) mutable {
+    state_->bulk_tasks.empty() ? task() : post_bulk(std::move(task));
+  });
 }
 
 void EventLoop::run_in_background(base::Task work, base::Task completion) {

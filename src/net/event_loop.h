@@ -45,6 +45,11 @@ class EventLoop final : public base::Executor {
   // Like run_in_background, for work that never blocks. A few threads run it, and the rest waits.
   void run_computation(base::Task work, base::Task completion);
 
+  // Runs task after the earlier bulk tasks. Other tasks and I/O handlers overtake bulk tasks, but
+  // timers do not: a timeout never fires before input that arrived earlier has been handled. Call
+  // it on this executor.
+  void post_bulk(base::Task task);
+
   // Runs task as soon as the current task returns. Call it on this executor, or before run.
   void defer(base::Task task);
 
@@ -54,6 +59,7 @@ class EventLoop final : public base::Executor {
   struct State;
 
   void run_deferred_tasks();
+  void run_bulk_tasks();
   base::Task append_completion(base::Task work, base::Task completion);
 
   std::unique_ptr<State> state_;

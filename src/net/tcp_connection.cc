@@ -56,7 +56,10 @@ TcpConnection::TcpConnection(EventLoop& loop, tcp::socket socket, SSL_CTX* tls_c
       tls_context_(tls_context),
       callbacks_(std::move(callbacks)) {}
 
-void TcpConnection::start_inbound() {
+void TcpConnection::start_inbound(HandshakeQueue& handshakes,
+                                  std::shared_ptr<void> descriptor_token) {
+  handshakes_ = &handshakes;
+  descriptor_token_ = std::move(descriptor_token);
   asio::error_code error;
   const tcp::endpoint peer = socket_.remote_endpoint(error);
   peer_address_ = format_address({peer.address().to_string(), peer.port()});
@@ -78,22 +81,25 @@ void TcpConnection::start_outbound(const std::string& address, PeerRole expected
   set_timeout(kSetupTimeout, "handshake");
   asio::error_code error;
   const auto literal = asio::ip::make_address(parsed->host, error);
-  if (!error) return connect_to({{literal, parsed->port}}, source_address);
+  if (!error) return connect_to({literal}, parsed->port, source_address);
 
-  auto resolver = std::make_shared<tcp::resolver>(loop_.get_io_context());
-  resolver->async_resolve(parsed->host, std::to_string(parsed->port),
-                          tcp::resolver::numeric_service,
-                          [self = shared_from_this(), resolver, source_address](
-                              asio::error_code error, const tcp::resolver::results_type& results) {
-                            if (error || self->is_closed_) return self->abort_on_error(error);
-                            self->connect_to({results.begin(), results.end()}, source_address);
-                          });
+  // The callback has no shared_ptr, so that the connection is never destroyed on its thread.
+  name_lookup_.emplace(parsed->host,
+                       [&loop = loop_, weak_self = weak_from_this(), port = parsed->port,
+                        source_address](const Result<HostAddresses>& addresses) {
+                         loop.post([weak_self, port, source_address, addresses] {
+                           const std::shared_ptr<TcpConnection> self = weak_self.lock();
+                           if (!self || self->is_closed_) return;
+                           if (!addresses.ok()) return self->abort_with_peer(addresses.status());
+                           self->connect_to(*addresses, port, source_address);
+                         });
+                       });
 }
 
-void TcpConnection::connect_to(std::deque<tcp::endpoint> endpoints,
+void TcpConnection::connect_to(HostAddresses addresses, uint16_t port,
                                const std::optional<asio::ip::address>& source_address) {
-  const tcp::endpoint endpoint = endpoints.front();
-  endpoints.pop_front();
+  const tcp::endpoint endpoint(addresses.front(), port);
+  addresses.erase(addresses.begin());
   asio::error_code error;
   socket_.close(error);
   if (source_address && source_address->is_v4() == endpoint.address().is_v4()) {
@@ -109,14 +115,14 @@ void TcpConnection::connect_to(std::deque<tcp::endpoint> endpoints,
     self->socket_.remote_endpoint(error);
     if (error == asio::error::not_connected) self->socket_.cancel(error);
   });
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints = std::move(endpoints),
-                                   source_address, connect_timer](asio::error_code error) {
+  socket_.async_connect(endpoint, [self = shared_from_this(), addresses = std::move(addresses),
+                                   port, source_address, connect_timer](asio::error_code error) {
     connect_timer->cancel();
     if (self->is_closed_) return;
     if (!error) return self->start_handshake();
     if (error == asio::error::operation_aborted) error = asio::error::timed_out;
-    if (endpoints.empty()) return self->abort_on_error(error);
-    self->connect_to(endpoints, source_address);
+    if (addresses.empty()) return self->abort_on_error(error);
+    self->connect_to(addresses, port, source_address);
   });
 }
 
@@ -127,27 +133,24 @@ void TcpConnection::start_handshake() {
   expected_role_ ? advance_handshake() : read_next();
 }
 
-// An inbound handshake takes milliseconds of CPU time, and a whole fleet connects at once. On the
-// event loop, those would delay heartbeats past their timeouts. The loop leaves tls_ alone until
-// the step has returned to it.
+// The loop leaves tls_ alone until the step has returned to it.
 void TcpConnection::advance_handshake() {
-  if (expected_role_) {
+  if (handshakes_ == nullptr) {
     return loop_.post([self = shared_from_this()] {
-      self->finish_handshake_step(self->tls_->advance_handshake());
+      self->compute_handshake_step();
+      self->finish_handshake_step();
     });
   }
-  const auto is_finished = std::make_shared<Result<bool>>(false);
-  loop_.run_computation(
-      [this, is_finished] { *is_finished = tls_->advance_handshake(); },
-      [self = shared_from_this(), is_finished] { self->finish_handshake_step(*is_finished); });
+  handshakes_->add_step(handshake_priority_, shared_from_this());
+  handshake_priority_ = std::min(handshake_priority_, HandshakeQueue::Priority::kStartedWorker);
 }
 
-void TcpConnection::finish_handshake_step(const Result<bool>& is_finished) {
+void TcpConnection::finish_handshake_step() {
   if (is_closed_) return;
   take_tls_output();  // After a failure, this is the alert that tells the peer why.
   if (!is_writing_) write_next();
-  if (!is_finished.ok()) return abort_with_peer(is_finished.status());
-  if (!*is_finished) return read_next();
+  if (!is_handshake_finished_.ok()) return abort_with_peer(is_handshake_finished_.status());
+  if (!*is_handshake_finished_) return read_next();
   const std::optional<PeerRole> role = get_peer_role(tls_->get_handle());
   if (!role || role != expected_role_.value_or(*role)) {
     return abort(make_error(ErrorCode::kPermissionDenied,
@@ -169,17 +172,23 @@ void TcpConnection::start_transfer() {
 
 void TcpConnection::read_next() {
   const std::span<std::byte> space = tls_ ? tls_->get_input_space() : decoder_.get_free_space();
-  socket_.async_read_some(asio::buffer(space.data(), space.size()),
-                          [self = shared_from_this()](asio::error_code error, size_t byte_count) {
-                            self->handle_read(error, byte_count);
-                          });
+  socket_.async_read_some(
+      asio::buffer(space.data(), space.size()),
+      [self = shared_from_this()](asio::error_code error, size_t byte_count) {
+        if (!self->has_low_priority_) return self->handle_read(error, byte_count);
+        self->loop_.post_bulk([self, error, byte_count] { self->handle_read(error, byte_count); });
+      });
 }
 
 void TcpConnection::handle_read(asio::error_code error, size_t byte_count) {
   if (error || is_closed_) return abort_on_error(error);
   if (!tls_) return decode_input(byte_count);
   tls_->add_input(byte_count);
-  is_established_ ? decode_input(0) : advance_handshake();
+  if (is_established_) return decode_input(0);
+  if (requests_priority(tls_->get_input_space().first(byte_count))) {
+    handshake_priority_ = HandshakeQueue::Priority::kControl;
+  }
+  advance_handshake();
 }
 
 // Passes on plaintext_count bytes that the decoder has received, and all that tls_ holds.
@@ -292,6 +301,8 @@ void TcpConnection::abort(const Status& reason) {
 void TcpConnection::close_socket() {
   is_closed_ = true;
   timer_.cancel();
+  name_lookup_.reset();
+  descriptor_token_.reset();
   asio::error_code ignored_error;
   socket_.close(ignored_error);
 }

@@ -9,12 +9,15 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/framing.h"
+#include "net/handshake_queue.h"
+#include "net/name_lookup.h"
 #include "net/tls_session.h"
 
 namespace spotps::net {
 
 // One framed connection of TcpTransport, with TLS if tls_context is set.
-class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
+class TcpConnection final : public HandshakeQueue::Handshake,
+                            public std::enable_shared_from_this<TcpConnection> {
  public:
   struct Callbacks {
     std::function<void(PeerRole, Frame)> handle_frame;
@@ -25,7 +28,11 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
                 Callbacks callbacks);
 
   // Serves an accepted socket. The peer must send its first frame within a timeout.
-  void start_inbound();
+  // descriptor_token is released when the socket is closed.
+  void start_inbound(HandshakeQueue& handshakes, std::shared_ptr<void> descriptor_token);
+
+  // From now on, input is handled as a bulk task of the event loop.
+  void lower_priority() { has_low_priority_ = true; }
 
   // source_address, if set, is the local address of the connection.
   void start_outbound(const std::string& address, PeerRole expected_role,
@@ -37,19 +44,21 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   void close();
 
   // Closes at once and reports reason to handle_close, in a later task.
-  void abort(const Status& reason);
+  void abort(const Status& reason) override;
 
   // Closes at once, without a callback.
   void close_socket();
 
+  bool is_closed() const override { return is_closed_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
-  void connect_to(std::deque<asio::ip::tcp::endpoint> endpoints,
+  void connect_to(HostAddresses addresses, uint16_t port,
                   const std::optional<asio::ip::address>& source_address);
   void start_handshake();
   void advance_handshake();
-  void finish_handshake_step(const Result<bool>& is_finished);
+  void compute_handshake_step() override { is_handshake_finished_ = tls_->advance_handshake(); }
+  void finish_handshake_step() override;
   void start_transfer();
   void read_next();
   void handle_read(asio::error_code error, size_t byte_count);
@@ -67,6 +76,11 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   asio::steady_timer timer_;
   SSL_CTX* tls_context_;
   std::optional<TlsSession> tls_;
+  HandshakeQueue* handshakes_ = nullptr;  // Set if the connection is inbound.
+  HandshakeQueue::Priority handshake_priority_ = HandshakeQueue::Priority::kNewWorker;
+  Result<bool> is_handshake_finished_ = false;
+  std::optional<NameLookup> name_lookup_;
+  std::shared_ptr<void> descriptor_token_;
   Callbacks callbacks_;
   std::string peer_address_;
   PeerRole peer_role_ = PeerRole::kUnrestricted;
@@ -78,6 +92,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   size_t queued_bytes_ = 0;
   bool is_established_ = false;
   bool is_awaiting_first_frame_ = false;
+  bool has_low_priority_ = false;
   bool is_writing_ = false;
   bool is_closing_ = false;  // No more callbacks.
   bool is_closed_ = false;   // No more I/O.

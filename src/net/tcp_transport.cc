@@ -1,9 +1,11 @@
 #include "net/tcp_transport.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include "net/connection_limits.h"
 #include "net/source_address.h"
 #include "net/tcp_connection.h"
 #include "net/tls_context.h"
@@ -13,9 +15,12 @@ namespace {
 
 using asio::ip::tcp;
 
-// Beyond this many inbound connections without a frame, the oldest is closed.
-constexpr size_t kMaxSilentConnectionCount = 2048;
-constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
+// An inbound connection is unidentified until its first frame.
+constexpr size_t kMaxUnidentifiedCount = 2048;
+// A younger unidentified connection is not closed to make room for another.
+constexpr auto kMinIdentificationTime = std::chrono::milliseconds(250);
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(2);
+constexpr size_t kMaxAcceptBatchSize = 64;
 
 class AsioTransport final : public TcpTransport {
  public:
@@ -23,6 +28,8 @@ class AsioTransport final : public TcpTransport {
                 std::optional<asio::ip::address> source_address)
       : loop_(loop),
         acceptor_(loop.get_io_context()),
+        accept_timer_(loop.get_io_context()),
+        handshakes_(loop),
         tls_context_(std::move(tls_context)),
         source_address_(std::move(source_address)) {}
 
@@ -47,8 +54,13 @@ class AsioTransport final : public TcpTransport {
       return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address, error.what());
     }
     ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    accept_next();
+    acceptor_.non_blocking(true);
+    wait_for_connections();
     return acceptor_.local_endpoint().port();
+  }
+
+  void set_worker_classifier(FrameClassifier is_worker_frame) override {
+    is_worker_frame_ = is_worker_frame;
   }
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
@@ -65,8 +77,9 @@ class AsioTransport final : public TcpTransport {
   }
 
   void close(ConnectionId id) override {
-    const auto entry = connections_.extract(id);
-    if (!entry.empty()) entry.mapped()->close();
+    const auto entry = connections_.find(id);
+    if (entry != connections_.end()) entry->second->close();
+    forget_connection(id);
   }
 
   size_t get_queued_bytes(ConnectionId id) const override {
@@ -77,57 +90,106 @@ class AsioTransport final : public TcpTransport {
  private:
   ConnectionId add_connection(tcp::socket socket) {
     const ConnectionId id = ++last_connection_id_;
-    TcpConnection::Callbacks callbacks{.handle_frame =
-                                           [this, id](PeerRole role, Frame frame) {
-                                             silent_connections_.erase(id);
-                                             handler_->handle_frame(id, role, std::move(frame));
-                                           },
-                                       .handle_close =
-                                           [this, id](const Status& reason) {
-                                             spdlog::debug("closed: {}", reason.message());
-                                             connections_.erase(id);
-                                             silent_connections_.erase(id);
-                                             handler_->handle_close(id, reason);
-                                           }};
+    TcpConnection::Callbacks callbacks{
+        .handle_frame = [this, id](PeerRole role,
+                                   Frame frame) { handle_frame(id, role, std::move(frame)); },
+        .handle_close =
+            [this, id](const Status& reason) {
+              spdlog::debug("closed: {}", reason.message());
+              forget_connection(id);
+              handler_->handle_close(id, reason);
+            }};
     connections_[id] = std::make_shared<TcpConnection>(
         loop_, std::move(socket), tls_context_ ? tls_context_->native_handle() : nullptr,
         std::move(callbacks));
     return id;
   }
 
-  void accept_next() {
-    acceptor_.async_accept([this](asio::error_code error, tcp::socket socket) {
-      if (error == asio::error::operation_aborted) return;
-      if (error) {  // Usually the descriptor limit.
-        if (close_oldest_silent_connection()) return accept_next();
-        return loop_.post_after(kAcceptRetryDelay, [this] { accept_next(); });
+  void handle_frame(ConnectionId id, PeerRole role, Frame frame) {
+    if (unidentified_accept_times_.erase(id) != 0 && is_worker_frame_ != nullptr &&
+        is_worker_frame_(frame)) {
+      TcpConnection& connection = *connections_.at(id);
+      if (worker_connections_.size() >= limits_.worker_connection_count) {
+        if (!std::exchange(has_logged_limit_, true)) {
+          spdlog::warn("refusing worker connections beyond {}: the limit on file descriptors is {}",
+                       limits_.worker_connection_count, limits_.descriptor_count);
+        }
+        return connection.abort({ErrorCode::kUnavailable, "too many worker connections"});
       }
-      if (silent_connections_.size() >= kMaxSilentConnectionCount) close_oldest_silent_connection();
-      const ConnectionId id = add_connection(std::move(socket));
-      silent_connections_.insert(id);
-      connections_.at(id)->start_inbound();
-      accept_next();
+      worker_connections_.insert(id);
+      connection.lower_priority();
+    }
+    handler_->handle_frame(id, role, std::move(frame));
+  }
+
+  void forget_connection(ConnectionId id) {
+    connections_.erase(id);
+    unidentified_accept_times_.erase(id);
+    worker_connections_.erase(id);
+  }
+
+  void wait_for_connections() {
+    acceptor_.async_wait(tcp::acceptor::wait_read, [this](asio::error_code error) {
+      if (error != asio::error::operation_aborted) accept_connections();
     });
   }
 
-  // Returns false if there is none.
-  bool close_oldest_silent_connection() {
-    if (silent_connections_.empty()) return false;
-    const ConnectionId id = silent_connections_.extract(silent_connections_.begin()).value();
-    if (const auto entry = connections_.find(id); entry != connections_.end()) {
-      entry->second->abort({ErrorCode::kUnavailable, "too many connections have sent no frame"});
+  // Takes many at once, because a turn of a busy event loop is long.
+  void accept_connections() {
+    for (size_t count = 0; count < kMaxAcceptBatchSize; ++count) {
+      if (exceeds_limits() && !close_unidentified_connection()) break;
+      asio::error_code error;
+      tcp::socket socket = acceptor_.accept(error);
+      if (error == asio::error::would_block) return wait_for_connections();
+      if (error) {  // Usually other parts of the process have used up their descriptors and these.
+        close_unidentified_connection();
+        break;
+      }
+      const ConnectionId id = add_connection(std::move(socket));
+      unidentified_accept_times_[id] = loop_.now();
+      connections_.at(id)->start_inbound(handshakes_, descriptor_token_);
     }
+    accept_timer_.expires_after(kAcceptRetryDelay);
+    accept_timer_.async_wait([this](asio::error_code error) {
+      if (!error) accept_connections();
+    });
+  }
+
+  bool exceeds_limits() const {
+    return unidentified_accept_times_.size() > kMaxUnidentifiedCount ||
+           descriptor_token_.use_count() > limits_.inbound_count;
+  }
+
+  // Returns false if none may be closed yet.
+  bool close_unidentified_connection() {
+    if (handshakes_.refuse_newest_worker()) return true;
+    const auto oldest = unidentified_accept_times_.begin();
+    if (oldest == unidentified_accept_times_.end() ||
+        loop_.now() - oldest->second < kMinIdentificationTime) {
+      return false;
+    }
+    connections_.at(oldest->first)
+        ->abort({ErrorCode::kUnavailable, "too many connections have sent no frame"});
+    unidentified_accept_times_.erase(oldest);
     return true;
   }
 
   EventLoop& loop_;
+  const ConnectionLimits limits_ = read_connection_limits();
   tcp::acceptor acceptor_;
+  asio::steady_timer accept_timer_;
+  HandshakeQueue handshakes_;
   std::shared_ptr<asio::ssl::context> tls_context_;
   std::optional<asio::ip::address> source_address_;
   TransportHandler* handler_ = nullptr;
   ConnectionId last_connection_id_ = 0;
   absl::flat_hash_map<ConnectionId, std::shared_ptr<TcpConnection>> connections_;
-  absl::btree_set<ConnectionId> silent_connections_;
+  absl::btree_map<ConnectionId, base::TimePoint> unidentified_accept_times_;
+  FrameClassifier is_worker_frame_ = nullptr;
+  absl::flat_hash_set<ConnectionId> worker_connections_;
+  bool has_logged_limit_ = false;
+  // Each inbound connection holds a copy until its socket is closed, which can be after close.
+  const std::shared_ptr<void> descriptor_token_ = std::make_shared<char>();
 };
 
 }  // namespace

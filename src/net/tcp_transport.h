@@ -8,6 +8,8 @@
 
 namespace spotps::net {
 
+using FrameClassifier = bool (*)(const Frame& frame);
+
 // Transport over TCP, with mutual TLS if credentials are given. Without credentials it listens on
 // and connects to loopback addresses only. Destroy it after the loop has stopped and before the
 // loop is destroyed.
@@ -20,7 +22,12 @@ class TcpTransport : public MeteredTransport {
                                                       const std::string& credentials_directory);
 
   // Accepts connections on "host:port" and returns the bound port; port 0 selects a free one.
+  // Connections beyond the ConnectionLimits are closed.
   virtual Result<uint16_t> listen(const std::string& address) = 0;
+
+  // An inbound connection whose first frame satisfies is_worker_frame counts towards
+  // ConnectionLimits::worker_connection_count, and other connections are served before it.
+  virtual void set_worker_classifier(FrameClassifier is_worker_frame) = 0;
 };
 
 }  // namespace spotps::net

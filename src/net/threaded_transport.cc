@@ -6,10 +6,11 @@ namespace spotps::net {
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
     EventLoop& node_loop, const std::string& credentials_directory,
-    const std::string& listen_address) {
+    const std::string& listen_address, FrameClassifier is_worker_frame) {
   std::unique_ptr<ThreadedTransport> self(new ThreadedTransport(node_loop));
   ASSIGN_OR_RETURN(self->transport_, TcpTransport::create(self->io_loop_, credentials_directory));
   self->transport_->set_handler(self.get());
+  self->transport_->set_worker_classifier(is_worker_frame);
   ASSIGN_OR_RETURN(self->port_, self->transport_->listen(listen_address));
   self->io_thread_ = std::thread([&loop = self->io_loop_] { loop.run(); });
   return self;

@@ -13,10 +13,10 @@ namespace spotps::net {
 // node_loop, and is called there. Destroy it after node_loop has stopped.
 class ThreadedTransport final : public Transport, private TransportHandler {
  public:
-  // Listens on listen_address.
-  static Result<std::unique_ptr<ThreadedTransport>> create(EventLoop& node_loop,
-                                                           const std::string& credentials_directory,
-                                                           const std::string& listen_address);
+  // Listens on listen_address. See TcpTransport::set_worker_classifier.
+  static Result<std::unique_ptr<ThreadedTransport>> create(
+      EventLoop& node_loop, const std::string& credentials_directory,
+      const std::string& listen_address, FrameClassifier is_worker_frame = nullptr);
   ~ThreadedTransport() override;
 
   uint16_t get_port() const { return port_; }

@@ -2,9 +2,16 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 namespace spotps::net {
+namespace {
+
+// An ALPN protocol list, which a ClientHello carries in plaintext. No server selects it.
+constexpr std::string_view kPriorityProtocols = "\016spotps-control";
+
+}  // namespace
 
 Result<std::shared_ptr<asio::ssl::context>> make_tls_context(
     const std::string& credentials_directory) {
@@ -32,7 +39,15 @@ Result<std::shared_ptr<asio::ssl::context>> make_tls_context(
   SSL_CTX_set_num_tickets(handle, 0);
   // The peer has the authority's certificate; without this it is looked up and sent each time.
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
+  if (get_certificate_role(SSL_CTX_get0_certificate(handle)) != PeerRole::kWorker) {
+    SSL_CTX_set_alpn_protos(handle, reinterpret_cast<const uint8_t*>(kPriorityProtocols.data()),
+                            kPriorityProtocols.size());
+  }
   return context;
+}
+
+bool requests_priority(std::span<const std::byte> client_hello) {
+  return !std::ranges::search(client_hello, std::as_bytes(std::span(kPriorityProtocols))).empty();
 }
 
 std::optional<PeerRole> get_peer_role(const SSL* session) {

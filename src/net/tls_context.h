@@ -3,6 +3,7 @@
 #include <asio/ssl/context.hpp>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "net/credentials.h"
@@ -13,6 +14,10 @@ namespace spotps::net {
 // requires the peer to present one of the same authority.
 Result<std::shared_ptr<asio::ssl::context>> make_tls_context(
     const std::string& credentials_directory);
+
+// Returns whether the first bytes of a connection ask for its handshake to precede those of
+// workers, as all other roles do. The request is not authenticated, and grants nothing else.
+bool requests_priority(std::span<const std::byte> client_hello);
 
 // Returns the role in the peer's verified certificate.
 std::optional<PeerRole> get_peer_role(const SSL* session);

@@ -113,6 +113,11 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
   return message;
 }
 
+bool is_worker_frame(const net::Frame& frame) {
+  const Result<pb::Message> message = decode_message(frame, net::PeerRole::kWorker);
+  return message.ok() && !message->worker_hello().is_loader();
+}
+
 pb::Message make_reply(const pb::Message& request) {
   pb::Message reply;
   reply.set_job_id(request.job_id());

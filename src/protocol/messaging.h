@@ -21,6 +21,9 @@ void send_message(net::Transport& transport, net::ConnectionId connection,
 // if the sender has another protocol version.
 Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender_role);
 
+// Returns whether frame is a worker's message. A warm start's loader counts as an operator.
+bool is_worker_frame(const net::Frame& frame);
+
 // Returns an empty message with the job_id and request_id of request.
 pb::Message make_reply(const pb::Message& request);
 

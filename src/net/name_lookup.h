@@ -1,0 +1,36 @@
+#pragma once
+
+#include <asio/ip/address.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/executor.h"
+
+namespace spotps::net {
+
+using HostAddresses = std::vector<asio::ip::address>;  // Not empty.
+
+// Resolves a host name. getaddrinfo cannot be interrupted and can block for many seconds, so each
+// name has a detached thread, shared by its concurrent lookups. A query without an answer delays
+// neither other names nor the process's exit.
+class NameLookup {
+ public:
+  using Callback = std::function<void(const Result<HostAddresses>&)>;
+
+  // callback runs at most once, on another thread, and not after the destructor has returned. It
+  // must not block, nor create or destroy a NameLookup.
+  NameLookup(std::string host, Callback callback);
+  ~NameLookup();
+  NameLookup(const NameLookup&) = delete;
+  NameLookup& operator=(const NameLookup&) = delete;
+
+ private:
+  const std::string host_;
+};
+
+// Blocks for at most timeout. host may be an IP address.
+Result<HostAddresses> resolve_host(const std::string& host, base::Duration timeout);
+
+}  // namespace spotps::net

@@ -1,0 +1,46 @@
+"""A DNS query without an answer delays only the connections to its own name."""
+
+from harness import SPOTPS_BINARY, allocate_loopback_host, get_status, run_spotps, wait_until
+from integer_job import make_integer_arguments
+
+
+def test_failover_while_the_dead_coordinators_name_gets_no_answer(start_process, start_spotps,
+                                                                  tmp_path, monkeypatch):
+    etcd_host = allocate_loopback_host()
+    start_process(["etcd", "--data-dir", tmp_path / "etcd",
+                   "--listen-client-urls", f"http://{etcd_host}:7001",
+                   "--advertise-client-urls", f"http://{etcd_host}:7001",
+                   "--listen-peer-urls", f"http://{etcd_host}:7002"])
+    monkeypatch.setenv("LD_PRELOAD", str(SPOTPS_BINARY.parent / "libdns_faults.so"))
+    monkeypatch.setenv("DNS_FAULT_DIRECTORY", str(tmp_path))
+    assert (SPOTPS_BINARY.parent / "libdns_faults.so").exists()
+    credentials = tmp_path / "credentials"
+    run_spotps("init", "--output", credentials)
+    addresses = [f"{allocate_loopback_host()}.test:7001" for _ in range(3)]
+
+    def start_role(command, role, *arguments):
+        return start_spotps(command, "--coordinators", ",".join(addresses), "--credentials",
+                            credentials / role, *arguments)
+
+    def wait_for_units(unit_count, **options):
+        def find_status():
+            status = get_status(",".join(addresses), "--credentials", credentials / "operator")
+            return status and status["committed_unit_count"] >= unit_count and status
+        return wait_until(find_status, f"{unit_count} committed units", **options)
+
+    coordinators = {address: start_role("coordinator", "coordinator", "--listen", address,
+                                        "--etcd-endpoints", f"{etcd_host}:7001")
+                    for address in addresses}
+    for index in range(2):
+        start_role("server", "server", "--machine", index, "--listen",
+                   f"{allocate_loopback_host()}.test:7001", "--data-directory",
+                   tmp_path / f"server-{index}")
+    start_role("worker", "worker")
+    start_role("submit", "operator", *make_integer_arguments(4, 10_000), "--servers", 2,
+               "--workers", 1, "--compute-time-ms", 20, "--output", tmp_path / "out")
+    status = wait_for_units(10)
+
+    (tmp_path / status["active_coordinator"].partition(":")[0]).touch()
+    coordinators[status["active_coordinator"]].kill()
+    status = wait_for_units(status["committed_unit_count"] + 100, timeout_seconds=30)
+    assert [server["state"] for server in status["servers"]] == ["live", "live"]
