@@ -2,24 +2,15 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "client/session_options.h"
-#include "net/transport.h"
-#include "protocol/messages.pb.h"
+#include "rpc/leader_link.h"
 
 namespace spotps::client {
 
-// Keeps a worker connected to the active coordinator.
-//
-// When the session's coordinator falls silent, the link sends hellos to the others, and after
-// connection_timeout to that coordinator too. It keeps the session until one of them accepts, so a
-// coordinator that is only slow or paused costs no leases.
-//
-// A fleet's TLS handshakes keep a coordinator busy for seconds. So the link connects to the
-// standbys before it needs them, and keeps an unanswered hello open while it asks the next
-// coordinator.
-class CoordinatorLink {
+// A worker's session with the active coordinator: its hello, and the job and term that it belongs
+// to.
+class CoordinatorLink final : private rpc::LeaderLink::Listener {
  public:
   class Listener {
    public:
@@ -30,7 +21,7 @@ class CoordinatorLink {
   };
 
   CoordinatorLink(const WorkerSessionOptions& options, base::Executor& executor,
-                  net::Transport& transport, Listener& listener);
+                  const rpc::RunningClock& clock, net::Transport& transport, Listener& listener);
 
   void start();
   void stop();
@@ -39,63 +30,45 @@ class CoordinatorLink {
   bool is_welcomed() const { return is_welcomed_; }
 
   // Returns the time since an active coordinator last sent a message.
-  base::Duration get_silence_duration() const { return executor_.now() - last_contact_time_; }
+  base::Duration get_silence_duration() const { return link_.get_silence_duration(); }
 
-  bool has_session_timed_out() const {
-    return get_silence_duration() >= options_.connection_timeout;
-  }
+  bool is_coordinator_suspected() const { return link_.is_leader_suspected(); }
+  bool has_session_timed_out() const { return link_.has_leader_failed(); }
 
   // Sends on the session, with the job's ID. Drops the message if there is no session.
   void send(pb::Message message);
   void send_hello();
 
-  bool owns_connection(net::ConnectionId connection) const;
+  bool owns_connection(net::ConnectionId connection) const {
+    return link_.owns_connection(connection);
+  }
   void handle_message(net::ConnectionId connection, const pb::Message& message);
-  void handle_close(net::ConnectionId connection, const Status& reason);
+  void handle_close(net::ConnectionId connection, const Status& reason) {
+    link_.handle_close(connection, reason);
+  }
   void check_timeouts();
 
-  // Excludes a pause of this process from every timeout.
-  void skip_pause(base::Duration pause_duration);
-
  private:
-  struct Peer {
-    net::ConnectionId connection = 0;
-    std::string address;
-    std::optional<base::TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
-  };
+  pb::Message make_hello(bool has_silent_session) const override;
+  void handle_session_loss() override;
+  void handle_link_failure(Status error) override {
+    listener_.handle_link_failure(std::move(error));
+  }
 
-  void accept_candidate(net::ConnectionId connection);
-  void expire_hellos();
+  void wait_for_admission(const Status& refusal);
   void connect_to_standbys();
-  bool needs_hello() const;
-  void schedule_hello();
-  void send_candidate_hello();
-  Peer& connect_candidate(const std::string& address);
-  bool is_eligible(const std::string& address) const;
-  std::string choose_address();
-  Peer& get_peer(net::ConnectionId connection);
-  Peer take_peer(net::ConnectionId connection);
-  void drop_connection(net::ConnectionId connection, const std::string& reason);
-  void handle_not_leader(net::ConnectionId connection, const pb::NotLeader& not_leader);
-  pb::Message make_hello() const;
+  base::TimePoint draw_retry_time();
 
   const WorkerSessionOptions& options_;
   base::Executor& executor_;
-  net::Transport& transport_;
+  const rpc::RunningClock& clock_;
   Listener& listener_;
+  rpc::LeaderLink link_;
 
-  Peer session_;
-  std::vector<Peer> candidates_;  // The other connections, at most one for each address.
   bool is_welcomed_ = false;
-  bool is_hello_scheduled_ = false;
-  bool is_stopped_ = false;
-  base::TimePoint last_contact_time_;
   std::optional<base::TimePoint> standby_connect_time_;
-  size_t next_address_index_ = 0;
-  std::string hinted_address_;
-  std::string last_failed_address_;
-  std::string last_failure_reason_;
-  size_t denial_count_ = 0;
+  std::optional<base::TimePoint> admission_retry_time_;  // While it is set, link_ is stopped.
+  bool has_logged_refusal_ = false;
   uint64_t process_nonce_ = 0;
   uint64_t job_id_ = 0;
   uint64_t term_ = 0;

@@ -13,12 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kStopPollInterval = 50ms;
-// A paused coordinator accepts connections and never answers. The timeout of one try doubles
-// after each expiry, so that a slow coordinator is still heard.
-constexpr base::Duration kFirstTryTimeout = 500ms;
-constexpr base::Duration kMaxTryTimeout = 8s;
-constexpr base::Duration kMinRetryDelay = 5ms;
-constexpr base::Duration kMaxRetryDelay = 250ms;
 
 Status check_reply_type(const pb::Message& reply, pb::Message::BodyCase reply_type) {
   if (reply.has_refusal()) return protocol::convert_refusal(reply.refusal());
@@ -39,63 +33,45 @@ Result<std::unique_ptr<OperatorClient>> OperatorClient::create(ClusterAccess acc
   ASSIGN_OR_RETURN(client->transport_,
                    net::TcpTransport::create(client->loop_, client->access_.credentials_directory));
   client->transport_->set_handler(client.get());
+  client->link_ = std::make_unique<rpc::LeaderLink>(
+      client->access_.coordinators, rpc::kHeartbeatInterval, client->loop_, client->clock_,
+      *client->transport_, static_cast<Listener&>(*client));
   return client;
 }
 
 OperatorClient::OperatorClient(ClusterAccess access, std::stop_token stop_token)
-    : access_(std::move(access)), stop_token_(std::move(stop_token)) {}
+    : access_(std::move(access)),
+      stop_token_(std::move(stop_token)),
+      clock_(loop_, kStopPollInterval) {}
 
 OperatorClient::~OperatorClient() { loop_.shut_down(); }
 
 Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
                                                      pb::Message::BodyCase reply_type,
                                                      base::Duration timeout) {
-  const base::TimePoint start_time = loop_.now();
-  const base::TimePoint deadline = start_time + timeout;
-  base::Duration try_timeout = kFirstTryTimeout;
-  std::map<std::string, std::string> errors_by_address;
-  for (size_t try_count = 1; loop_.now() < deadline; ++try_count) {
-    const std::string address = select_coordinator(try_count);
-    auto reply = exchange_messages(address, net::PeerRole::kCoordinator, request,
-                                   std::min(try_timeout, deadline - loop_.now()));
-    if (reply.ok() && !reply->message.has_not_leader()) {
-      leader_address_ = address;
-      RETURN_IF_ERROR(check_reply_type(reply->message, reply_type));
-      return std::move(reply->message);
-    }
-    const Status error = reply.status();
-    if (reply.ok()) {
-      leader_address_ = reply->message.not_leader().leader_address();
-    } else if (error.code() == ErrorCode::kDeadlineExceeded) {
-      try_timeout = std::min(2 * try_timeout, kMaxTryTimeout);
-    } else if (!is_transient(error)) {
-      return error;
-    }
-    errors_by_address[address] = reply.ok() ? address + " is a standby" : error.message();
-    if (try_count % access_.coordinators.size() == 0) {
-      RETURN_IF_ERROR(
-          sleep_for(std::clamp((loop_.now() - start_time) / 50, kMinRetryDelay, kMaxRetryDelay)));
-    }
+  request.set_request_id(++pending_request_id_);
+  coordinator_request_ = std::move(request);
+  link_->start();
+  const Status interruption = run_until(loop_.now() + timeout);
+  const std::string errors = link_->describe_errors();
+  link_->suspend();
+  coordinator_request_.Clear();
+  std::optional<Result<ServerReply>> outcome = std::exchange(outcome_, std::nullopt);
+  if (!outcome) link_->stop();  // The next call starts with another coordinator.
+  RETURN_IF_ERROR(interruption);
+  if (!outcome) {
+    return make_error(ErrorCode::kUnavailable, "no active coordinator answered within {:g} s: {}",
+                      base::to_seconds(timeout), errors);
   }
-  std::vector<std::string> errors;
-  errors.reserve(errors_by_address.size());
-  for (const auto& [address, error] : errors_by_address) errors.push_back(error);
-  return make_error(ErrorCode::kUnavailable, "no active coordinator answered within {:g} s: {}",
-                    base::to_seconds(timeout), fmt::join(errors, "; "));
-}
-
-// Hints may be stale or cyclic, so at most every second try follows one.
-std::string OperatorClient::select_coordinator(size_t try_count) {
-  std::string hint = std::exchange(leader_address_, {});
-  if (!hint.empty() && (try_count == 1 || try_count % 2 == 0)) return hint;
-  return access_.coordinators[next_coordinator_index_++ % access_.coordinators.size()];
+  ASSIGN_OR_RETURN(ServerReply reply, *std::move(outcome));
+  RETURN_IF_ERROR(check_reply_type(reply.message, reply_type));
+  return std::move(reply.message);
 }
 
 Result<ServerReply> OperatorClient::call_server(const std::string& address, pb::Message request,
                                                 pb::Message::BodyCase reply_type,
                                                 base::Duration timeout) {
-  ASSIGN_OR_RETURN(ServerReply reply,
-                   exchange_messages(address, net::PeerRole::kServer, request, timeout));
+  ASSIGN_OR_RETURN(ServerReply reply, exchange_messages(address, request, timeout));
   RETURN_IF_ERROR(check_reply_type(reply.message, reply_type));
   return reply;
 }
@@ -132,10 +108,10 @@ Status OperatorClient::sleep_for(base::Duration duration) {
 }
 
 Result<ServerReply> OperatorClient::exchange_messages(const std::string& address,
-                                                      net::PeerRole role, pb::Message& request,
+                                                      pb::Message& request,
                                                       base::Duration timeout) {
   const auto [entry, is_new] = connections_.try_emplace(address);
-  if (is_new) entry->second = transport_->connect(address, role);
+  if (is_new) entry->second = transport_->connect(address, net::PeerRole::kServer);
   const net::ConnectionId connection = entry->second;
   pending_connection_ = connection;
   request.set_request_id(++pending_request_id_);
@@ -161,14 +137,21 @@ Status OperatorClient::run_until(base::TimePoint deadline) {
     const base::Duration remaining_time = deadline - loop_.now();
     if (outcome_ || remaining_time <= 0s) return {};
     loop_.run_once(std::min(remaining_time, kStopPollInterval));
+    clock_.tick();
+    link_->check_timeouts();
   }
   return make_error(ErrorCode::kAborted, "interrupted");
 }
 
 void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole role,
                                   net::Frame frame) {
-  if (connection != pending_connection_) return;
   auto message = protocol::decode_message(frame, role);
+  if (!link_->owns_connection(connection)) {
+    if (connection != pending_connection_) return;
+  } else if (coordinator_request_.request_id() == 0 ||
+             (message.ok() && !link_->handle_message(connection, *message))) {
+    return;
+  }
   if (!message.ok()) {
     outcome_.emplace(message.status());
   } else if (message->request_id() == pending_request_id_ || message->has_refusal()) {
@@ -178,6 +161,7 @@ void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole ro
 }
 
 void OperatorClient::handle_close(net::ConnectionId connection, const Status& reason) {
+  if (link_->owns_connection(connection)) return link_->handle_close(connection, reason);
   std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
   if (connection == pending_connection_ && !outcome_) outcome_.emplace(reason);
 }

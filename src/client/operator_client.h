@@ -10,6 +10,7 @@
 
 #include "net/tcp_transport.h"
 #include "protocol/messages.pb.h"
+#include "rpc/leader_link.h"
 
 namespace spotps::client {
 
@@ -32,7 +33,7 @@ pb::ControlRequest make_control_request(pb::ControlRequest::Action action, std::
 // Blocking requests to the active coordinator and to servers. Not thread-safe: use one client per
 // thread. Every call returns kAborted soon after a stop is requested on stop_token, and a Refusal
 // as the error that it carries.
-class OperatorClient final : private net::TransportHandler {
+class OperatorClient final : private net::TransportHandler, private rpc::LeaderLink::Listener {
  public:
   static Result<std::unique_ptr<OperatorClient>> create(ClusterAccess access,
                                                         std::stop_token stop_token = {});
@@ -62,9 +63,12 @@ class OperatorClient final : private net::TransportHandler {
  private:
   OperatorClient(ClusterAccess access, std::stop_token stop_token);
 
-  std::string select_coordinator(size_t try_count);
-  Result<ServerReply> exchange_messages(const std::string& address, net::PeerRole role,
-                                        pb::Message& request, base::Duration timeout);
+  pb::Message make_hello(bool /*has_silent_session*/) const override {
+    return coordinator_request_;
+  }
+  void handle_link_failure(Status error) override { outcome_.emplace(std::move(error)); }
+  Result<ServerReply> exchange_messages(const std::string& address, pb::Message& request,
+                                        base::Duration timeout);
   Status run_until(base::TimePoint deadline);
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
   void handle_close(net::ConnectionId connection, const Status& reason) override;
@@ -73,11 +77,12 @@ class OperatorClient final : private net::TransportHandler {
   std::stop_token stop_token_;
   net::EventLoop loop_;
   std::unique_ptr<net::TcpTransport> transport_;
-  std::map<std::string, net::ConnectionId> connections_;
-  std::string leader_address_;  // The coordinator to try next.
-  size_t next_coordinator_index_ = 0;
+  rpc::RunningClock clock_;
+  std::unique_ptr<rpc::LeaderLink> link_;
+  std::map<std::string, net::ConnectionId> connections_;  // To servers.
 
   // The request in flight.
+  pb::Message coordinator_request_;
   net::ConnectionId pending_connection_ = 0;
   uint64_t pending_request_id_ = 0;
   std::optional<Result<ServerReply>> outcome_;

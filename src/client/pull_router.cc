@@ -7,9 +7,8 @@
 
 namespace spotps::client {
 
-PullRouter::PullRouter(const WorkerSessionOptions& options, base::Executor& executor,
-                       ServerChannels& channels)
-    : options_(options), executor_(executor), channels_(channels) {}
+PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
+    : executor_(executor), channels_(channels) {}
 
 void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
                             std::vector<ShardRead> reads, PullCallback callback) {
@@ -63,8 +62,7 @@ void PullRouter::route_batch(const Batch& batch) {
 }
 
 void PullRouter::send_batch(const Pull& pull, protocol::ServerId server_id, Batch batch) {
-  ServerChannels::Request request{
-      .server_id = server_id, .timeout = options_.pull_timeout, .retry_count = batch.failure_count};
+  ServerChannels::Request request{.server_id = server_id, .retry_count = batch.failure_count};
   *request.message.mutable_pull_request() = pull.request;
   request.payload_parts.reserve(batch.read_indexes.size());
   for (const uint32_t index : batch.read_indexes) {
@@ -128,8 +126,8 @@ void PullRouter::reroute_unready_batch(const Pull& pull, Batch batch, const pb::
   route_batch(ready_batch);
   if (batch.unready_count++ == 0) return route_batch(batch);
   // Neither replica is ready, so poll them in turn.
-  const base::Duration delay = compute_reconnect_delay(
-      options_, options_.min_reconnect_delay * batch.unready_count, executor_);
+  const base::Duration delay = rpc::compute_retry_delay(
+      rpc::kWorkerHeartbeatInterval, rpc::kHeartbeatInterval / 2 * batch.unready_count, executor_);
   executor_.post_after(delay, [this, batch = std::move(batch)] { route_batch(batch); });
 }
 

@@ -29,8 +29,7 @@ using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 // or a timeout. It retries until it has every shard or a server refuses the request.
 class PullRouter {
  public:
-  PullRouter(const WorkerSessionOptions& options, base::Executor& executor,
-             ServerChannels& channels);
+  PullRouter(base::Executor& executor, ServerChannels& channels);
 
   // Requires at least one read.
   void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
@@ -69,7 +68,6 @@ class PullRouter {
   void reroute_unready_batch(const Pull& pull, Batch batch, const pb::PullReply& reply);
   void finish_pull(PullId pull_id, const Status& status);
 
-  const WorkerSessionOptions& options_;
   base::Executor& executor_;
   ServerChannels& channels_;
   ServerLatencies latencies_;

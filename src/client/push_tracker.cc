@@ -11,11 +11,9 @@ constexpr uint64_t kUnstagedMapVersion = 0;
 
 }  // namespace
 
-PushTracker::PushTracker(const WorkerSessionOptions& options, base::Executor& executor,
-                         ServerChannels& channels, CoordinatorLink& link,
+PushTracker::PushTracker(base::Executor& executor, ServerChannels& channels, CoordinatorLink& link,
                          OutcomeHandler outcome_handler)
-    : options_(options),
-      executor_(executor),
+    : executor_(executor),
       channels_(channels),
       link_(link),
       outcome_handler_(std::move(outcome_handler)) {}
@@ -104,7 +102,6 @@ void PushTracker::send_stage(Push& push, protocol::ServerId server_id,
   ServerChannels::Request request{
       .server_id = server_id,
       .payload_parts = std::move(slices),
-      .timeout = options_.stage_timeout,
       .retry_count = retry_count,
       .handler = [=, this](const Status& status, const pb::Message& reply, const base::Buffer&) {
         handle_stage_reply(attempt_id, server_id, retry_count, status, reply.stage_reply());

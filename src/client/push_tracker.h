@@ -21,8 +21,8 @@ class PushTracker {
       absl::AnyInvocable<void(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
                               protocol::LogIndex log_index)>;
 
-  PushTracker(const WorkerSessionOptions& options, base::Executor& executor,
-              ServerChannels& channels, CoordinatorLink& link, OutcomeHandler outcome_handler);
+  PushTracker(base::Executor& executor, ServerChannels& channels, CoordinatorLink& link,
+              OutcomeHandler outcome_handler);
 
   // slices has one checksummed slice for each shard. The map_version of commit is ignored.
   void start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices, bool is_revoked);
@@ -66,7 +66,6 @@ class PushTracker {
                    protocol::LogIndex log_index = 0);
   bool has_newer_map(const Push& push) const;
 
-  const WorkerSessionOptions& options_;
   base::Executor& executor_;
   ServerChannels& channels_;
   CoordinatorLink& link_;

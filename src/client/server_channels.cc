@@ -10,6 +10,13 @@
 namespace spotps::client {
 namespace {
 
+// A pull that times out goes to the other replica.
+constexpr base::Duration kPullTimeout = rpc::kNodeTimeout;
+// A server that keeps a request waiting for this long is reported as unresponsive.
+constexpr base::Duration kUnresponsiveTimeout = 2 * kPullTimeout;
+// After this long a stage is repeated, a silent connection is replaced, and pulls return to a
+// server that has failed one.
+constexpr base::Duration kConnectionTimeout = rpc::kMaxTimeoutExtension;
 constexpr uint32_t kMaxTimeoutDoublingCount = 3;
 // A timeout allows for sending its request at 10 MB/s.
 constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
@@ -17,7 +24,9 @@ constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
 base::Duration compute_timeout(const ServerChannels::Request& request) {
   int64_t payload_bytes = 0;
   for (const base::Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
-  return (request.timeout + payload_bytes * kTransferTimePerByte) *
+  const base::Duration timeout =
+      request.message.has_pull_request() ? kPullTimeout : kConnectionTimeout;
+  return (timeout + payload_bytes * kTransferTimePerByte) *
          (1 << std::min(request.retry_count, kMaxTimeoutDoublingCount));
 }
 
@@ -26,8 +35,8 @@ Status make_retryable_error() { return {ErrorCode::kUnavailable, "no reply"}; }
 }  // namespace
 
 ServerChannels::ServerChannels(const WorkerSessionOptions& options, base::Executor& executor,
-                               net::Transport& transport)
-    : options_(options), executor_(executor), transport_(transport) {}
+                               const rpc::RunningClock& clock, net::Transport& transport)
+    : options_(options), executor_(executor), clock_(clock), transport_(transport) {}
 
 void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) {
   if (map.version() < map_.version()) return;
@@ -44,12 +53,14 @@ void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) 
     const pb::ShardMap::Server& server = map_.servers(static_cast<int>(server_id));
     const bool has_restarted = channel.incarnation != server.incarnation();
     const bool had_replicas = std::exchange(channel.has_replicas, has_replicas[server_id]);
-    if (!had_replicas) channel.waiting_since.reset();
+    if (!had_replicas && channel.has_replicas)
+      channel.waiting_since = channel.next_probe_time = std::nullopt;
     if (!has_restarted && (channel.has_replicas || !had_replicas)) continue;
     disconnect_server(server_id);
     channel = {.has_replicas = has_replicas[server_id], .incarnation = server.incarnation()};
-    if (has_restarted && !channel.has_replicas && !server.draining())
-      schedule_connection(server_id);
+    if (!channel.has_replicas && !server.draining()) {
+      channel.next_probe_time = clock_.now();
+    }
     std::ranges::copy(list_requests(server_id), std::back_inserter(stale_requests));
   }
   for (const RequestId request_id : stale_requests) {
@@ -62,7 +73,7 @@ RequestId ServerChannels::send_request(Request request) {
   request.message.set_job_id(job_id_);
   request.message.set_request_id(request_id);
   Channel& channel = channels_.at(request.server_id);
-  const base::TimePoint now = executor_.now();
+  const base::TimePoint now = clock_.now();
   if (!channel.waiting_since) channel.waiting_since = now;
   if (!channel.is_backing_off) transmit_request(request);
   requests_.emplace_hint(requests_.end(), request_id, PendingRequest{std::move(request), now});
@@ -71,11 +82,11 @@ RequestId ServerChannels::send_request(Request request) {
 
 bool ServerChannels::has_failed_recently(protocol::ServerId server_id) const {
   const std::optional<base::TimePoint>& failure_time = channels_[server_id].failure_time;
-  return failure_time && executor_.now() - *failure_time < options_.server_avoidance_time;
+  return failure_time && clock_.now() - *failure_time < kConnectionTimeout;
 }
 
 std::vector<protocol::ServerId> ServerChannels::list_unresponsive_servers() const {
-  const base::TimePoint cutoff_time = executor_.now() - options_.unresponsive_threshold;
+  const base::TimePoint cutoff_time = clock_.now() - kUnresponsiveTimeout;
   std::vector<protocol::ServerId> server_ids;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     const std::optional<base::TimePoint>& waiting_since = channels_[server_id].waiting_since;
@@ -93,6 +104,40 @@ std::vector<protocol::ServerId> ServerChannels::list_unresponsive_servers() cons
   return server_ids;
 }
 
+std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
+  const base::TimePoint now = clock_.now();
+  std::vector<base::Duration> waits;
+  waits.reserve(channels_.size());
+  for (const Channel& channel : channels_)
+    waits.push_back(now - channel.waiting_since.value_or(now));
+  for (const auto& [request_id, pending] : requests_) {
+    if (now - pending.start_time < rpc::kHeartbeatInterval / 4) break;
+    base::Duration& wait = waits[pending.request.server_id];
+    wait = std::max(wait, now - pending.start_time);
+  }
+  std::vector<base::Duration> latencies;
+  latencies.reserve(channels_.size());
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    const Channel& channel = channels_[server_id];
+    const base::Duration latency = std::max(waits[server_id], channel.stage_latency);
+    if (channel.has_replicas) latencies.push_back(latency);
+    // Reports are sent between a worker's waits, so a wait that has just ended counts too.
+    if (now - channel.stage_reply_time < std::min(channel.stage_latency, rpc::kHeartbeatInterval))
+      waits[server_id] = latency;
+  }
+  if (latencies.empty()) return {};
+  const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
+  std::ranges::nth_element(latencies, median);
+  const base::Duration threshold =
+      std::min(3 * *median + rpc::kHeartbeatInterval, kUnresponsiveTimeout + *median);
+  std::vector<protocol::ServerId> server_ids;
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    if (waits[server_id] >= threshold || channels_[server_id].next_probe_time)
+      server_ids.push_back(server_id);
+  }
+  return server_ids;
+}
+
 void ServerChannels::handle_message(net::ConnectionId connection, const pb::Message& message,
                                     base::Buffer payload) {
   const auto entry = server_ids_.find(connection);
@@ -106,7 +151,14 @@ void ServerChannels::handle_message(net::ConnectionId connection, const pb::Mess
       return fail_connection(server_id, status.message());
     }
   }
-  channels_[server_id].waiting_since.reset();
+  Channel& channel = channels_[server_id];
+  channel.waiting_since = channel.next_probe_time = std::nullopt;
+  if (const auto pending =
+          message.has_stage_reply() ? requests_.find(message.request_id()) : requests_.end();
+      pending != requests_.end()) {
+    channel.stage_reply_time = clock_.now();
+    channel.stage_latency = channel.stage_reply_time - pending->second.start_time;
+  }
   finish_request(message.request_id(), status, message, std::move(payload));
 }
 
@@ -118,22 +170,13 @@ void ServerChannels::handle_close(net::ConnectionId connection, const Status& re
 void ServerChannels::check_timeouts() {
   std::vector<RequestId> expired_requests;
   for (const auto& [request_id, pending] : requests_) {
-    if (executor_.now() - pending.start_time >= compute_timeout(pending.request)) {
+    if (clock_.now() - pending.start_time >= compute_timeout(pending.request)) {
       expired_requests.push_back(request_id);
     }
   }
   for (const RequestId request_id : expired_requests) expire_request(request_id);
   probe_silent_servers();
-}
-
-void ServerChannels::skip_pause(base::Duration pause_duration) {
-  const auto advance_time = [&](base::TimePoint& time) {
-    time = std::min(executor_.now(), time + pause_duration);
-  };
-  for (auto& [request_id, pending] : requests_) advance_time(pending.start_time);
-  for (Channel& channel : channels_) {
-    if (channel.waiting_since) advance_time(*channel.waiting_since);
-  }
+  probe_spare_servers();
 }
 
 void ServerChannels::stop() {
@@ -149,7 +192,7 @@ void ServerChannels::transmit_request(Request& request) {
   if (channel.connection == 0) {
     channel.connection = transport_.connect(
         map_.servers(static_cast<int>(request.server_id)).address(), net::PeerRole::kServer);
-    channel.connect_time = executor_.now();
+    channel.connect_time = clock_.now();
     server_ids_[channel.connection] = request.server_id;
   }
   protocol::send_message(transport_, channel.connection, request.message, request.payload_parts);
@@ -164,17 +207,18 @@ void ServerChannels::fail_connection(protocol::ServerId server_id, const std::st
   spdlog::debug("{} lost server {}: {}", options_.name, server_id, reason);
   disconnect_server(server_id);
   Channel& channel = channels_[server_id];
-  const base::TimePoint now = executor_.now();
+  const base::TimePoint now = clock_.now();
   channel.failure_time = now;
   channel.is_backing_off = true;
   const base::Duration outage_duration = now - channel.waiting_since.value_or(now);
-  executor_.post_after(compute_reconnect_delay(options_, outage_duration, executor_),
-                       [this, server_id] {
-                         if (!std::exchange(channels_[server_id].is_backing_off, false)) return;
-                         for (const RequestId request_id : list_requests(server_id)) {
-                           transmit_request(requests_.at(request_id).request);
-                         }
-                       });
+  executor_.post_after(
+      rpc::compute_retry_delay(rpc::kWorkerHeartbeatInterval, outage_duration, executor_),
+      [this, server_id] {
+        if (!std::exchange(channels_[server_id].is_backing_off, false)) return;
+        for (const RequestId request_id : list_requests(server_id)) {
+          transmit_request(requests_.at(request_id).request);
+        }
+      });
   for (const RequestId request_id : list_requests(server_id)) {
     finish_request(request_id, make_retryable_error());
   }
@@ -199,11 +243,11 @@ void ServerChannels::expire_request(RequestId request_id) {
   if (entry == requests_.end()) return;
   const protocol::ServerId server_id = entry->second.request.server_id;
   Channel& channel = channels_[server_id];
-  const base::TimePoint now = executor_.now();
+  const base::TimePoint now = clock_.now();
   channel.failure_time = now;
   const base::TimePoint silence_start =
       std::max(channel.waiting_since.value_or(now), channel.connect_time);
-  if (channel.connection != 0 && now - silence_start >= options_.connection_timeout) {
+  if (channel.connection != 0 && now - silence_start >= kConnectionTimeout) {
     return fail_connection(server_id, "no reply");
   }
   finish_request(request_id, make_retryable_error());
@@ -225,16 +269,17 @@ void ServerChannels::probe_idle_servers() {
 
 // Every push needs every server that has a replica. If a whole fleet connected only when a new
 // server got its first one, no unit could commit until all the handshakes were done.
-void ServerChannels::schedule_connection(protocol::ServerId server_id) {
-  const base::Duration delay(executor_.generate_random() % options_.max_preconnect_delay.count());
-  executor_.post_after(delay, [this, server_id] {
-    if (!is_stopped_ && channels_[server_id].connection == 0) send_probe(server_id);
-  });
+void ServerChannels::probe_spare_servers() {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    std::optional<base::TimePoint>& probe_time = channels_[server_id].next_probe_time;
+    if (is_stopped_ || !probe_time || clock_.now() < *probe_time) continue;
+    probe_time = clock_.now() + kConnectionTimeout;
+    send_probe(server_id);
+  }
 }
 
 void ServerChannels::send_probe(protocol::ServerId server_id) {
   Request probe{.server_id = server_id,
-                .timeout = options_.pull_timeout,
                 .handler = [](const Status&, const pb::Message&, const base::Buffer&) {}};
   probe.message.mutable_pull_request()->set_clock(protocol::kLoadClock);
   send_request(std::move(probe));

@@ -11,6 +11,8 @@
 #include "net/transport.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
+#include "rpc/running_clock.h"
+#include "rpc/timing.h"
 
 namespace spotps::client {
 
@@ -30,13 +32,12 @@ class ServerChannels {
     protocol::ServerId server_id = 0;
     pb::Message message;
     std::vector<base::Buffer> payload_parts;
-    base::Duration timeout{};
     uint32_t retry_count = 0;  // Each retry doubles the timeout.
     ReplyHandler handler;
   };
 
   ServerChannels(const WorkerSessionOptions& options, base::Executor& executor,
-                 net::Transport& transport);
+                 const rpc::RunningClock& clock, net::Transport& transport);
 
   // Adopts map unless it is older than the current one. Fails the requests to servers that have
   // restarted or no longer hold a replica.
@@ -51,6 +52,9 @@ class ServerChannels {
   bool has_failed_recently(protocol::ServerId server_id) const;
   std::vector<protocol::ServerId> list_unresponsive_servers() const;
 
+  // See WorkerReport::late_server_ids. A server without replicas is late until it has answered.
+  std::vector<protocol::ServerId> list_late_servers() const;
+
   // Probes every server with replicas that has no request in flight.
   void probe_idle_servers();
 
@@ -58,9 +62,6 @@ class ServerChannels {
                       base::Buffer payload);
   void handle_close(net::ConnectionId connection, const Status& reason);
   void check_timeouts();
-
-  // Excludes a pause of this process from every timeout.
-  void skip_pause(base::Duration pause_duration);
 
   // Closes every connection and cancels every request.
   void stop();
@@ -75,6 +76,11 @@ class ServerChannels {
     std::optional<base::TimePoint> failure_time;
     // The time of the first request since the last reply.
     std::optional<base::TimePoint> waiting_since;
+    // Set for a server without replicas until it answers.
+    std::optional<base::TimePoint> next_probe_time;
+    // Of the last acknowledged stage.
+    base::Duration stage_latency{};
+    base::TimePoint stage_reply_time;
   };
 
   struct PendingRequest {
@@ -90,11 +96,12 @@ class ServerChannels {
   std::vector<RequestId> list_requests(protocol::ServerId server_id) const;
   void expire_request(RequestId request_id);
   void probe_silent_servers();
-  void schedule_connection(protocol::ServerId server_id);
+  void probe_spare_servers();
   void send_probe(protocol::ServerId server_id);
 
   const WorkerSessionOptions& options_;
   base::Executor& executor_;
+  const rpc::RunningClock& clock_;
   net::Transport& transport_;
 
   uint64_t job_id_ = 0;

@@ -9,6 +9,10 @@
 namespace spotps::client {
 namespace {
 
+constexpr base::Duration kTickInterval = rpc::kWorkerHeartbeatInterval / 2;
+// The wait for open attempts after the job has ended.
+constexpr base::Duration kLingerTimeout = 2 * rpc::kNodeTimeout;
+
 // A process that uses a smaller share of one core is only polling.
 constexpr double kMinActiveCpuFraction = 0.01;
 
@@ -38,10 +42,11 @@ WorkerSession::WorkerSession(WorkerSessionOptions options, base::Executor& execu
     : options_(std::move(options)),
       executor_(executor),
       transport_(transport),
-      link_(options_, executor, transport, *this),
-      channels_(options_, executor, transport),
-      pull_router_(options_, executor, channels_),
-      push_tracker_(options_, executor, channels_, link_,
+      clock_(executor, kTickInterval),
+      link_(options_, executor, clock_, transport, *this),
+      channels_(options_, executor, clock_, transport),
+      pull_router_(executor, channels_),
+      push_tracker_(executor, channels_, link_,
                     std::bind_front(&WorkerSession::handle_push_outcome, this)) {}
 
 void WorkerSession::start(Callbacks callbacks) {
@@ -49,7 +54,7 @@ void WorkerSession::start(Callbacks callbacks) {
   transport_.set_handler(this);
   link_.start();
   last_tick_time_ = last_report_time_ = executor_.now();
-  executor_.post_after(options_.tick_interval, [this] { run_tick(); });
+  executor_.post_after(kTickInterval, [this] { run_tick(); });
 }
 
 std::optional<Grant> WorkerSession::start_next_attempt() {
@@ -222,7 +227,7 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
       update.phase() == pb::PHASE_SEALED || update.phase() == pb::PHASE_EXPORTED;
   if (!is_load_complete && !is_training_complete) return;
   // Until the export ends, the servers still answer the pulls of attempts that have lost.
-  if (!linger_deadline_) linger_deadline_ = executor_.now() + options_.linger_timeout;
+  if (!linger_deadline_) linger_deadline_ = executor_.now() + kLingerTimeout;
   revoke_all_attempts();
   if (update.phase() == pb::PHASE_EXPORTED && !push_tracker_.has_pushes()) return stop({});
   stop_if_finished();
@@ -315,27 +320,24 @@ void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent 
 
 void WorkerSession::run_tick() {
   if (is_stopped_) return;
-  executor_.post_after(options_.tick_interval, [this] { run_tick(); });
+  executor_.post_after(kTickInterval, [this] { run_tick(); });
   const base::TimePoint now = executor_.now();
   const base::Duration gap = now - std::exchange(last_tick_time_, now);
-  if (gap >= options_.pause_threshold) {
-    link_.skip_pause(gap);
-    channels_.skip_pause(gap);
-  }
+  clock_.tick();
   if ((linger_deadline_ && now >= *linger_deadline_) ||
-      (is_draining_ && link_.get_silence_duration() >= options_.drain_timeout)) {
+      (is_draining_ && link_.get_silence_duration() >= rpc::kReassignmentDeadline)) {
     return stop({});
   }
   // A server on a silent coordinator's machine is probably silent too, and the next coordinator
   // should hear of it from the start, also from a worker without attempts.
-  const bool is_silent = link_.get_silence_duration() >= options_.failover_timeout;
+  const bool is_silent = link_.is_coordinator_suspected();
   if (!std::exchange(is_coordinator_silent_, is_silent) && is_silent)
     channels_.probe_idle_servers();
   update_activity(gap);
   channels_.check_timeouts();
-  push_tracker_.repeat_commits(options_.commit_timeout);
+  push_tracker_.repeat_commits(rpc::kNodeTimeout);
   // The next tick would be late, so a heartbeat that is due before it is sent now.
-  if (now - last_report_time_ + options_.tick_interval > options_.heartbeat_interval) send_report();
+  if (now - last_report_time_ + kTickInterval > rpc::kWorkerHeartbeatInterval) send_report();
   link_.check_timeouts();
 }
 
@@ -375,6 +377,9 @@ void WorkerSession::send_report() {
   report.set_map_version(channels_.get_shard_map().version());
   for (const protocol::ServerId server_id : channels_.list_unresponsive_servers()) {
     report.add_unresponsive_server_ids(server_id);
+  }
+  for (const protocol::ServerId server_id : channels_.list_late_servers()) {
+    report.add_late_server_ids(server_id);
   }
   for (const auto& [attempt_id, attempt] : attempts_) {
     pb::WorkerReport::Attempt& entry = *report.add_attempts();

@@ -130,6 +130,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   base::Executor& executor_;
   net::Transport& transport_;
   Callbacks callbacks_;
+  rpc::RunningClock clock_;
   CoordinatorLink link_;
   ServerChannels channels_;
   PullRouter pull_router_;

@@ -13,7 +13,7 @@ class RunningClock {
  public:
   RunningClock(const base::Executor& executor, base::Duration tick_interval)
       : executor_(executor),
-        max_tick_gap_(kMaxMissedTickCount * tick_interval),
+        max_tick_gap_(tick_interval + kMaxTickDelay),
         tick_time_(executor.now()) {}
 
   base::TimePoint now() const {
@@ -30,7 +30,7 @@ class RunningClock {
   }
 
  private:
-  static constexpr int kMaxMissedTickCount = 3;
+  static constexpr base::Duration kMaxTickDelay = std::chrono::milliseconds(40);
 
   const base::Executor& executor_;
   const base::Duration max_tick_gap_;

@@ -28,19 +28,24 @@ constexpr base::Duration get_failure_timeout(base::Duration heartbeat_interval) 
   return 5 * (heartbeat_interval + kHeartbeatInterval);
 }
 
+// The silence of a server or coordinator that counts as poor service, though not as a failure.
+constexpr base::Duration kLateHeartbeatDelay = 3 * kHeartbeatInterval;
+
 // The failure timeout of a server or coordinator.
 constexpr base::Duration kNodeTimeout = get_failure_timeout(kHeartbeatInterval);
 
 // The most that late heartbeats or other signs of activity add to a failure timeout.
 constexpr base::Duration kMaxTimeoutExtension = kReassignmentDeadline / 2 - kNodeTimeout;
 
-constexpr base::Duration kMinRetryDelay = kHeartbeatInterval / 4;
-
-// Returns the delay before the next attempt to reach a peer: about a quarter of the outage so far,
-// with jitter.
-inline base::Duration compute_retry_delay(base::Duration outage_duration,
+// Returns the delay before the next attempt to reach a peer, with jitter. It grows in proportion to
+// the outage so far, up to two heartbeat intervals.
+inline base::Duration compute_retry_delay(base::Duration heartbeat_interval,
+                                          base::Duration outage_duration,
                                           base::Executor& executor) {
-  const base::Duration delay = std::clamp(outage_duration / 4, kMinRetryDelay, kNodeTimeout);
+  const double outage_ratio =
+      base::to_seconds(outage_duration) / base::to_seconds(2 * kNodeTimeout);
+  const base::Duration delay =
+      base::scale_duration(heartbeat_interval, std::clamp(outage_ratio, 1.0 / 16, 2.0));
   return delay / 2 + delay * static_cast<int64_t>(executor.generate_random() % 1024) / 1024;
 }
 

@@ -57,7 +57,8 @@ TEST_F(CoordinatorLinkTest, ReplacesASilentSessionOnlyWhenItsCoordinatorAcceptsA
     return hello;
   };
   network_.break_connection(wait_for_hello_to_session_address().connection);
-  EXPECT_GE(network_.now(), base::TimePoint(4s));
+  EXPECT_GE(network_.now(),
+            base::TimePoint(rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval)));
   network_.take_messages(Message::kWorkerReport);
   const SentMessage hello = wait_for_hello_to_session_address();
   EXPECT_THAT(network_.take_messages(Message::kWorkerReport), IsEmpty());

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace spotps::base {
+
+// Returns how many more bytes this process can allocate and use: the least that the machine, each
+// of its control groups (version 1 or 2), RLIMIT_AS and RLIMIT_DATA allow. The page cache counts as
+// free, and swap space does not. root_directory contains proc/ and sys/.
+uint64_t measure_free_memory(const std::string& root_directory = "");
+
+}  // namespace spotps::base

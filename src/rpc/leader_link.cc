@@ -1,0 +1,233 @@
+#include "rpc/leader_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/messaging.h"
+
+namespace spotps::rpc {
+
+LeaderLink::LeaderLink(std::vector<std::string> addresses, base::Duration heartbeat_interval,
+                       base::Executor& executor, const RunningClock& clock,
+                       net::Transport& transport, Listener& listener)
+    : addresses_(std::move(addresses)),
+      heartbeat_interval_(heartbeat_interval),
+      executor_(executor),
+      clock_(clock),
+      transport_(transport),
+      listener_(listener),
+      detector_(heartbeat_interval, clock.now()) {
+  SPOTPS_CHECK(!addresses_.empty());
+}
+
+void LeaderLink::start() {
+  is_started_ = true;
+  denial_count_ = 0;
+  detector_ = {heartbeat_interval_, clock_.now()};
+  if (session_.connection == 0) return send_candidate_hello();
+  send(listener_.make_hello(/*has_silent_session=*/false));
+}
+
+void LeaderLink::suspend() {
+  is_started_ = false;
+  cancel_hellos();
+}
+
+void LeaderLink::stop() {
+  is_started_ = false;
+  if (session_.connection != 0) transport_.close(std::exchange(session_, {}).connection);
+  for (const Peer& candidate : std::exchange(candidates_, {})) {
+    transport_.close(candidate.connection);
+  }
+}
+
+void LeaderLink::check_timeouts() {
+  expire_hellos();
+  schedule_hello();
+}
+
+void LeaderLink::send(const pb::Message& message) {
+  if (session_.connection != 0) protocol::send_message(transport_, session_.connection, message);
+}
+
+bool LeaderLink::owns_connection(net::ConnectionId connection) const {
+  return connection == session_.connection ||
+         std::ranges::count(candidates_, connection, &Peer::connection) != 0;
+}
+
+bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message& message) {
+  denial_count_ = 0;
+  if (message.has_not_leader()) {
+    handle_not_leader(connection, message.not_leader().leader_address());
+    return false;
+  }
+  if (connection != session_.connection) accept_candidate(connection);
+  detector_.record_heartbeat(clock_.now());
+  return true;
+}
+
+void LeaderLink::handle_close(net::ConnectionId connection, const Status& reason) {
+  if (const Peer& peer = get_peer(connection); &peer == &session_ || peer.hello_time) {
+    last_failed_address_ = peer.address;
+  }
+  drop_connection(connection, reason.message());
+  const bool is_denial =
+      reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kInvalidArgument;
+  if (is_denial && ++denial_count_ >= addresses_.size()) listener_.handle_link_failure(reason);
+}
+
+void LeaderLink::close_connection(net::ConnectionId connection, std::string_view reason) {
+  transport_.close(connection);
+  drop_connection(connection, fmt::format("{} {}", get_peer(connection).address, reason));
+}
+
+void LeaderLink::restart_session() {
+  if (session_.connection == 0) return;
+  hinted_address_ = session_.address;
+  close_connection(session_.connection, "has not accepted a new session");
+}
+
+void LeaderLink::connect_to_standbys(const pb::Message& first_message) {
+  for (const std::string& address : addresses_) {
+    if (address != session_.address &&
+        std::ranges::count(candidates_, address, &Peer::address) == 0) {
+      protocol::send_message(transport_, connect_candidate(address).connection, first_message);
+    }
+  }
+}
+
+std::string LeaderLink::describe_errors() const {
+  std::map<std::string, std::string> errors = errors_by_address_;
+  for (const Peer& candidate : candidates_) {
+    if (candidate.hello_time)
+      errors.try_emplace(candidate.address, candidate.address + " did not answer");
+  }
+  if (session_.connection != 0) errors[session_.address] = session_.address + " did not answer";
+  std::string text;
+  for (const auto& [address, error] : errors) text += (text.empty() ? "" : "; ") + error;
+  return text;
+}
+
+void LeaderLink::accept_candidate(net::ConnectionId connection) {
+  const Peer previous_session = std::exchange(session_, take_peer(connection));
+  cancel_hellos();  // Each could start a second session.
+  detector_ = {heartbeat_interval_, clock_.now()};
+  errors_by_address_.clear();
+  if (previous_session.connection == 0) return;
+  transport_.close(previous_session.connection);
+  listener_.handle_session_loss();
+}
+
+void LeaderLink::cancel_hellos() {
+  std::erase_if(candidates_, [this](const Peer& candidate) {
+    if (candidate.hello_time) transport_.close(candidate.connection);
+    return candidate.hello_time.has_value();
+  });
+}
+
+// The timeout grows with the outage, so that a slow coordinator is heard in the end.
+void LeaderLink::expire_hellos() {
+  const base::Duration timeout = 2 * get_failure_timeout(heartbeat_interval_) +
+                                 std::min(get_silence_duration() / 4, kMaxTimeoutExtension);
+  const auto expired = std::ranges::find_if(candidates_, [&](const Peer& candidate) {
+    return candidate.hello_time && clock_.get_time_since(*candidate.hello_time) >= timeout;
+  });
+  if (expired == candidates_.end()) return;
+  last_failed_address_ = expired->address;
+  close_connection(expired->connection, "did not answer");
+}
+
+bool LeaderLink::needs_hello() const {
+  const bool has_recent_hello = std::ranges::any_of(candidates_, [this](const Peer& candidate) {
+    // The coordinator that has just failed is unlikely to answer, and must not delay a failover.
+    return candidate.hello_time && candidate.address != session_.address &&
+           candidate.address != last_failed_address_ &&
+           clock_.get_time_since(*candidate.hello_time) <
+               get_suspicion_timeout(heartbeat_interval_);
+  });
+  return is_started_ && !has_recent_hello && (session_.connection == 0 || is_leader_suspected());
+}
+
+void LeaderLink::schedule_hello() {
+  if (is_hello_scheduled_ || !needs_hello()) return;
+  is_hello_scheduled_ = true;
+  const base::Duration outage_duration =
+      hinted_address_.empty() ? get_silence_duration() : base::Duration(0);
+  executor_.post_after(compute_retry_delay(heartbeat_interval_, outage_duration, executor_),
+                       [this] {
+                         is_hello_scheduled_ = false;
+                         if (needs_hello()) send_candidate_hello();
+                       });
+}
+
+void LeaderLink::send_candidate_hello() {
+  const std::string address = choose_address();
+  if (address.empty()) return;
+  const auto entry = std::ranges::find(candidates_, address, &Peer::address);
+  Peer& candidate = entry == candidates_.end() ? connect_candidate(address) : *entry;
+  candidate.hello_time = clock_.now();
+  protocol::send_message(transport_, candidate.connection,
+                         listener_.make_hello(address == session_.address));
+  schedule_hello();
+}
+
+LeaderLink::Peer& LeaderLink::connect_candidate(const std::string& address) {
+  return candidates_.emplace_back(
+      Peer{transport_.connect(address, net::PeerRole::kCoordinator), address});
+}
+
+bool LeaderLink::is_eligible(const std::string& address) const {
+  const auto candidate = std::ranges::find(candidates_, address, &Peer::address);
+  if (candidate != candidates_.end() && candidate->hello_time) return false;
+  return address != session_.address || has_leader_failed();
+}
+
+// Returns an empty address if no coordinator is eligible.
+std::string LeaderLink::choose_address() {
+  std::string hint = std::exchange(hinted_address_, {});
+  is_following_hint_ = !hint.empty() && is_eligible(hint);
+  if (is_following_hint_) return hint;
+  for (size_t count = 0; count < addresses_.size(); ++count) {
+    const std::string& address = addresses_[next_address_index_++ % addresses_.size()];
+    if (is_eligible(address)) return address;
+  }
+  return {};
+}
+
+LeaderLink::Peer& LeaderLink::get_peer(net::ConnectionId connection) {
+  if (connection == session_.connection) return session_;
+  return *std::ranges::find(candidates_, connection, &Peer::connection);
+}
+
+LeaderLink::Peer LeaderLink::take_peer(net::ConnectionId connection) {
+  Peer peer = std::exchange(get_peer(connection), {});
+  std::erase_if(candidates_, [](const Peer& candidate) { return candidate.connection == 0; });
+  return peer;
+}
+
+void LeaderLink::drop_connection(net::ConnectionId connection, std::string error) {
+  const bool is_session = connection == session_.connection;
+  spdlog::debug("left a coordinator: {}", error);
+  errors_by_address_[take_peer(connection).address] = std::move(error);
+  if (is_session) listener_.handle_session_loss();
+  schedule_hello();
+}
+
+void LeaderLink::handle_not_leader(net::ConnectionId connection, const std::string& hint) {
+  // A standby's hint names the old coordinator until the takeover, and following it would waste a
+  // timeout. The rotation still reaches every configured address.
+  const bool is_configured = std::ranges::count(addresses_, hint) != 0;
+  const bool has_failed = hint == last_failed_address_ || hint == session_.address;
+  // Stale hints can form a cycle, so the answer of a hinted coordinator is not followed in turn.
+  const bool may_follow = !is_following_hint_ && (!has_failed || !is_configured);
+  if (may_follow && is_eligible(hint)) hinted_address_ = hint;
+  if (connection == session_.connection) return close_connection(connection, "is a standby");
+  Peer& candidate = get_peer(connection);
+  candidate.hello_time.reset();
+  errors_by_address_[candidate.address] = candidate.address + " is a standby";
+  schedule_hello();
+}
+
+}  // namespace spotps::rpc
