@@ -142,6 +142,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 def main() -> None:
     arguments, train_arguments = parse_arguments()
+    train_arguments.append("--no-in-flight-limit")
     arguments.directory.mkdir(parents=True, exist_ok=True)
     limit_cores()
     rates = []

@@ -86,6 +86,7 @@ def make_job(arguments: argparse.Namespace) -> spotps.Job:
 
 def main() -> None:
     arguments, train_arguments = parse_arguments()
+    train_arguments.append("--no-in-flight-limit")
     key_path = prepare_key_file(arguments.directory)
     core_count = limit_cores()
     job = make_job(arguments)

@@ -20,7 +20,8 @@ CHECKED_DIMENSION = 3
 BULK_DIMENSION = 16
 TABLE_OPTIONS = [f"--table={INTEGER_TABLE}:int64:{CHECKED_DIMENSION}:add",
                  f"--table={FLOAT_TABLE}:float32:{CHECKED_DIMENSION}:add",
-                 f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1"]
+                 f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
+                 "--no-in-flight-limit"]
 SHARD_COUNT = 48
 SKEWED_KEY_COUNT = 2000
 SKEWED_KEYS_PER_UNIT = 30
