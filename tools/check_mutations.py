@@ -73,6 +73,42 @@ MUTATIONS = [
         "{\n    replica->collect_staged_segments(segments);",
         "{",
     ),
+    Mutation(
+        "proof of leadership before a worker joins",
+        "src/coordinator/job/worker_sessions.cc",
+        "log_.call_when_durable([=, this] { confirm_session(connection); });",
+        "session.may_join = true;",
+    ),
+    Mutation(
+        "new term at a pause",
+        "src/coordinator/log/log_writer.cc",
+        "  append(std::move(record));\n  start_term();",
+        "  append(std::move(record));",
+    ),
+    Mutation(
+        "keeping a paused job's files",
+        "src/protocol/job_state.cc",
+        "fields_.set_phase(pb::PHASE_PAUSED);",
+        'end_job(pb::PHASE_PAUSED, "");',
+    ),
+    Mutation(
+        "keeping an unknown job's files",
+        "src/server/job_directories.cc",
+        "if (job_ids.contains(job_id))",
+        "if (job_ids.contains(job_id) || job_id % 2 == 0)",
+    ),
+    Mutation(
+        "remembering ended jobs",
+        "src/protocol/job_state.cc",
+        "*created.fields_.mutable_ended_job_ids() = fields_.ended_job_ids();",
+        "",
+    ),
+    Mutation(
+        "refusing an ended job's ID",
+        "src/coordinator/job/operator_service.cc",
+        "!pending_state.has_job_ended(spec.job_id())",
+        "pending_state.get_spec().job_id() != spec.job_id()",
+    ),
 ]
 
 

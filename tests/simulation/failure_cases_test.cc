@@ -59,7 +59,7 @@ TEST(FailureCaseTest, ARetryAfterALostReplyIsCommitted) {
     scenario.set_action(PacketAction::kDrop, is_reply);
     scenario.wait_for_packet(is_reply);
     scenario.simulator.run_for(20ms);
-    EXPECT_FALSE(scenario.cluster.checker.get_outcome(grant.attempt_id));
+    EXPECT_FALSE(scenario.cluster.get_checker().get_outcome(grant.attempt_id));
     if (has_failover)
       scenario.cluster.crash_host(*scenario.cluster.find_active_coordinator(), true);
     scenario.cluster.network.set_filter(nullptr);

@@ -25,6 +25,9 @@ void report_crash(int) {
 }
 
 void add_result(const RunResult& result, RunResult& totals) {
+  totals.job_count += result.job_count;
+  totals.pause_count += result.pause_count;
+  totals.cancel_count += result.cancel_count;
   totals.fault_count += result.fault_count;
   totals.disk_loss_count += result.disk_loss_count;
   totals.rejected_push_count += result.rejected_push_count;
@@ -77,6 +80,8 @@ int main(int argc, char** argv) {
   for (std::thread& thread : threads) thread = std::thread(run_seeds);
   for (std::thread& thread : threads) thread.join();
 
+  fmt::print("{} jobs, {} pauses, {} cancels, ", totals.job_count, totals.pause_count,
+             totals.cancel_count);
   fmt::print("{:.1f} simulated hours, {} faults, {} disk losses, {} terms, {} map versions, ",
              totals.simulated_seconds / 3600, totals.fault_count, totals.disk_loss_count,
              totals.term_count, totals.map_version_count);

@@ -55,4 +55,6 @@ class PromiseChecker {
   std::map<protocol::AttemptId, PushOutcome> outcomes_;
 };
 
+using CheckersByJob = std::map<uint64_t, PromiseChecker>;
+
 }  // namespace spotps::simulation

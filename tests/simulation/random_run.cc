@@ -28,19 +28,31 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   shape.disk_capacity_bytes = draw_power_of_two(12, 28);
 }
 
-ClusterShape draw_shape(Simulator& simulator, bool is_workers_only) {
+ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job_count) {
+  const uint64_t fleet_scale = simulator.draw_boolean(0.1) ? 8 : 1;
   ClusterShape shape;
   shape.server_count = simulator.draw_integer(2, 5);
-  shape.worker_count = simulator.draw_integer(is_workers_only ? 2 : 1, 4);
+  shape.worker_count = simulator.draw_integer(is_workers_only ? 2 : 1, 4 * fleet_scale);
   shape.shard_count = simulator.draw_integer(1, 6);
-  shape.partition_count = simulator.draw_integer(1, 6);
-  shape.clock_count =
-      static_cast<protocol::Clock>(simulator.draw_integer(20, 80) / shape.partition_count);
+  shape.partition_count = simulator.draw_integer(1, 6 * fleet_scale);
+  shape.clock_count = static_cast<protocol::Clock>(
+      std::max<uint64_t>(2, simulator.draw_integer(20, 80) / shape.partition_count / job_count));
   shape.staleness_bound = simulator.draw_integer(0, 3);
   shape.load_unit_count = !is_workers_only && simulator.draw_boolean(0.2) ? 3 : 0;
   shape.compute_time = simulator.draw_duration(30ms, is_workers_only ? 400ms : 800ms);
   draw_thresholds(simulator, shape);
   return shape;
+}
+
+// Returns once the last job has been exported. Any other may be cancelled.
+bool run_jobs(SimulatedCluster& cluster, uint64_t job_count) {
+  if (!cluster.start_job()) return false;
+  for (uint64_t index = 1; index < job_count; ++index) {
+    cluster.submitter.cancel_probability = cluster.simulator.draw_boolean(0.4) ? 0.1 : 0;
+    if (!cluster.check_export() || !cluster.start_next_job()) return false;
+  }
+  cluster.submitter.cancel_probability = 0;
+  return cluster.check_export();
 }
 
 }  // namespace
@@ -50,17 +62,23 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   simulator.is_tracing = is_tracing;
   const base::TimePoint start_time = simulator.now();
   const bool is_workers_only = simulator.draw_boolean(0.1);
-  SimulatedCluster cluster(simulator, draw_shape(simulator, is_workers_only));
+  const uint64_t job_count =
+      !is_workers_only && simulator.draw_boolean(0.4) ? simulator.draw_integer(2, 4) : 1;
+  SimulatedCluster cluster(simulator, draw_shape(simulator, is_workers_only, job_count));
   RandomFaults faults(cluster, is_workers_only);
-  if (cluster.start_job() && cluster.check_export() &&
+  if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
+  if (run_jobs(cluster, job_count) &&
       simulator.run_until([&faults] { return faults.has_stopped(); }, 1h)) {
     cluster.check_completion();
   }
   return {.violation = simulator.get_violation(),
           .event_hash = simulator.get_event_hash(),
+          .job_count = job_count,
+          .pause_count = cluster.submitter.pause_count,
+          .cancel_count = cluster.submitter.cancelled_job_ids.size(),
           .fault_count = faults.get_fault_count(),
           .disk_loss_count = faults.get_disk_loss_count(),
-          .rejected_push_count = cluster.checker.count_outcomes(PushOutcome::kRejected),
+          .rejected_push_count = cluster.get_checker().count_outcomes(PushOutcome::kRejected),
           .term_count = cluster.get_job_state().get_term().term(),
           .map_version_count = cluster.get_job_state().get_shard_map().version(),
           .simulated_seconds = base::to_seconds(simulator.now() - start_time)};

@@ -8,6 +8,9 @@ namespace spotps::simulation {
 struct RunResult {
   std::string violation;  // Empty if every promise held.
   uint64_t event_hash = 0;
+  uint64_t job_count = 0;
+  uint64_t pause_count = 0;
+  uint64_t cancel_count = 0;
   uint64_t fault_count = 0;
   uint64_t disk_loss_count = 0;
   uint64_t rejected_push_count = 0;
@@ -16,7 +19,7 @@ struct RunResult {
   double simulated_seconds = 0;
 };
 
-// Runs one job whose cluster shape, thresholds and faults all follow from seed.
+// Runs one or more jobs on a cluster. Its shape, thresholds and faults all follow from seed.
 RunResult run_random_job(uint64_t seed, bool is_tracing = false);
 
 }  // namespace spotps::simulation

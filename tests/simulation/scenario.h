@@ -68,8 +68,8 @@ class Scenario {
   }
 
   PushOutcome wait_for_outcome(const client::Grant& grant) {
-    wait_until([&] { return cluster.checker.get_outcome(grant.attempt_id).has_value(); });
-    return cluster.checker.get_outcome(grant.attempt_id).value_or(PushOutcome::kUnknown);
+    wait_until([&] { return cluster.get_checker().get_outcome(grant.attempt_id).has_value(); });
+    return cluster.get_checker().get_outcome(grant.attempt_id).value_or(PushOutcome::kUnknown);
   }
 
   void wait_for_commit(protocol::UnitId unit) {

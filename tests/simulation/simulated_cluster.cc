@@ -10,6 +10,8 @@ namespace {
 
 // How long the job may take once faults have stopped.
 constexpr base::Duration kLivenessTimeout = 180s;
+// Simulated jobs have odd IDs.
+constexpr const char* kUnknownJobName = "job-2";
 
 std::vector<std::string> list_coordinator_addresses() {
   return {"coordinator0:1", "coordinator1:1", "coordinator2:1"};
@@ -39,7 +41,6 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
       spec(make_job_spec(shape, simulator.generate_random())),
       network(simulator),
       store(simulator),
-      checker(simulator, spec),
       submitter(simulator, network, list_coordinator_addresses()) {
   for (const std::string& address : list_coordinator_addresses()) {
     coordinators.push_back({.name = address, .role = net::PeerRole::kCoordinator});
@@ -53,6 +54,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
   for (uint32_t index = 0; index < shape.worker_count; ++index) {
     workers.push_back({.name = fmt::format("worker{}", index)});
   }
+  for (const Host& server : servers) {
+    SPOTPS_CHECK(server.disk->create_directories(fmt::format("/data/{}", kUnknownJobName)).ok());
+  }
+  checkers_.try_emplace(spec.job_id(), simulator, spec);
   if (shape.load_unit_count > 0) workers.push_back({.name = "loader", .is_loader = true});
   network.observer = [this](const Packet& packet) { observe_packet(packet); };
   submitter.deadline = simulator.now() + 3 * kLivenessTimeout;
@@ -63,9 +68,23 @@ bool SimulatedCluster::start_job() {
   return submitter.submit_job(spec);
 }
 
+bool SimulatedCluster::start_next_job() {
+  if (!submitter.ended_job_ids.contains(spec.job_id())) {
+    if (const auto history = submitter.read_history()) get_checker().check_history(*history);
+    if (!submitter.finish_job()) return false;
+  }
+  ended_specs_.push_back(std::exchange(spec, make_job_spec(shape, simulator.generate_random())));
+  submitter.repeat_submission(ended_specs_.front());
+  checkers_.try_emplace(spec.job_id(), simulator, spec);
+  for (Host& worker : workers) start_host(worker);
+  simulator.run_for(simulator.draw_duration(1ms, 3s));
+  return submitter.submit_job(spec);
+}
+
 bool SimulatedCluster::check_export() {
+  exported_model_.reset();
   if (submitter.wait_for_seal()) exported_model_ = submitter.export_model(std::nullopt);
-  if (exported_model_) checker.check_model(*exported_model_);
+  if (exported_model_) get_checker().check_model(*exported_model_);
   return simulator.get_violation().empty();
 }
 
@@ -86,9 +105,14 @@ bool SimulatedCluster::check_completion() {
       simulator.report_violation("P5: the replicas differ");
     }
   }
-  if (const auto history = submitter.read_history()) checker.check_history(*history);
-  const auto has_files = [](const Host& server) {
-    return !server.disk->list_directory("/data")->empty();
+  if (const auto history = submitter.read_history()) get_checker().check_history(*history);
+  const auto has_files = [this](const Host& server) {
+    const std::vector<std::string> names = *server.disk->list_directory("/data");
+    const size_t unknown_count = std::ranges::count(names, kUnknownJobName);
+    if (unknown_count == 0 && !server.has_lost_disk) {
+      simulator.report_violation(server.name + " has deleted the files of an unknown job");
+    }
+    return names.size() > unknown_count;
   };
   const auto are_files_deleted = [&] { return std::ranges::none_of(servers, has_files); };
   if (submitter.finish_job() && !simulator.run_until(are_files_deleted, kLivenessTimeout)) {
@@ -100,6 +124,7 @@ bool SimulatedCluster::check_completion() {
 void SimulatedCluster::start_host(Host& host) {
   if (host.process != nullptr) return;
   simulator.trace("start " + host.name);
+  host.earlier_job_ids = submitter.ended_job_ids;
   host.process = &processes_.emplace_back(simulator, host.name);
   net::MeteredTransport& transport = network.add_process(*host.process, host.role);
   if (host.role == net::PeerRole::kCoordinator) return start_coordinator(host, transport);
@@ -110,6 +135,7 @@ void SimulatedCluster::start_host(Host& host) {
 void SimulatedCluster::crash_host(Host& host, bool is_power_loss) {
   if (host.process != nullptr) {
     simulator.trace((is_power_loss ? "power loss of " : "end of ") + host.name);
+    if (host.worker != nullptr) check_worker_job(host);
     std::exchange(host.process, nullptr)->kill();
     network.disconnect_process(host.name, is_power_loss);
     host.process_nonce = 0;
@@ -136,7 +162,7 @@ void SimulatedCluster::roll_back_store(SimulatedStore::Values values) {
   store.replace_values(std::move(values));
   job_state_ = {};
   batch_hashes_.clear();
-  checker.forget_attempts();
+  get_checker().forget_attempts();
 }
 
 void SimulatedCluster::heal_all_faults() {
@@ -220,7 +246,7 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
       client::WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
                                    .name = host.name,
                                    .is_loader = host.is_loader},
-      *host.process, transport, simulator, checker, shape.compute_time);
+      *host.process, transport, simulator, checkers_, shape.compute_time);
   host.node = node;
   host.worker = node.get();
   node->on_attempt_event = [this, &host](const client::Grant& grant, client::AttemptEvent event) {
@@ -229,19 +255,36 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
   node->start([this, &host](const Status& status) { handle_exit(host, status); });
 }
 
+void SimulatedCluster::check_worker_job(const Host& host) {
+  if (!host.earlier_job_ids.contains(host.worker->get_job_id())) return;
+  simulator.report_violation(host.name + " joined a job that had ended before its start");
+}
+
+bool SimulatedCluster::is_exit_expected(const Host& host, const Status& error) const {
+  if (host.worker == nullptr) return false;
+  const uint64_t job_id =
+      host.worker->get_job_id() != 0 ? host.worker->get_job_id() : host.welcomed_job_id;
+  if (error.message().starts_with("the job is paused")) {
+    return submitter.pause_count > 0 || submitter.accepts_any_pause;
+  }
+  return submitter.cancelled_job_ids.contains(job_id) || (job_id != 0 && job_id != spec.job_id());
+}
+
 void SimulatedCluster::handle_exit(Host& host, const Status& status) {
   if (!status.ok() && on_failure) {
     on_failure(host, status);
-  } else if (!status.ok()) {
+  } else if (!status.ok() && !is_exit_expected(host, status)) {
     simulator.report_violation(host.name + " failed: " + status.message());
   }
+  const uint64_t loaded_job_id = host.is_loader && status.ok() ? host.worker->get_job_id() : 0;
   crash_host(host, /*is_power_loss=*/false);
-  // A supervisor replaces a drained worker.
-  if (host.role == net::PeerRole::kWorker && !host.is_loader) {
-    simulator.schedule(1s, [this, &host] {
-      if (job_state_.get_phase() <= pb::PHASE_RUNNING) start_host(host);
-    });
-  }
+  if (host.role != net::PeerRole::kWorker) return;
+  // A supervisor replaces the worker while the job needs one.
+  simulator.schedule(1s, [this, &host, loaded_job_id] {
+    const bool is_trained =
+        job_state_.get_spec().job_id() == spec.job_id() && job_state_.get_sealed_index() != 0;
+    if (!is_trained && loaded_job_id != spec.job_id()) start_host(host);
+  });
 }
 
 void SimulatedCluster::observe_packet(const Packet& packet) {
@@ -249,6 +292,10 @@ void SimulatedCluster::observe_packet(const Packet& packet) {
     Host& host = *std::ranges::find(servers, packet.sender, &Host::name);
     host.process_nonce = packet.message.server_hello().process_nonce();
     host.nonces_since_disk_loss.insert(host.process_nonce);
+  }
+  if (packet.message.has_worker_welcome()) {
+    std::ranges::find(workers, packet.receiver, &Host::name)->welcomed_job_id =
+        packet.message.job_id();
   }
   const pb::LogUpdate& update = packet.message.log_update();
   if (update.snapshot().log_index() > job_state_.get_log_index()) {

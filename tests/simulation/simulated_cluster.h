@@ -39,6 +39,8 @@ struct Host {
   // The nonces of the server processes that started after the last disk loss.
   std::set<uint64_t> nonces_since_disk_loss;
   bool has_lost_disk = false;
+  uint64_t welcomed_job_id = 0;        // Of the last welcome sent to a worker, which may be lost.
+  std::set<uint64_t> earlier_job_ids;  // The jobs that had ended when the process started.
 };
 
 // Three coordinators, servers and workers, all running the production code.
@@ -49,11 +51,16 @@ class SimulatedCluster {
   // Starts every host that is not running and submits the job.
   bool start_job();
 
+  // Ends the job unless it was cancelled, submits another of the same shape, and starts workers.
+  // Requires check_export. Faults may continue.
+  bool start_next_job();
+
   // Waits for the seal and checks an export, while faults may continue.
   bool check_export();
 
   // Requires that faults have stopped. Checks that redundancy returns, that replicas are
-  // identical, that the history is right and that every process exits.
+  // identical, that the history is right and that the servers delete the files of every ended
+  // job and no others.
   bool check_completion();
 
   // These do nothing if the host is already in that state.
@@ -74,6 +81,7 @@ class SimulatedCluster {
   // Whether P3 covers another disk loss.
   bool is_redundancy_restored() const;
 
+  PromiseChecker& get_checker() { return checkers_.at(spec.job_id()); }
   Host* find_active_coordinator();
   Host& get_server(protocol::ServerId server_id);
   std::vector<Host*> list_hosts();
@@ -83,10 +91,9 @@ class SimulatedCluster {
 
   Simulator& simulator;
   const ClusterShape shape;
-  const pb::JobSpec spec;
+  pb::JobSpec spec;
   SimulatedNetwork network;
   SimulatedStore store;
-  PromiseChecker checker;
   SimulatedOperator submitter;
   std::deque<Host> coordinators;
   std::deque<Host> servers;
@@ -101,10 +108,14 @@ class SimulatedCluster {
   void start_coordinator(Host& host, net::MeteredTransport& transport);
   void start_server(Host& host, net::Transport& transport);
   void start_worker(Host& host, net::Transport& transport);
+  void check_worker_job(const Host& host);
+  bool is_exit_expected(const Host& host, const Status& error) const;
   void handle_exit(Host& host, const Status& status);
   void observe_packet(const Packet& packet);
   void observe_batch(const std::string& serialized_batch);
 
+  CheckersByJob checkers_;
+  std::vector<pb::JobSpec> ended_specs_;
   std::deque<SimulatedProcess> processes_;
   protocol::JobState job_state_;
   std::map<protocol::LogIndex, uint64_t> batch_hashes_;

@@ -6,6 +6,12 @@
 #include "protocol/shard_map.h"
 
 namespace spotps::simulation {
+namespace {
+
+constexpr const char* kPauseReason = "the operator paused it";
+constexpr uint64_t kMaxPauseCount = 8;
+
+}  // namespace
 
 SimulatedOperator::SimulatedOperator(Simulator& simulator, SimulatedNetwork& network,
                                      std::vector<std::string> coordinator_addresses)
@@ -24,12 +30,35 @@ bool SimulatedOperator::submit_job(const pb::JobSpec& spec) {
   return is_submitted;
 }
 
+void SimulatedOperator::repeat_submission(const pb::JobSpec& spec) {
+  pb::Message request;
+  *request.mutable_submit_request()->mutable_spec() = spec;
+  const auto reply = call_coordinator(request);
+  if (reply && reply->job_reply().phase() == pb::PHASE_RUNNING) {
+    simulator_.report_violation("an ended job has started again");
+  }
+}
+
 std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {
   do {
     auto job = get_job();
     if (!job || job->phase() == pb::PHASE_SEALED) return job;
-    if (job->phase() != pb::PHASE_RUNNING) {
-      simulator_.report_violation("the job ended early: " + job->failure_reason());
+    const bool is_paused = job->phase() == pb::PHASE_PAUSED &&
+                           (accepts_any_pause || job->failure_reason() == kPauseReason);
+    if (job->phase() != pb::PHASE_RUNNING && !is_paused) {
+      simulator_.report_violation("the job stopped early: " + job->failure_reason());
+    } else if (cancel_probability > 0 && simulator_.draw_boolean(cancel_probability)) {
+      cancelled_job_ids.insert(job_id_);
+      if (control_job(pb::ControlRequest::CANCEL)) ended_job_ids.insert(job_id_);
+      return std::nullopt;
+    } else if (is_paused) {
+      if (simulator_.draw_boolean(0.2)) control_job(pb::ControlRequest::RESUME, job->log_index());
+    } else if (pause_probability > 0 && pause_count < kMaxPauseCount &&
+               simulator_.draw_boolean(pause_probability)) {
+      ++pause_count;
+      control_job(pb::ControlRequest::PAUSE, job->log_index());
+      // Some workers miss so short a pause.
+      if (simulator_.draw_boolean(0.3)) control_job(pb::ControlRequest::RESUME);
     }
   } while (wait_before_retry("the seal"));
   return std::nullopt;
@@ -68,8 +97,17 @@ std::optional<CommitHistory> SimulatedOperator::read_history() {
 }
 
 bool SimulatedOperator::finish_job() {
+  if (!control_job(pb::ControlRequest::MARK_EXPORTED)) return false;
+  ended_job_ids.insert(job_id_);
+  return true;
+}
+
+bool SimulatedOperator::control_job(pb::ControlRequest::Action action,
+                                    protocol::LogIndex log_index) {
   pb::Message request;
-  request.mutable_control_request()->set_action(pb::ControlRequest::MARK_EXPORTED);
+  request.mutable_control_request()->set_action(action);
+  request.mutable_control_request()->set_reason(kPauseReason);
+  request.mutable_control_request()->set_log_index(log_index);
   return call_coordinator(request).has_value();
 }
 

@@ -13,7 +13,10 @@ class SimulatedOperator final : private net::TransportHandler {
                     std::vector<std::string> coordinator_addresses);
 
   bool submit_job(const pb::JobSpec& spec);
-  // Waits until the job is sealed.
+  // Repeats an ended job's request, as a delayed copy would, and checks that it starts nothing.
+  void repeat_submission(const pb::JobSpec& spec);
+  // Waits until the job is sealed, and resumes it after each pause. Returns nothing if it has
+  // cancelled the job.
   std::optional<pb::JobReply> wait_for_seal();
   // Reads each shard from its replica at replica_index, or from any holder.
   std::optional<Model> export_model(std::optional<int> replica_index);
@@ -22,6 +25,14 @@ class SimulatedOperator final : private net::TransportHandler {
   bool drain_server(const std::string& name);
 
   base::TimePoint deadline;
+  // The probabilities that wait_for_seal pauses or cancels the job at each poll.
+  double pause_probability = 0;
+  double cancel_probability = 0;
+  // Unless this is set, a pause that the operator did not request is a violation.
+  bool accepts_any_pause = false;
+  uint64_t pause_count = 0;
+  std::set<uint64_t> cancelled_job_ids;  // From the time of the request.
+  std::set<uint64_t> ended_job_ids;      // From the time of the reply.
 
  private:
   struct Reply {
@@ -35,6 +46,7 @@ class SimulatedOperator final : private net::TransportHandler {
   std::optional<Reply> call_once(const std::string& address, pb::Message request);
   std::optional<pb::Message> call_coordinator(const pb::Message& request);
   std::optional<pb::JobReply> get_job();
+  bool control_job(pb::ControlRequest::Action action, protocol::LogIndex log_index = 0);
   std::optional<Model> read_shard(const pb::JobReply& job, protocol::ShardId shard,
                                   protocol::ServerId server_id);
   bool wait_before_retry(std::string_view goal);

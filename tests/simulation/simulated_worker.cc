@@ -6,11 +6,11 @@ namespace spotps::simulation {
 
 SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Executor& executor,
                                  net::Transport& transport, Simulator& simulator,
-                                 PromiseChecker& checker, base::Duration compute_time)
+                                 CheckersByJob& checkers, base::Duration compute_time)
     : session_(std::move(options), executor, transport),
       executor_(executor),
       simulator_(simulator),
-      checker_(checker),
+      checkers_(checkers),
       compute_time_(compute_time) {}
 
 void SimulatedWorker::start(std::function<void(const Status&)> on_exit) {
@@ -33,21 +33,24 @@ void SimulatedWorker::start_next_attempt() {
 
 void SimulatedWorker::pull_markers(const client::Grant& grant) {
   const client::PullPlan plan =
-      *client::PullPlan::create(*layout_, kMarkerTable, checker_.get_marker_keys());
+      *client::PullPlan::create(*layout_, kMarkerTable, get_checker().get_marker_keys());
   session_.pull(
       grant.attempt_id, plan.encode_reads(),
       [this, grant, plan, saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
-            simulator_.report_violation("a pull failed: " + pulled.status().message());
+            // An error that ends the session also ends this process, and is judged at its exit.
+            executor_.post_after(1s, [this, error = pulled.status()] {
+              simulator_.report_violation("a pull failed: " + error.message());
+            });
           }
           session_.release_attempt(grant.attempt_id);
           is_busy_ = false;
           return start_next_attempt();
         }
-        std::vector<int64_t> values(2 * checker_.get_marker_keys().size());
+        std::vector<int64_t> values(2 * get_checker().get_marker_keys().size());
         SPOTPS_CHECK(plan.decode_values(*pulled, std::span(values)).ok());
-        checker_.check_read(grant, saved_units, values);
+        get_checker().check_read(grant, saved_units, values);
         executor_.post_after(simulator_.draw_duration(compute_time_ / 2, compute_time_),
                              [this, grant] { finish_computing(grant); });
       });
@@ -63,7 +66,7 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
           return simulator_.report_violation("a push failed: " + outcome.status().message());
         }
         if (*outcome == PushOutcome::kSaved) saved_units_.insert(grant.unit);
-        checker_.record_outcome(grant, *outcome);
+        get_checker().record_outcome(grant, *outcome);
       });
   is_busy_ = false;
   start_next_attempt();
@@ -75,7 +78,7 @@ std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& gr
   for (size_t index = 0; index < kMarkersPerUnit; ++index) {
     markers.insert(markers.end(), {1, static_cast<int64_t>(grant.attempt_id)});
   }
-  const std::span<const uint64_t> marker_keys = checker_.get_marker_keys(grant.unit);
+  const std::span<const uint64_t> marker_keys = get_checker().get_marker_keys(grant.unit);
   if (grant.unit.clock == protocol::kLoadClock) {
     SPOTPS_CHECK(
         batch.add_assignments(kMarkerTable, marker_keys, std::as_bytes(std::span(markers))).ok());

@@ -9,17 +9,20 @@ namespace spotps::simulation {
 class SimulatedWorker {
  public:
   SimulatedWorker(client::WorkerSessionOptions options, base::Executor& executor,
-                  net::Transport& transport, Simulator& simulator, PromiseChecker& checker,
+                  net::Transport& transport, Simulator& simulator, CheckersByJob& checkers,
                   base::Duration compute_time);
 
   void start(std::function<void(const Status&)> on_exit);
   void drain() { session_.drain(); }
+  // Returns 0 until it has joined a job.
+  uint64_t get_job_id() const { return session_.get_spec().job_id(); }
 
   // While set, no computation finishes, and heartbeats continue.
   bool is_compute_hung = false;
   std::function<void(const client::Grant&, client::AttemptEvent)> on_attempt_event;
 
  private:
+  PromiseChecker& get_checker() const { return checkers_.at(get_job_id()); }
   void start_next_attempt();
   void pull_markers(const client::Grant& grant);
   void finish_computing(const client::Grant& grant);
@@ -28,7 +31,7 @@ class SimulatedWorker {
   client::WorkerSession session_;
   base::Executor& executor_;
   Simulator& simulator_;
-  PromiseChecker& checker_;
+  CheckersByJob& checkers_;
   const base::Duration compute_time_;
   std::optional<client::JobLayout> layout_;
   std::set<protocol::UnitId> saved_units_;
