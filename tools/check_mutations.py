@@ -50,6 +50,24 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "read wait of a validation unit",
+        "src/protocol/identifiers.h",
+        "if (clock >= training_clock_count)",
+        "if (clock > training_clock_count)",
+    ),
+    Mutation(
+        "closing a window as soon as the bound requires",
+        "src/server/replication/replica.cc",
+        "if (batch.min_clock > previous_min_clock) {",
+        "if (batch.min_clock > previous_min_clock && batch.min_clock != 1) {",
+    ),
+    Mutation(
+        "keeping an open window across a checkpoint or snapshot",
+        "src/table/shard_rows.cc",
+        "record_window_keys(table, source);",
+        "",
+    ),
+    Mutation(
         "fdatasync",
         "src/server/storage/wal_directory.cc",
         "return stream.writer.sync_file();",

@@ -13,7 +13,9 @@ std::string describe_unit(protocol::UnitId unit) {
 }  // namespace
 
 PromiseChecker::PromiseChecker(Simulator& simulator, const pb::JobSpec& spec)
-    : simulator_(simulator), staleness_bound_(spec.staleness_bound()) {
+    : simulator_(simulator),
+      staleness_bound_(spec.staleness_bound()),
+      training_clock_count_(spec.clock_count() - spec.validation_clock_count()) {
   for (protocol::Clock clock = protocol::kLoadClock; clock < spec.clock_count(); ++clock) {
     const uint32_t count =
         clock == protocol::kLoadClock ? spec.load_unit_count() : spec.partition_count();
@@ -33,8 +35,7 @@ std::span<const uint64_t> PromiseChecker::get_marker_keys(protocol::UnitId unit)
 void PromiseChecker::check_read(const client::Grant& reader,
                                 const std::set<protocol::UnitId>& saved_units,
                                 std::span<const int64_t> values) {
-  const protocol::Clock last_required_clock =
-      std::max(reader.unit.clock - protocol::Clock{staleness_bound_} - 1, protocol::kLoadClock);
+  const protocol::Clock last_required_clock = get_last_required_clock(reader.unit.clock);
   for (size_t index = 0; index < marker_keys_.size(); ++index) {
     const protocol::UnitId unit = units_[index / kMarkersPerUnit];
     if (values[2 * index] != 0 || values[2 * index + 1] != 0) {
@@ -47,6 +48,24 @@ void PromiseChecker::check_read(const client::Grant& reader,
   }
 }
 
+void PromiseChecker::check_window_read(const client::Grant& reader, std::span<const float> values) {
+  for (size_t index = 0; index < units_.size(); ++index) {
+    const protocol::UnitId unit = units_[index];
+    if (unit.clock != protocol::kLoadClock &&
+        unit.clock <= get_last_required_clock(reader.unit.clock) &&
+        values[index * kMarkersPerUnit * kWindowDimension] == 0) {
+      simulator_.report_violation(fmt::format("P1: a read of {} lacks the window of {}",
+                                              describe_unit(reader.unit), describe_unit(unit)));
+    }
+  }
+}
+
+protocol::Clock PromiseChecker::get_last_required_clock(protocol::Clock read_clock) const {
+  return std::max(
+      read_clock - protocol::Clock{staleness_bound_} - 1,
+      read_clock < training_clock_count_ ? protocol::kLoadClock : training_clock_count_ - 1);
+}
+
 void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outcome) {
   outcomes_[grant.attempt_id] = outcome;
   if (outcome == PushOutcome::kSaved || get_winner(grant.unit) == grant.attempt_id) {
@@ -55,6 +74,11 @@ void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outc
 }
 
 void PromiseChecker::check_model(const Model& model) {
+  for (const auto& [key, row] : model[kWindowTable]) {
+    if (row.starts_with(std::string(kWindowDimension * sizeof(float), 0))) {
+      simulator_.report_violation(fmt::format("P5: the window of key {} is open at the seal", key));
+    }
+  }
   const auto& rows = model[kMarkerTable];
   if (rows.size() != marker_keys_.size()) {
     return simulator_.report_violation(

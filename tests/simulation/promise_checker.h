@@ -10,13 +10,17 @@ namespace spotps::simulation {
 
 // The simulated job's tables. Each unit adds (1, attempt ID) to its own few rows of kMarkerTable,
 // so the values of a read show which attempts it includes. kWeightTable has a few contended rows
-// whose values depend on the order of application.
+// whose values depend on the order of application. kWindowTable is optional and has a windowed
+// optimizer: the row of a training unit's first marker key is zero until its window closes, and row
+// 0 is contended.
 constexpr TableId kMarkerTable = 0;
 constexpr TableId kWeightTable = 1;
+constexpr TableId kWindowTable = 2;
 constexpr size_t kMarkersPerUnit = 3;
+constexpr size_t kWindowDimension = 4;
 
 // The stored rows of each table, by key.
-using Model = std::array<std::map<uint64_t, std::string>, 2>;
+using Model = std::array<std::map<uint64_t, std::string>, 3>;
 
 using CommitHistory = std::vector<std::pair<protocol::UnitId, protocol::AttemptId>>;
 
@@ -33,6 +37,7 @@ class PromiseChecker {
   // values has the rows of get_marker_keys(). saved_units are the reader's own, before its read.
   void check_read(const client::Grant& reader, const std::set<protocol::UnitId>& saved_units,
                   std::span<const int64_t> values);
+  void check_window_read(const client::Grant& reader, std::span<const float> values);
   void record_outcome(const client::Grant& grant, PushOutcome outcome);
   void check_model(const Model& model);
   void check_history(const CommitHistory& history);
@@ -43,11 +48,13 @@ class PromiseChecker {
   size_t count_outcomes(PushOutcome outcome) const;
 
  private:
+  protocol::Clock get_last_required_clock(protocol::Clock read_clock) const;
   void check_marker(protocol::UnitId unit, int64_t count, protocol::AttemptId attempt_id,
                     std::string_view source);
 
   Simulator& simulator_;
   const uint32_t staleness_bound_;
+  const protocol::Clock training_clock_count_;
   std::vector<protocol::UnitId> units_;
   std::vector<uint64_t> marker_keys_;
   std::map<protocol::UnitId, protocol::AttemptId>

@@ -64,7 +64,10 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   const bool is_workers_only = simulator.draw_boolean(0.1);
   const uint64_t job_count =
       !is_workers_only && simulator.draw_boolean(0.4) ? simulator.draw_integer(2, 4) : 1;
-  SimulatedCluster cluster(simulator, draw_shape(simulator, is_workers_only, job_count));
+  ClusterShape shape = draw_shape(simulator, is_workers_only, job_count);
+  shape.has_window_table = seed % 2 == 1;
+  shape.validation_clock_count = seed % 4 == 1 ? 1 : 0;
+  SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
   if (run_jobs(cluster, job_count) &&

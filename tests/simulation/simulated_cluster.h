@@ -18,6 +18,8 @@ struct ClusterShape {
   protocol::Clock clock_count = 8;
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
+  bool has_window_table = false;
+  protocol::Clock validation_clock_count = 0;
   base::Duration compute_time = 100ms;
   uint64_t disk_capacity_bytes = uint64_t{1} << 40;
   // The cluster sets names and addresses.

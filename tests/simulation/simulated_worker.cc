@@ -1,8 +1,27 @@
 #include "simulation/simulated_worker.h"
 
 #include "client/update_batch.h"
+#include "protocol/training_clocks.h"
 
 namespace spotps::simulation {
+namespace {
+
+void add_window_updates(const client::JobLayout& layout, uint64_t own_key, float value,
+                        client::UpdateBatch& batch) {
+  const std::array<uint64_t, 2> keys = {0, own_key};
+  std::vector<float> initial_row = {value, 1, 2, 3, /* a 2 x 2 matrix */ 2, 2, 1, 1};
+  initial_row.resize(layout.rows[kWindowTable].row_bytes / sizeof(float));
+  SPOTPS_CHECK(batch
+                   .add_assignments(kWindowTable, std::span(keys).first(1),
+                                    std::as_bytes(std::span(initial_row)),
+                                    protocol::Operation::kAssignIfAbsent)
+                   .ok());
+  const std::array<float, 2 * kWindowDimension> gradients = {value, -0.7F, 0.3F, 1 - value,
+                                                             1,     value, 0,    0};
+  SPOTPS_CHECK(batch.add_updates<float>(kWindowTable, keys, gradients).ok());
+}
+
+}  // namespace
 
 SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Executor& executor,
                                  net::Transport& transport, Simulator& simulator,
@@ -34,9 +53,18 @@ void SimulatedWorker::start_next_attempt() {
 void SimulatedWorker::pull_markers(const client::Grant& grant) {
   const client::PullPlan plan =
       *client::PullPlan::create(*layout_, kMarkerTable, get_checker().get_marker_keys());
+  std::vector<client::ShardRead> reads = plan.encode_reads();
+  const size_t marker_read_count = reads.size();
+  std::optional<client::PullPlan> window_plan;
+  if (layout_->rows.size() > kWindowTable) {
+    window_plan =
+        *client::PullPlan::create(*layout_, kWindowTable, get_checker().get_marker_keys());
+    std::ranges::move(window_plan->encode_reads(), std::back_inserter(reads));
+  }
   session_.pull(
-      grant.attempt_id, plan.encode_reads(),
-      [this, grant, plan, saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
+      grant.attempt_id, std::move(reads),
+      [this, grant, plan, window_plan, marker_read_count,
+       saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
             // An error that ends the session also ends this process, and is judged at its exit.
@@ -51,6 +79,12 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
         std::vector<int64_t> values(2 * get_checker().get_marker_keys().size());
         SPOTPS_CHECK(plan.decode_values(*pulled, std::span(values)).ok());
         get_checker().check_read(grant, saved_units, values);
+        if (window_plan) {
+          std::vector<float> rows(kWindowDimension * get_checker().get_marker_keys().size());
+          SPOTPS_CHECK(
+              window_plan->decode_values(*pulled, std::span(rows), marker_read_count).ok());
+          get_checker().check_window_read(grant, rows);
+        }
         executor_.post_after(simulator_.draw_duration(compute_time_ / 2, compute_time_),
                              [this, grant] { finish_computing(grant); });
       });
@@ -88,6 +122,10 @@ std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& gr
     const std::array<uint64_t, 2> keys = {hash % 4, ~uint64_t{0} - hash / 4 % 4};
     const std::array<float, 2> gradients = {static_cast<float>(hash % 1000) / 300, -0.7F};
     SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys, gradients).ok());
+    if (layout_->rows.size() > kWindowTable &&
+        grant.unit.clock < protocol::get_training_clock_count(session_.get_spec())) {
+      add_window_updates(*layout_, marker_keys[0], gradients[0], batch);
+    }
   }
   return *std::move(batch).encode_slices();
 }
