@@ -159,9 +159,12 @@ class Unit {
   // Starts the push without blocking, so that the next unit overlaps with it.
   Result<PendingPush> start_push();
 
-  // Reports that the unit cannot be computed. The job fails with reason: at once if is_permanent,
-  // else after the unit has failed a few times.
+  // Reports that the unit cannot be computed. The job pauses with reason: at once if is_permanent,
+  // else when retries on other workers and after delays have failed too.
   void fail(std::string reason, bool is_permanent = false);
+
+  // The same, but after kInvalidArgument or kDataLoss the retries do not wait for an outage to end.
+  void fail(const Status& error);
 
   // Returns the unit to the coordinator, which grants it again.
   void release();

@@ -145,6 +145,11 @@ void bind_unit(py::module_& module) {
            [](SharedUnit& shared, const std::string& reason, bool is_permanent) {
              shared.call([&](Unit& unit) { unit.fail(reason, is_permanent); });
            })
+      .def("fail_as_invalid",
+           [](SharedUnit& shared, const std::string& reason) {
+             shared.call(
+                 [&](Unit& unit) { unit.fail(Status(ErrorCode::kInvalidArgument, reason)); });
+           })
       .def("release", [](SharedUnit& shared) { shared.call(&Unit::release); });
 }
 

@@ -158,7 +158,7 @@ class Unit:
         return PendingPush(self._native_unit.start_push())
 
     def fail(self, reason: str, *, is_permanent: bool = False) -> None:
-        """Fails the job with reason: at once if is_permanent, else after a few failed attempts."""
+        """Pauses the job with reason: at once if is_permanent, else when retries have failed."""
         self._native_unit.fail(reason.encode(errors="replace").decode(), is_permanent)
 
     def release(self) -> None:

@@ -16,7 +16,7 @@ from spotps.errors import Error, JobEnded
 from spotps.job_info import JobInfo, convert_job_info
 from spotps.unit import Unit
 
-# How long units() waits for another unit while the previous one may still be pushed.
+# How long units() waits for another unit while no other thread could push the previous one.
 UNPUSHED_UNIT_TIMEOUT_SECONDS = 10
 POLL_INTERVAL_SECONDS = 0.01
 
@@ -126,19 +126,23 @@ class Worker:
         return False
 
     def _wait_with_open_unit(self, unit: Unit) -> Unit | None:
-        """Returns another unit, or None once unit has ended.
+        """Returns another unit, or None once unit has ended or is revoked.
 
-        A loop body that skips the push would otherwise block the job forever.
+        A loop body that skips the push would otherwise block the job. While another thread may
+        hold the unit, only the coordinator can tell whether it is slow or hung.
         """
-        may_push_later = self._pipeline_depth > 1 or threading.active_count() > 1
-        deadline = time.monotonic() + (UNPUSHED_UNIT_TIMEOUT_SECONDS if may_push_later else 0)
+        timeout_seconds = UNPUSHED_UNIT_TIMEOUT_SECONDS if self._pipeline_depth > 1 else 0
+        deadline = time.monotonic() + timeout_seconds
         while not unit.has_ended():
             if next_unit := self.next_unit(block=False):
                 return next_unit
-            if unit.is_revoked():
+            if threading.active_count() > 1:
+                if unit.is_revoked():
+                    return None
+            elif unit.is_revoked():
                 unit.release()
             elif time.monotonic() >= deadline:
-                unit.fail("the loop over units() continued without a push")
+                unit._native_unit.fail_as_invalid("the loop over units() continued without a push")
             time.sleep(POLL_INTERVAL_SECONDS)
         return None
 

@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "cli/dashboard_option.h"
+#include "cli/outage_option.h"
 #include "coordinator/coordinator_node.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/etcd_store.h"
@@ -33,6 +34,7 @@ struct CoordinatorArguments {
   std::string advertised_address;
   std::string data_directory;
   std::string dashboard_address;
+  int outage_timeout_ms = 0;
   std::string etcd_data_directory;
   int etcd_election_timeout_ms = 500;
   int etcd_restart_delay_ms = 0;
@@ -51,9 +53,11 @@ Result<coordinator::CoordinatorOptions> make_node_options(const CoordinatorArgum
                       "(--advertise, or else --listen) once",
                       fmt::join(addresses, ","), address);
   }
-  return coordinator::CoordinatorOptions{.address = address,
-                                         .coordinator_addresses = addresses,
-                                         .key_prefix = arguments.etcd_key_prefix};
+  return coordinator::CoordinatorOptions{
+      .address = address,
+      .coordinator_addresses = addresses,
+      .key_prefix = arguments.etcd_key_prefix,
+      .scheduler = {.outage_timeout = std::chrono::milliseconds(arguments.outage_timeout_ms)}};
 }
 
 Status check_loopback(const std::vector<std::string>& addresses, std::string_view missing_option) {
@@ -244,6 +248,7 @@ void add_coordinator_command(CLI::App& app) {
   command.add_option("--data-directory", arguments->data_directory, "Directory for its state")
       ->type_name("DIRECTORY");
   add_dashboard_option(command, arguments->dashboard_address);
+  add_outage_timeout_option(command, arguments->outage_timeout_ms);
   add_etcd_options(command, *arguments);
   set_command_action(command, [arguments] { return CoordinatorProcess(*arguments).run(); });
 }

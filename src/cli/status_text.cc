@@ -77,6 +77,15 @@ std::string summarize_workers(const pb::JobStatus& status) {
   return text;
 }
 
+void add_excluded_worker_rows(const pb::JobStatus& status, Table& table) {
+  const char* heading = "Excluded";
+  for (const pb::ExcludedWorker& worker : status.excluded_workers()) {
+    table.push_back({std::exchange(heading, ""), worker.name() + ": " + worker.reason()});
+  }
+  const uint32_t omitted_count = status.excluded_worker_count() - status.excluded_workers_size();
+  if (omitted_count > 0) table.push_back({"", fmt::format("and {} more", omitted_count)});
+}
+
 void add_job_rows(const pb::JobStatus& status, Table& table) {
   const pb::JobCounters& counters = status.counters();
   table.push_back(
@@ -91,6 +100,7 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
   if (status.recent_loss() != 0)
     table.push_back({"Loss", fmt::format("{:.5f}", status.recent_loss())});
   table.push_back({"Workers", summarize_workers(status)});
+  add_excluded_worker_rows(status, table);
   table.push_back(
       {"Faults", fmt::format("{} revocations, {} reassignments (slowest {:.2f}s), {} backup "
                              "attempts, {} rejected pushes",

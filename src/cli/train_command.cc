@@ -10,6 +10,7 @@
 #include "cli/job_options.h"
 #include "cli/launcher/local_cluster.h"
 #include "cli/launcher/train_state.h"
+#include "cli/outage_option.h"
 #include "cli/run_options.h"
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
@@ -131,6 +132,7 @@ void add_train_command(CLI::App& app) {
       ->check(CLI::Range(-1, std::numeric_limits<int>::max()))
       ->capture_default_str()
       ->group(kGroup);
+  add_outage_timeout_option(command, launch.outage_timeout_ms)->group(kGroup);
   add_checkpoint_interval_option(command, launch.checkpoint_interval_ms)->group(kGroup);
   command
       .add_option("--coordinator-count", launch.layout.coordinator_count,

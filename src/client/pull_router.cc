@@ -67,6 +67,7 @@ void PullRouter::send_batch(const Pull& pull, protocol::ServerId server_id, Batc
   request.payload_parts.reserve(batch.read_indexes.size());
   for (const uint32_t index : batch.read_indexes) {
     request.payload_parts.push_back(pull.reads[index].slice);
+    request.reply_bytes += pull.reads[index].value_bytes;
   }
   request.handler = [this, start_time = executor_.now(), batch = std::move(batch)](
                         const Status& status, const pb::Message& reply,

@@ -18,11 +18,11 @@ constexpr base::Duration kUnresponsiveTimeout = 2 * kPullTimeout;
 // server that has failed one.
 constexpr base::Duration kConnectionTimeout = rpc::kMaxTimeoutExtension;
 constexpr uint32_t kMaxTimeoutDoublingCount = 3;
-// A timeout allows for sending its request at 10 MB/s.
+// A timeout allows for transferring its request and its reply at 10 MB/s.
 constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
 
 base::Duration compute_timeout(const ServerChannels::Request& request) {
-  int64_t payload_bytes = 0;
+  auto payload_bytes = static_cast<int64_t>(request.reply_bytes);
   for (const base::Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
   const base::Duration timeout =
       request.message.has_pull_request() ? kPullTimeout : kConnectionTimeout;

@@ -32,6 +32,7 @@ class ServerChannels {
     protocol::ServerId server_id = 0;
     pb::Message message;
     std::vector<base::Buffer> payload_parts;
+    size_t reply_bytes = 0;    // The expected size of the reply's payload.
     uint32_t retry_count = 0;  // Each retry doubles the timeout.
     ReplyHandler handler;
   };

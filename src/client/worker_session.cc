@@ -1,9 +1,12 @@
 #include "client/worker_session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
 
+#include "base/text_format.h"
 #include "protocol/messaging.h"
 
 namespace spotps::client {
@@ -36,6 +39,12 @@ void post_result(base::Executor& executor, Callback callback, Value value) {
 }
 
 }  // namespace
+
+pb::FailureKind classify_failure(const Status& error) {
+  const bool is_malformed =
+      error.code() == ErrorCode::kInvalidArgument || error.code() == ErrorCode::kDataLoss;
+  return is_malformed ? pb::FAILURE_REPRODUCIBLE : pb::FAILURE_RETRYABLE;
+}
 
 WorkerSession::WorkerSession(WorkerSessionOptions options, base::Executor& executor,
                              net::Transport& transport)
@@ -119,13 +128,18 @@ void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
 }
 
 void WorkerSession::fail_attempt(protocol::AttemptId attempt_id, std::string reason,
-                                 bool is_permanent) {
+                                 pb::FailureKind kind) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.push_callback) return;
   pb::WorkerReport::Failure& failure = *next_report_.add_failures();
   failure.set_attempt_id(attempt_id);
   failure.set_reason(protocol::sanitize_failure_reason(std::move(reason)));
-  failure.set_is_permanent(is_permanent);
+  failure.set_kind(kind);
+  if (!std::exchange(has_logged_failure_, true)) {
+    const protocol::UnitId unit = entry->second.grant.unit;
+    spdlog::warn("unit (partition {}, clock {}) failed: {}", unit.partition, unit.clock,
+                 base::escape_for_terminal(failure.reason()));
+  }
   remove_attempt(attempt_id, AttemptEvent::kFailed);
 }
 
@@ -187,6 +201,10 @@ void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
   if (spec_.job_id() == 0) {
     spec_ = welcome.spec();
     if (callbacks_.on_joined) executor_.post(callbacks_.on_joined);
+  } else if (welcome.spec().workload() != spec_.workload() && !is_draining_ &&
+             !options_.is_loader) {
+    return stop({ErrorCode::kAborted,
+                 "the job was resumed with a new URL or --max-bad-rows; start the worker again"});
   }
   update_shard_map(welcome.shard_map());
   push_tracker_.repeat_commits(base::Duration(0));
@@ -205,6 +223,12 @@ void WorkerSession::handle_update(const pb::WorkerUpdate& update) {
         release_attempt(attempt_id);
       }
     }
+  }
+  if (!update.exclusion_reason().empty() && !std::exchange(has_logged_exclusion_, true)) {
+    spdlog::error(
+        "worker {} is excluded until a retry succeeds, because other workers complete the units "
+        "that it fails: {}",
+        options_.name, base::escape_for_terminal(update.exclusion_reason()));
   }
   handle_job_phase(update);
 }
@@ -251,7 +275,7 @@ void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
   last_commit_index_ = std::max(last_commit_index_, log_index);
   post_result(executor_, std::exchange(attempts_.at(attempt_id).push_callback, nullptr), outcome);
   if (outcome.ok()) return remove_attempt(attempt_id, convert_to_event(*outcome));
-  fail_attempt(attempt_id, outcome.status().message(), /*is_permanent=*/false);
+  fail_attempt(attempt_id, outcome.status().message(), classify_failure(outcome.status()));
 }
 
 void WorkerSession::update_shard_map(const pb::ShardMap& map) {
@@ -313,7 +337,14 @@ void WorkerSession::notify_event(const Attempt& attempt, AttemptEvent event) con
 
 void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event) {
   notify_event(attempts_.at(attempt_id), event);
-  if (event != AttemptEvent::kSaved) schedule_report();
+  if (event == AttemptEvent::kSaved) {
+    has_logged_failure_ = false;
+    if (std::exchange(has_logged_exclusion_, false)) {
+      spdlog::info("worker {} is no longer excluded", options_.name);
+    }
+  } else {
+    schedule_report();
+  }
   attempts_.erase(attempt_id);
   stop_if_finished();
 }

@@ -36,6 +36,8 @@ enum class AttemptEvent {
 
 using PushCallback = absl::AnyInvocable<void(Result<PushOutcome>)>;
 
+pb::FailureKind classify_failure(const Status& error);
+
 // The protocol logic of a worker, without I/O or threads. Call it on its executor. Callbacks run as
 // tasks of their own, and may call the session. PullPlan and UpdateBatch make and read the slices.
 //
@@ -76,7 +78,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
 
   // These ignore an attempt that has ended or is being pushed.
   void release_attempt(protocol::AttemptId attempt_id);
-  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, bool is_permanent);
+  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, pb::FailureKind kind);
 
   // Excludes time that the attempt waited for another from the compute time that it reports.
   void deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration);
@@ -148,6 +150,9 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   base::TimePoint last_activity_time_;
   base::Duration compute_cpu_time_{};  // At last_tick_time_.
   bool is_coordinator_silent_ = false;
+  // Each is logged once between two commits.
+  bool has_logged_failure_ = false;
+  bool has_logged_exclusion_ = false;
   bool is_draining_ = false;
   // Set once the job has ended, while attempts are still open.
   std::optional<base::TimePoint> linger_deadline_;

@@ -60,8 +60,8 @@ void add_job_metrics(const pb::JobStatus& status, MetricList& metrics) {
 }
 
 void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
-  std::map<std::string, int> counts_by_state = {
-      {"running", 0}, {"idle", 0}, {"slow", 0}, {"stalled", 0}, {"draining", 0}};
+  std::map<std::string, int> counts_by_state = {{"running", 0}, {"idle", 0},     {"slow", 0},
+                                                {"stalled", 0}, {"excluded", 0}, {"draining", 0}};
   for (const pb::WorkerStatus& worker : status.workers()) ++counts_by_state[worker.state()];
   for (const auto& [state, count] : counts_by_state) {
     metrics.add_series("workers", "Connected workers.", count, {{"state", state}});

@@ -20,12 +20,6 @@ struct StartedUnit {
   std::optional<PendingPull> pull;  // Absent if the unit has no keys.
 };
 
-// Returns whether every other attempt at the unit would fail in the same way.
-bool is_permanent_error(const Status& error) {
-  return error.code() == ErrorCode::kInvalidArgument ||
-         error.code() == ErrorCode::kFailedPrecondition || error.code() == ErrorCode::kDataLoss;
-}
-
 // Reads and deduplicates the next unit while the pull of the previous one and the pushes before it
 // are in progress.
 class UnitPipeline {
@@ -72,7 +66,12 @@ class UnitPipeline {
 
   void finish_oldest_unit() {
     StartedUnit& started = started_units_.front();
-    retire_unit(started, compute_and_push(started));
+    const Status status = compute_and_push(started);
+    // The model has diverged, which no retry changes.
+    if (status.code() == ErrorCode::kFailedPrecondition) {
+      started.unit.fail(status.message(), /*is_permanent=*/true);
+    }
+    retire_unit(started, status);
     started_units_.pop_front();
   }
 
@@ -80,7 +79,7 @@ class UnitPipeline {
     if (status.code() == ErrorCode::kAborted) {
       started.unit.release();
     } else if (!status.ok()) {
-      started.unit.fail(status.message(), is_permanent_error(status));
+      started.unit.fail(status);
     }
     spare_examples_.push_back(std::move(started.examples));
   }

@@ -62,7 +62,7 @@ def test_bad_rows_are_counted_once_across_text_and_gzip(start_train, tmp_path):
 def test_a_file_that_changes_fails_the_job(start_train, tmp_path):
     path = tmp_path / "clicks.tsv"
     path.write_text(generate_criteo_text(5 * ROW_COUNT))
-    train = start_train("--data", path, *SLOW_INTEGER_JOB)
+    train = start_train("--data", path, *SLOW_INTEGER_JOB, "--outage-timeout-ms", 500)
     train.wait_for_commits()
     with path.open("r+") as file:
         file.write("0" if path.read_text()[0] == "1" else "1")

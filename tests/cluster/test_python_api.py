@@ -159,7 +159,7 @@ with spotps.Worker("{cluster.coordinators}", pipeline_depth={pipeline_depth}) as
         unit.update("sums", [1], [[1, 1]])
 """])
     assert process.wait_for_exit() == 1
-    assert "the job failed" in process.read_log() and "without a push" in process.read_log()
+    assert "the job is paused" in process.read_log() and "without a push" in process.read_log()
 
 
 def test_invalid_job_and_unreachable_coordinators_raise(tmp_path, monkeypatch):

@@ -57,6 +57,7 @@ class NodeDescriber {
     node.command.insert(node.command.end(),
                         {"--listen", coordinator_addresses_[index], "--data-directory",
                          node.data_directory, "--etcd-data-directory", node.etcd_data_directory,
+                         fmt::format("--outage-timeout-ms={}", options_.outage_timeout_ms),
                          fmt::format("--etcd-restart-delay-ms={}", options_.restart_delay_ms)});
     return node;
   }

@@ -32,6 +32,7 @@ struct LaunchOptions {
   std::string worker_command;   // Empty for the built-in worker.
   int restart_delay_ms = 3000;  // Negative for no restarts.
   int checkpoint_interval_ms = 0;
+  int outage_timeout_ms = 0;
   bool uses_tls = false;
   base::Environment coordinator_environment;
 };

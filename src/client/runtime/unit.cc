@@ -170,7 +170,7 @@ Result<PendingPush> Unit::start_push() {
   if (is_validation()) updates = client::UpdateBatch(state_->runtime->get_layout());
   Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices();
   if (!slices.ok()) {
-    fail(slices.status().message());
+    fail(slices.status());
     return slices.status();
   }
   state_->has_ended = true;
@@ -182,7 +182,13 @@ Result<PendingPush> Unit::start_push() {
 
 void Unit::fail(std::string reason, bool is_permanent) {
   if (std::exchange(state_->has_ended, true)) return;
-  state_->runtime->fail_attempt(get_attempt_id(), std::move(reason), is_permanent);
+  state_->runtime->fail_attempt(get_attempt_id(), std::move(reason),
+                                is_permanent ? pb::FAILURE_PERMANENT : pb::FAILURE_RETRYABLE);
+}
+
+void Unit::fail(const Status& error) {
+  if (std::exchange(state_->has_ended, true)) return;
+  state_->runtime->fail_attempt(get_attempt_id(), error.message(), client::classify_failure(error));
 }
 
 void Unit::release() {

@@ -138,10 +138,10 @@ std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId at
 }
 
 void WorkerRuntime::fail_attempt(protocol::AttemptId attempt_id, std::string reason,
-                                 bool is_permanent) {
-  loop_.post([this, attempt_id, reason = std::move(reason), is_permanent]() mutable {
+                                 pb::FailureKind kind) {
+  loop_.post([this, attempt_id, reason = std::move(reason), kind]() mutable {
     open_attempts_.erase(attempt_id);
-    session_->fail_attempt(attempt_id, std::move(reason), is_permanent);
+    session_->fail_attempt(attempt_id, std::move(reason), kind);
   });
 }
 
@@ -158,7 +158,7 @@ void WorkerRuntime::abandon_attempt(protocol::AttemptId attempt_id) {
     if (node.empty()) return;
     if (is_draining_ || node.mapped()->is_revoked) return session_->release_attempt(attempt_id);
     session_->fail_attempt(attempt_id, "the worker dropped the unit without a push",
-                           /*is_permanent=*/false);
+                           pb::FAILURE_RETRYABLE);
   });
 }
 

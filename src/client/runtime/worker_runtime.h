@@ -50,7 +50,7 @@ class WorkerRuntime {
   std::shared_ptr<PushCompletion> start_push(protocol::AttemptId attempt_id,
                                              std::vector<base::Buffer> slices,
                                              const UnitMetrics& metrics);
-  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, bool is_permanent);
+  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, pb::FailureKind kind);
   void release_attempt(protocol::AttemptId attempt_id);
 
   // Ends an attempt whose Unit was destroyed without a push.

@@ -41,7 +41,7 @@ void CommitService::handle_commit(net::ConnectionId connection, const pb::Messag
   } else if (!has_separate_replicas()) {
     return;  // The worker repeats the request.
   } else {
-    scheduler->accept_commit(pending.attempt_id, context_.executor.now());
+    scheduler->accept_commit(pending.attempt_id, context_.get_running_time());
     log_.set_units_in_flight(scheduler->count_units_in_flight());
     append_commit(request, lease->unit);
     workers_.schedule_flush();

@@ -28,7 +28,10 @@ Status check_log_position(const pb::WorkerHello& hello, const protocol::JobState
 }  // namespace
 
 WorkerSessions::WorkerSessions(CoordinatorContext& context, LogWriter& log)
-    : context_(context), log_(log), counter_time_(context.get_running_time()) {}
+    : context_(context),
+      log_(log),
+      counter_time_(context.get_running_time()),
+      clock_offset_(context.executor.now() - counter_time_) {}
 
 void WorkerSessions::close_connections() {
   for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
@@ -81,7 +84,7 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end() || entry->second.worker_id == 0 || !scheduler_) return;
   Session& session = entry->second;
-  scheduler_->handle_report(session.worker_id, report, context_.executor.now());
+  scheduler_->handle_report(session.worker_id, report, context_.get_running_time());
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
   session.report_sequence = report.sequence();
@@ -96,7 +99,7 @@ void WorkerSessions::handle_close(net::ConnectionId connection) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) return;
   const Session& session = entry->second;
-  if (scheduler_) scheduler_->remove_worker(session.worker_id, context_.executor.now());
+  if (scheduler_) scheduler_->remove_worker(session.worker_id, context_.get_running_time());
   connections_by_worker_.erase(session.worker_id);
   connections_by_nonce_.erase(session.hello.process_nonce());
   sessions_.erase(entry);
@@ -109,7 +112,7 @@ void WorkerSessions::handle_durable_state() {
   if (!log_.is_job_running()) scheduler_.reset();
   update_shard_map();
   if (scheduler_) {
-    scheduler_->handle_durable_state(state, context_.executor.now());
+    scheduler_->handle_durable_state(state, context_.get_running_time());
     // A resume can change the spec.
     if (state.get_pause_change_index() != pause_change_index_) {
       for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
@@ -123,7 +126,7 @@ void WorkerSessions::handle_durable_state() {
 
 void WorkerSessions::start_scheduler() {
   scheduler_ = std::make_unique<Scheduler>(log_.get_durable_state(), context_.options.scheduler,
-                                           context_.executor.now());
+                                           context_.get_running_time());
   for (auto& [connection, session] : sessions_) {
     // A worker from before a pause is new to this scheduler.
     connections_by_worker_.erase(std::exchange(session.worker_id, 0));
@@ -132,7 +135,13 @@ void WorkerSessions::start_scheduler() {
 }
 
 void WorkerSessions::tick() {
-  if (scheduler_) scheduler_->tick(context_.executor.now());
+  const base::TimePoint now = context_.get_running_time();
+  const base::Duration previous_offset =
+      std::exchange(clock_offset_, context_.executor.now() - now);
+  if (scheduler_) {
+    scheduler_->count_skipped_time(clock_offset_ - previous_offset);
+    scheduler_->tick(now);
+  }
   flush_effects();
   if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
   const base::Duration interval = context_.options.worker_heartbeat_interval;
@@ -151,7 +160,7 @@ void WorkerSessions::flush_effects() {
   }
   if (!log_.is_job_running()) scheduler_.reset();
   if (!scheduler_) return;
-  SchedulerEffects effects = scheduler_->take_effects(context_.executor.now());
+  SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));
     pb::LogRecord record;
@@ -208,7 +217,7 @@ ServerFailureReports WorkerSessions::collect_server_failure_reports() const {
 
 bool WorkerSessions::has_recent_report(const Session& session) const {
   return context_.get_time_since(session.report_time) <=
-         context_.options.scheduler.heartbeat_timeout / 2;
+         rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval) / 2;
 }
 
 bool WorkerSessions::has_scheduled_session(uint64_t process_nonce) const {
@@ -271,7 +280,7 @@ void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& sessi
     *welcome.mutable_shard_map() = state.get_shard_map();
     protocol::send_message(context_.transport, connection, message);
     if (is_new && scheduler_) {
-      scheduler_->add_worker(session.worker_id, session.hello, context_.executor.now());
+      scheduler_->add_worker(session.worker_id, session.hello, context_.get_running_time());
       schedule_flush();
     }
   }
@@ -322,7 +331,7 @@ void WorkerSessions::log_counters() {
   if (!log_.is_job_open() || (!scheduler_ && rejected_push_count_ == 0)) return;
   pb::LogRecord record;
   auto& counters = *record.mutable_counters_added();
-  if (scheduler_) counters = scheduler_->take_counters(context_.executor.now());
+  if (scheduler_) counters = scheduler_->take_counters(context_.get_running_time());
   counters.set_rejected_push_count(std::exchange(rejected_push_count_, 0));
   log_.append(std::move(record));
 }

@@ -106,6 +106,7 @@ class WorkerSessions {
 
   uint64_t rejected_push_count_ = 0;
   base::TimePoint counter_time_;
+  base::Duration clock_offset_;  // The executor's time less the running time, at the last tick.
   base::TimePoint heartbeat_time_;
   bool is_flush_scheduled_ = false;
   CallbackGuard guard_;

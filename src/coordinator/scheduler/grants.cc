@@ -1,9 +1,18 @@
 // Scheduler: which worker gets which unit.
 
+#include <utility>
+
+#include "base/hash.h"
 #include "coordinator/scheduler/scheduler.h"
 #include "protocol/in_flight_limit.h"
 
 namespace spotps::coordinator {
+namespace {
+
+// Only this many pending units, the lowest, are matched to workers, which bounds an event's cost.
+constexpr size_t kMaxCandidateCount = 64;
+
+}  // namespace
 
 bool Scheduler::is_available(const WorkerState& worker) const {
   return is_eligible(worker) && !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
@@ -19,7 +28,7 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
   for (const AttemptState& attempt : worker.attempts) {
     if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
     ++busy_count;
-    if (timing_.is_nearly_finished(worker, attempt, now_)) {
+    if (timing_.get_time_to_next_grant(worker, attempt, now_) == base::Duration{0}) {
       ++finishing_count;
     }
   }
@@ -30,6 +39,7 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
 }
 
 void Scheduler::update_readiness(WorkerState& worker) {
+  worker.next_check_at = now_;
   const bool takes_work = is_available(worker) && now_ >= worker.suspended_until;
   const std::optional<uint32_t> busy_count = takes_work ? count_busy_slots(worker) : std::nullopt;
   if (!busy_count) return remove_from_ready_set(worker);
@@ -57,6 +67,7 @@ void Scheduler::grant_units() {
     if (!unit && pending_units_.empty() && !fixed_assignment_) return;
     // A worker that cannot take any of the open units is considered again at the next tick.
     remove_from_ready_set(worker);
+    worker.next_check_at = now_;
     if (!unit) continue;
     grant_unit(worker, *unit);
     update_readiness(worker);
@@ -70,7 +81,7 @@ bool Scheduler::has_pending_backup() const {
 }
 
 bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
-  return worker.fault_count == 0 && !timing_.is_slow(worker) &&
+  return worker.fault_count == 0 && !worker.failures && !timing_.is_slow(worker) &&
          !unit_state.has_failed_on(worker.id);
 }
 
@@ -78,23 +89,34 @@ bool Scheduler::holds_unit(const WorkerState& worker, protocol::UnitId unit) con
   return std::ranges::count(worker.attempts, unit, &AttemptState::unit) > 0;
 }
 
-std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& worker) const {
-  for (const protocol::UnitId unit : pending_units_) {
-    const UnitState& unit_state = units_.at(unit);
-    // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
-    if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) continue;
-    if (fixed_assignment_) {
-      if (partitions_.get_owner(unit.partition) == worker.id) return unit;
+bool Scheduler::accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const {
+  const UnitState& unit_state = units_.at(unit);
+  // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
+  if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) return false;
+  if (fixed_assignment_) return partitions_.get_owner(unit.partition) == worker.id;
+  if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
+    return worker.attempts.empty() && !unit_state.has_failed_on(worker.id);
+  }
+  const auto is_suspect = std::bind_front(&FailurePolicy::is_suspect, &failure_policy_);
+  return (unit_state.accepts_any_worker || is_preferred(worker, unit_state)) &&
+         !holds_unit(worker, unit) &&
+         !(is_suspect(unit) &&
+           std::ranges::any_of(worker.attempts, is_suspect, &AttemptState::unit));
+}
+
+std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& worker) {
+  const bool is_search_limited = pause_reason_.empty() && !fixed_assignment_;
+  size_t candidate_count = 0;
+  for (auto entry = pending_units_.begin(); entry != pending_units_.end();) {
+    const protocol::UnitId unit = *entry;
+    if (failure_policy_.are_suspects_held(now_) && failure_policy_.is_suspect(unit)) {
+      held_units_.insert(unit);
+      entry = pending_units_.erase(entry);
       continue;
     }
-    if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
-      if (worker.attempts.empty() && !unit_state.has_failed_on(worker.id)) return unit;
-      continue;
-    }
-    if (!holds_unit(worker, unit) &&
-        (unit_state.accepts_any_worker || is_preferred(worker, unit_state))) {
-      return unit;
-    }
+    if (accepts_pending_unit(worker, unit)) return unit;
+    if (is_search_limited && ++candidate_count == kMaxCandidateCount) break;
+    ++entry;
   }
   return std::nullopt;
 }
@@ -119,29 +141,29 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   } else {
     pending_units_.erase(unit);
   }
-  const bool is_orphaned = orphaned_partitions_.erase(unit.partition) > 0;
-  if (is_orphaned || (!is_new_unit && unit_state.last_worker_id != worker.id)) {
-    count_reassignment(unit_state);
+  if (const auto interrupted_at = std::exchange(unit_state.interrupted_at, std::nullopt)) {
+    counters_.set_max_reassignment_seconds(
+        std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *interrupted_at)));
+  }
+  if (!unit_state.attempt_ids.empty()) {
+    counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
   }
   partitions_.set_owner(unit.partition, worker.id);
 
-  const bool is_recovery = !is_new_unit && !workers_.contains(unit_state.last_worker_id);
   const protocol::AttemptId attempt_id = next_attempt_id_++;
   unit_state.attempt_ids.push_back(attempt_id);
-  unit_state.last_worker_id = worker.id;
-  unit_state.interrupted_at.reset();
   unit_state.accepts_any_worker = false;
   leases_[attempt_id] = {.worker_id = worker.id, .unit = unit};
   if (worker.attempts.empty()) worker.progressed_at = now_;
   worker.attempts.push_back({.id = attempt_id,
                              .unit = unit,
                              .prior_attempt_count = unit_state.attempt_ids.size() - 1,
-                             .is_recovery = is_recovery,
+                             .is_retry = !is_new_unit,
                              .granted_at = now_,
                              .started_at = now_,
                              .listed_at = now_});
   worker.clock = std::max(worker.clock, unit.clock);
-  if (!clock_advanced_at_) clock_advanced_at_ = caller_time_;
+  if (!clock_advanced_at_) clock_advanced_at_ = now_;
 
   pb::WorkerUpdate::Grant& grant = *effects_.updates[worker.id].add_grants();
   grant.set_attempt_id(attempt_id);
@@ -149,14 +171,28 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   grant.set_clock(unit.clock);
 }
 
-void Scheduler::count_reassignment(const UnitState& unit_state) {
-  counters_.set_reassignment_count(counters_.reassignment_count() + 1);
-  if (!unit_state.attempt_ids.empty()) {
-    counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
-  }
-  if (unit_state.interrupted_at) {
-    counters_.set_max_reassignment_seconds(std::max(
-        counters_.max_reassignment_seconds(), base::to_seconds(now_ - *unit_state.interrupted_at)));
+// Cancels the unit's request for another attempt, if it has one.
+void Scheduler::withdraw_request(protocol::UnitId unit) {
+  if (pending_units_.erase(unit) + held_units_.erase(unit) == 0) return;
+  UnitState& unit_state = units_.at(unit);
+  unit_state.interrupted_at.reset();
+  budget_.refund_backup(std::exchange(unit_state.backup_cost, 0));
+}
+
+// Also shuffles the ready workers. The one that has been idle longest may be the next to be
+// revoked, and a suspect that always went to it would seem to kill its workers.
+void Scheduler::release_held_units() {
+  if (held_units_.empty() || failure_policy_.are_suspects_held(now_)) return;
+  pending_units_.merge(held_units_);
+  std::vector<WorkerState*> workers;
+  workers.reserve(ready_workers_.size());
+  for (const auto& [key, worker] : ready_workers_) workers.push_back(worker);
+  std::ranges::sort(workers, {}, [seed = base::mix64(next_attempt_id_)](const WorkerState* worker) {
+    return base::mix64(seed + worker->id);
+  });
+  for (WorkerState* worker : workers) {
+    remove_from_ready_set(*worker);
+    update_readiness(*worker);
   }
 }
 
@@ -167,9 +203,12 @@ void Scheduler::update_pending_units() {
   for (const auto& [worker_id, worker] : workers_) {
     if (is_available(worker) && is_preferred(worker, {})) {
       healthy_workers.push_back(&worker);
+      if (healthy_workers.size() == kMaxCandidateCount) break;
     }
   }
+  size_t candidate_count = 0;
   for (const protocol::UnitId unit : pending_units_) {
+    if (pause_reason_.empty() && ++candidate_count > kMaxCandidateCount) break;
     UnitState& unit_state = units_.at(unit);
     unit_state.accepts_any_worker =
         std::ranges::none_of(healthy_workers, [&](const WorkerState* worker) {

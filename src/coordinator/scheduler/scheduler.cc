@@ -8,7 +8,8 @@ namespace spotps::coordinator {
 namespace {
 
 constexpr uint32_t kMaxPipelineDepth = 1024;
-constexpr uint32_t kMaxSuspensionDoublings = 16;
+// An attempt that its worker's reports omit for this long is aborted.
+constexpr base::Duration kUnlistedTimeout = 3 * rpc::kWorkerHeartbeatInterval;
 
 std::set<protocol::UnitId> list_committed_units(const protocol::JobState& state) {
   std::set<protocol::UnitId> units;
@@ -29,6 +30,13 @@ PartitionTable make_partition_table(const protocol::JobState& state) {
   return {state.get_unit_count(min_clock), min_clock, end_clock, list_committed_units(state)};
 }
 
+std::optional<base::Duration> get_logged_unit_time(const protocol::JobState& state) {
+  if (state.get_committed_unit_count() == 0) return std::nullopt;
+  return base::scale_duration(std::chrono::seconds(1),
+                              state.get_counters().worker_seconds() /
+                                  static_cast<double>(state.get_committed_unit_count()));
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& options,
@@ -42,17 +50,18 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
                                                             : state.get_spec().staleness_bound()),
       // Emulated compute runs one unit at a time, whatever a worker says before it knows the job.
       max_pipeline_depth_(state.get_spec().compute_time_ms() > 0 ? 1 : kMaxPipelineDepth),
+      emulated_time_(std::chrono::milliseconds(state.get_spec().compute_time_ms())),
+      logged_unit_time_(get_logged_unit_time(state)),
       next_attempt_id_(
           protocol::make_first_attempt_id(state.get_term().term(), state.get_term().nonce())),
       min_clock_(state.get_min_clock()),
       committed_unit_count_(state.get_committed_unit_count()),
-      caller_time_(now),
       now_(now),
-      ticked_at_(now),
       partitions_(make_partition_table(state)),
-      timing_(options),
-      servers_verified_at_(now),
-      probed_at_(now) {
+      timing_(options, min_clock_ == protocol::kLoadClock ? base::Duration{0} : emulated_time_),
+      budget_(options.backup_fraction, now),
+      failure_policy_(options.outage_timeout, now),
+      servers_verified_at_(now) {
   for (const protocol::UnitId unit : list_committed_units(state)) ++winner_counts_[unit.clock];
   if (spec_.policy() != pb::POLICY_REASSIGN && min_clock_ != protocol::kLoadClock) {
     fixed_assignment_.emplace();
@@ -61,7 +70,7 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
 
 void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, base::TimePoint now) {
   advance_time(now);
-  const auto [entry, is_new] = workers_.try_emplace(worker_id);
+  const auto [entry, is_new] = workers_.try_emplace(worker_id, WorkerState{.reported_at = now_});
   if (!is_new) return;
   WorkerState& worker = entry->second;
   worker.id = worker_id;
@@ -70,8 +79,10 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U,
                                      worker.is_loader ? kMaxPipelineDepth : max_pipeline_depth_);
   worker.clock = min_clock_;
-  worker.reported_at = worker.progressed_at = worker.suspended_until = now_;
+  worker.progressed_at = worker.suspended_until = now_;
   if (!worker.is_loader) ++trainer_count_;
+  timing_.set_worker_count(workers_.size());
+  failure_policy_.add_worker(worker, now_);
   enroll_worker(worker);
 }
 
@@ -86,6 +97,7 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
   WorkerState* worker = find_worker(worker_id);
   if (worker == nullptr) return;
   worker->reported_at = now_;
+  worker->failure_detector.record_heartbeat(now_);
   worker->is_silent = false;
   // Releases and failures are reported once, so they count even in a report that arrives late.
   for (const auto& failure : report.failures()) handle_failure(*worker, failure);
@@ -115,17 +127,18 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   WorkerState& winner = workers_.at(worker_id);
   const AttemptState& attempt = *winner.find_attempt(attempt_id);
   servers_verified_at_ = std::max(servers_verified_at_, attempt.granted_at);
-  // When a server outage ends, the other blocked attempts are about to finish and need no backup.
-  if (now_ - std::exchange(committed_at_, now_) > timing_.get_wait_deadline(0)) probed_at_ = now_;
-  if (attempt.prior_attempt_count > 0) timing_.refund_speculation(units_.at(unit).speculation_cost);
-  timing_.add_idle_time(now_ - attempt.started_at - attempt.get_compute_time(now_),
-                        workers_.size());
+  if (attempt.is_backup()) budget_.refund_backup(std::exchange(units_.at(unit).backup_cost, 0));
+  budget_.record_commit(attempt.unit_count, workers_.size(), now_);
+  timing_.record_commit(attempt, now_);
+  failure_policy_.record_commit(winner, attempt, now_);
   erase_attempt(winner, attempt_id);
   ++winner.committed_unit_count;
-  winner.fault_count = 0;
+  winner.fault_count = winner.displaced_unit_count = 0;
+  winner.has_reassigned_units = false;
   winner.suspended_until = winner.progressed_at = now_;
   update_readiness(winner);
 
+  withdraw_request(unit);
   const auto losing_attempt_ids = units_.at(unit).attempt_ids;
   for (const protocol::AttemptId losing_attempt_id : losing_attempt_ids) {
     WorkerState& loser = workers_.at(leases_.at(losing_attempt_id).worker_id);
@@ -144,12 +157,12 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
   const bool was_loading = min_clock_ == protocol::kLoadClock;
   min_clock_ = state.get_min_clock();
   winner_counts_.erase(winner_counts_.begin(), winner_counts_.lower_bound(min_clock_));
-  clock_advanced_at_ = caller_time_;
+  clock_advanced_at_ = now_;
   if (was_loading) {
     clock_advanced_at_.reset();
     partitions_ = make_partition_table(state);
-    orphaned_partitions_.clear();
-    timing_ = TimingModel(options_);
+    timing_ = TimingModel(options_, emulated_time_);
+    timing_.set_worker_count(workers_.size());
     slot_count_ = 0;
     if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace();
     for (auto& [worker_id, worker] : workers_) enroll_worker(worker);
@@ -162,6 +175,9 @@ void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move
 
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
+  if (failure_policy_.get_pause_reason() && !std::exchange(has_failed_, true)) {
+    effects_.failure_reason = failure_policy_.get_pause_reason();
+  }
   grant_units();
   return std::exchange(effects_, {});
 }
@@ -171,16 +187,30 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
   return std::exchange(counters_, {});
 }
 
+void Scheduler::count_skipped_time(base::Duration duration) {
+  if (clock_advanced_at_) *clock_advanced_at_ -= duration;
+  count_elapsed_time(duration);
+}
+
 void Scheduler::advance_time(base::TimePoint now) {
-  if (now <= caller_time_) return;
-  const base::Duration gap = now - std::exchange(caller_time_, now);
-  now_ += std::min(gap, std::max(options_.max_event_gap, 2 * options_.tick_interval));
+  if (now > now_) count_elapsed_time(now - std::exchange(now_, now));
+}
+
+void Scheduler::count_elapsed_time(base::Duration duration) {
   if (min_clock_ >= clock_count_) return;
-  counters_.set_worker_seconds(counters_.worker_seconds() + trainer_count_ * base::to_seconds(gap));
+  const double seconds = base::to_seconds(duration);
+  counters_.set_worker_seconds(counters_.worker_seconds() + trainer_count_ * seconds);
   if (!clock_advanced_at_ || min_clock_ == protocol::kLoadClock) return;
-  counters_.set_training_seconds(counters_.training_seconds() + base::to_seconds(gap));
+  counters_.set_training_seconds(counters_.training_seconds() + seconds);
   counters_.set_max_clock_stall_seconds(
-      std::max(counters_.max_clock_stall_seconds(), base::to_seconds(now - *clock_advanced_at_)));
+      std::max(counters_.max_clock_stall_seconds(), base::to_seconds(now_ - *clock_advanced_at_)));
+}
+
+void Scheduler::count_reassignments(WorkerState& worker) {
+  const uint32_t unit_count = std::exchange(worker.displaced_unit_count, 0);
+  worker.has_reassigned_units |= unit_count > 0;
+  if (worker.is_loader || min_clock_ >= clock_count_) return;
+  counters_.set_reassignment_count(counters_.reassignment_count() + unit_count);
 }
 
 WorkerState* Scheduler::find_worker(WorkerId worker_id) {
@@ -201,6 +231,7 @@ void Scheduler::enroll_worker(WorkerState& worker) {
 }
 
 void Scheduler::erase_worker(WorkerState& worker) {
+  failure_policy_.remove_worker(worker, now_);
   const base::TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
   remove_from_ready_set(worker);
@@ -209,6 +240,7 @@ void Scheduler::erase_worker(WorkerState& worker) {
   } else {
     release_partitions(worker);
   }
+  count_reassignments(worker);
   if (is_eligible(worker)) slot_count_ -= worker.pipeline_depth;
   if (!worker.is_loader) {
     --trainer_count_;
@@ -217,12 +249,15 @@ void Scheduler::erase_worker(WorkerState& worker) {
   const WorkerId worker_id = worker.id;
   effects_.updates.erase(worker_id);
   workers_.erase(worker_id);
+  timing_.set_worker_count(workers_.size());
 }
 
-void Scheduler::release_partitions(const WorkerState& worker) {
-  for (const uint32_t partition : partitions_.release_partitions(worker.id)) {
-    orphaned_partitions_.insert(partition);
+void Scheduler::release_partitions(WorkerState& worker) {
+  // A worker that leaves between two units loses its next one.
+  if (!partitions_.release_partitions(worker.id).empty() && !worker.has_reassigned_units) {
+    worker.displaced_unit_count = std::max(worker.displaced_unit_count, 1U);
   }
+  count_reassignments(worker);
 }
 
 void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& report) {
@@ -237,7 +272,7 @@ void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& rep
   // The grant was lost, or the report of its release was.
   for (size_t index = worker.attempts.size(); index-- > 0;) {
     const AttemptState& attempt = worker.attempts[index];
-    if (now_ - attempt.listed_at > options_.unlisted_timeout) {
+    if (now_ - attempt.listed_at > kUnlistedTimeout) {
       revoke_attempt(worker, attempt.id, attempt.listed_at);
     }
   }
@@ -252,39 +287,26 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
   attempt.inactive_time = std::chrono::microseconds(reported_attempt.inactive_us());
   attempt.max_inactive_time = std::max(attempt.max_inactive_time, attempt.inactive_time);
   attempt.blocked_since = now_ - blocked_time;
-  attempt.isolated_time = std::min(attempt.isolated_time, blocked_time);
   if (attempt.phase == previous_phase) return;
   worker.progressed_at = now_;
   if (previous_phase == pb::ATTEMPT_QUEUED) attempt.started_at = now_;
-  if (attempt.phase == pb::ATTEMPT_PUSHING) {
-    worker.add_compute_time(attempt.reported_compute_time);
-    timing_.add_compute_time(attempt.reported_compute_time, workers_.size());
-    timing_.add_inactive_time(attempt.max_inactive_time, workers_.size());
-  }
+  if (attempt.phase == pb::ATTEMPT_PUSHING) timing_.record_computation(worker, attempt);
 }
 
 void Scheduler::handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure) {
-  const AttemptState* attempt = worker.find_attempt(failure.attempt_id());
-  if (attempt == nullptr) return;
-  const protocol::UnitId unit = attempt->unit;
-  abort_attempt(worker, failure.attempt_id(), now_);
-  suspend_worker(worker);
-  std::vector<WorkerId>& failed_worker_ids = units_.at(unit).failed_worker_ids;
-  failed_worker_ids.push_back(worker.id);
-  if (has_failed_) return;
-  has_failed_ = failure.is_permanent() || failed_worker_ids.size() >= options_.max_unit_failures;
-  if (!has_failed_) return;
-  const std::string repetitions =
-      failure.is_permanent() ? "" : fmt::format(" {} times, last", failed_worker_ids.size());
-  effects_.failure_reason =
-      fmt::format("unit (partition {}, clock {}) failed{} on worker {}: {}", unit.partition,
-                  unit.clock, repetitions, worker.name, failure.reason());
+  failure_policy_.record_failure(worker, failure, now_);
+  if (worker.failures->is_excluded) {
+    effects_.updates[worker.id].set_exclusion_reason(failure.reason());
+  }
+  if (now_ >= worker.suspended_until) suspend_worker(worker);
+  if (worker.find_attempt(failure.attempt_id()) == nullptr) return;
+  UnitState& unit_state = units_.at(leases_.at(failure.attempt_id()).unit);
+  if (!unit_state.has_failed_on(worker.id)) unit_state.failed_worker_ids.push_back(worker.id);
+  abort_attempt(worker, failure.attempt_id(), /*interrupted_at=*/std::nullopt);
 }
 
 void Scheduler::suspend_worker(WorkerState& worker) {
-  const uint32_t doubling_count = std::min(worker.fault_count++, kMaxSuspensionDoublings);
-  worker.suspended_until =
-      now_ + std::min(options_.min_suspension * (1 << doubling_count), options_.max_suspension);
+  worker.suspended_until = now_ + compute_backoff(++worker.fault_count);
 }
 
 void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
@@ -293,21 +315,24 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
   if (attempt.phase == pb::ATTEMPT_COMPUTING) {
     worker.has_aborted_attempt = true;
     // A worker that loses every race gives no other sample; assume that it was halfway.
-    const base::Duration compute_time = attempt.get_compute_time(now_);
+    const base::Duration compute_time = attempt.get_compute_time(now_) / attempt.unit_count;
     if (compute_time > timing_.get_expected_time(worker) && !worker.is_silent) {
       worker.add_compute_time(2 * compute_time);
     }
   }
-  if (attempt.isolated_time > timing_.get_long_wait_threshold() ||
-      (attempt.isolated_time > base::Duration{0} && worker.has_unresponsive_server))
+  if (attempt.is_late && attempt.isolated_since &&
+      now_ - attempt.blocked_since > rpc::kWorkerHeartbeatInterval &&
+      now_ >= worker.suspended_until) {
     suspend_worker(worker);
+  }
   effects_.updates[worker.id].add_revoked_attempt_ids(attempt_id);
   abort_attempt(worker, attempt_id, interrupted_at);
 }
 
 void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
-                              base::TimePoint interrupted_at) {
+                              std::optional<base::TimePoint> interrupted_at) {
   const AttemptState attempt = *worker.find_attempt(attempt_id);
+  if (interrupted_at) worker.displaced_unit_count += attempt.unit_count;
   if (attempt.phase != pb::ATTEMPT_QUEUED) {
     counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
   }

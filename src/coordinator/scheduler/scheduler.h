@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "coordinator/scheduler/backup_policy.h"
+#include "coordinator/scheduler/failure_policy.h"
 #include "coordinator/scheduler/fixed_assignment.h"
 #include "coordinator/scheduler/partition_table.h"
 #include "coordinator/scheduler/timing_model.h"
@@ -31,14 +33,14 @@ struct [[nodiscard]] SchedulerEffects {
   std::vector<protocol::AttemptId> aborted_attempt_ids;
   // Already removed from the scheduler; the caller closes their connections.
   std::vector<WorkerId> timed_out_worker_ids;
-  // To be logged as JobFailed. Set at most once, and no grant follows.
+  // Pauses the job. Set at most once, and no grant follows.
   std::optional<std::string> failure_reason;
 };
 
 // Leases the units of one job to workers during one term. Performs no I/O: the caller passes
 // events in and then collects their effects with take_effects. Unknown worker IDs are ignored.
 //
-// A long gap between calls is taken as a pause of the coordinator and counts toward no timeout.
+// All times are those of an rpc::RunningClock.
 class Scheduler {
  public:
   // Requires: state is durable, has a job, and includes this coordinator's TermStarted. state is
@@ -73,6 +75,9 @@ class Scheduler {
 
   void tick(base::TimePoint now);
 
+  // Adds time for which the clock stood still to the counters of elapsed time.
+  void count_skipped_time(base::Duration duration);
+
   // Makes the grants that the events so far allow, and returns all effects since the last call.
   // Cheap when there are none; call it after each event or group of events.
   SchedulerEffects take_effects(base::TimePoint now);
@@ -81,23 +86,21 @@ class Scheduler {
   // rejected_push_count.
   pb::JobCounters take_counters(base::TimePoint now);
 
-  // Sets worker_count and wait_reason, and if detailed also workers, partition_owners, open_clocks
-  // and blocking_units.
+  // Sets worker_count, the excluded workers and wait_reason, and if detailed also workers,
+  // partition_owners, open_clocks and blocking_units.
   void fill_status(bool detailed, pb::JobStatus& status) const;
 
  private:
   // A unit that has been granted and has no winner.
   struct UnitState {
     absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
-    WorkerId last_worker_id = kNoWorker;
     // When the fault that the next attempt recovers from began.
     std::optional<base::TimePoint> interrupted_at;
-    double speculation_cost = 0;
+    double backup_cost = 0;  // Charged for the last request for a backup.
     std::vector<WorkerId> failed_worker_ids;
     // No worker meets is_preferred, so the next attempt may go to any.
     bool accepts_any_worker = false;
-    // The pending backup tests the servers, so any worker without attempts takes it, even a slow
-    // one.
+    // The pending backup is a probe, so any worker without attempts takes it, even a slow one.
     bool is_probe = false;
 
     bool has_failed_on(WorkerId worker_id) const {
@@ -107,11 +110,13 @@ class Scheduler {
 
   // scheduler.cc: events.
   void advance_time(base::TimePoint now);
+  void count_elapsed_time(base::Duration duration);
+  void count_reassignments(WorkerState& worker);
   WorkerState* find_worker(WorkerId worker_id);
   bool is_eligible(const WorkerState& worker) const;
   void enroll_worker(WorkerState& worker);
   void erase_worker(WorkerState& worker);
-  void release_partitions(const WorkerState& worker);
+  void release_partitions(WorkerState& worker);
   void update_attempts(WorkerState& worker, const pb::WorkerReport& report);
   void update_attempt(WorkerState& worker, AttemptState& attempt,
                       const pb::WorkerReport::Attempt& reported_attempt);
@@ -120,7 +125,7 @@ class Scheduler {
   void revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                       base::TimePoint interrupted_at);
   void abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
-                     base::TimePoint interrupted_at);
+                     std::optional<base::TimePoint> interrupted_at);
   void erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id);
 
   // grants.cc: which worker gets which unit.
@@ -132,25 +137,27 @@ class Scheduler {
   bool has_pending_backup() const;
   bool is_preferred(const WorkerState& worker, const UnitState& unit_state) const;
   bool holds_unit(const WorkerState& worker, protocol::UnitId unit) const;
-  std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker) const;
+  bool accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const;
+  std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker);
   std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker) const;
   void grant_unit(WorkerState& worker, protocol::UnitId unit);
-  void count_reassignment(const UnitState& unit_state);
+  void withdraw_request(protocol::UnitId unit);
+  void release_held_units();
   void update_pending_units();
   bool is_in_flight_limit_reached() const;
 
-  // stragglers.cc: timeouts, recalls and backups.
-  void check_worker(WorkerState& worker, base::Duration elapsed_time);
-  bool has_missed_deadline(const WorkerState& worker, const AttemptState& attempt) const;
-  bool is_long_blocked(const AttemptState& attempt) const;
-  void check_queued_attempts(WorkerState& worker);
-  bool is_start_overdue(const AttemptState& queued_attempt) const;
-  bool is_unconfirmed_recovery(const WorkerState& worker, const AttemptState& queued_attempt) const;
-  bool should_recall(const WorkerState& worker, const AttemptState& queued_attempt) const;
-  void check_running_attempt(const WorkerState& worker, const AttemptState& attempt);
-  bool should_replace_blocked(const WorkerState& worker, const AttemptState& attempt);
-  bool is_about_to_block(protocol::UnitId unit) const;
+  // stragglers.cc: failure detection, recalls and backups.
+  base::TimePoint get_next_check_time(const WorkerState& worker) const;
+  void check_worker(WorkerState& worker);
+  void update_stall(WorkerState& worker, bool has_missed_deadline);
+  void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
+                            const Prediction& prediction);
+  void check_running_attempt(const WorkerState& worker, AttemptState& attempt,
+                             const Prediction& prediction);
+  base::Duration estimate_time_to_block(protocol::UnitId unit) const;
   bool has_idle_worker() const;
+  bool has_unblocked_worker();
+  void check_for_hang();
 
   // scheduler_status.cc.
   std::string describe_wait() const;
@@ -165,26 +172,26 @@ class Scheduler {
   protocol::Clock training_clock_count_;
   uint32_t staleness_bound_;  // 0 under POLICY_BARRIER.
   uint32_t max_pipeline_depth_;
+  base::Duration emulated_time_;
+  // An upper bound on the mean time of the units that were committed before this scheduler.
+  std::optional<base::Duration> logged_unit_time_;
   protocol::AttemptId next_attempt_id_;
 
   // From the durable state.
   protocol::Clock min_clock_;
   uint64_t committed_unit_count_;
 
-  // now_ advances with the caller's time, except during pauses of the coordinator.
-  base::TimePoint caller_time_;
   base::TimePoint now_;
-  base::TimePoint ticked_at_;
-  // In the caller's time; unset until the first grant.
+  // Unset until the first grant.
   std::optional<base::TimePoint> clock_advanced_at_;
 
   PartitionTable partitions_;
   std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
-  // Unowned partitions whose worker departed and which no other worker has taken over yet.
-  absl::btree_set<uint32_t> orphaned_partitions_;
   absl::btree_map<protocol::UnitId, UnitState> units_;
   // Members of units_ that need one more attempt. They precede every new unit.
   absl::btree_set<protocol::UnitId> pending_units_;
+  // Suspects that return to pending_units_ when their backoff ends.
+  absl::btree_set<protocol::UnitId> held_units_;
   std::map<protocol::Clock, uint32_t> winner_counts_;
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
 
@@ -195,10 +202,12 @@ class Scheduler {
   uint64_t slot_count_ = 0;
 
   TimingModel timing_;
+  BackupBudget budget_;
+  FailurePolicy failure_policy_;
   // Servers were reachable at this time: an attempt granted then has committed.
   base::TimePoint servers_verified_at_;
-  base::TimePoint probed_at_;
-  base::TimePoint committed_at_;  // The last accepted commit.
+  std::optional<base::TimePoint> probe_searched_at_;
+  base::TimePoint hang_checked_at_;
 
   std::string pause_reason_;
   bool has_failed_ = false;

@@ -8,19 +8,25 @@ namespace {
 constexpr size_t kMaxBlockingUnitCount = 16;
 constexpr size_t kMaxOpenClockCount = 64;
 // A shorter wait for the staleness bound is part of normal progress.
-constexpr base::Duration kMinReportedStall = std::chrono::seconds(2);
+constexpr base::Duration kMinReportedStall = rpc::kReassignmentDeadline / 5;
+
+bool is_excluded(const WorkerState& worker) {
+  return worker.failures && worker.failures->is_excluded;
+}
 
 }  // namespace
 
 void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
   status.set_worker_count(trainer_count_);
   status.set_wait_reason(describe_wait());
+  failure_policy_.fill_status(workers_, now_, status);
   if (!detailed) return;
   for (const auto& [worker_id, worker] : workers_) {
     pb::WorkerStatus& worker_status = *status.add_workers();
     worker_status.set_worker_id(worker_id);
     worker_status.set_name(worker.name);
     worker_status.set_state(describe_state(worker));
+    if (worker.failures) worker_status.set_failure_reason(worker.failures->reason);
     worker_status.set_clock(worker.clock);
     worker_status.set_partition_count(partitions_.count_partitions(worker_id));
     worker_status.set_committed_unit_count(worker.committed_unit_count);
@@ -44,7 +50,11 @@ std::string Scheduler::describe_wait() const {
         "waiting for {}: 0 connected, 1 required",
         min_clock_ == protocol::kLoadClock ? "a loader of the initial model" : "workers");
   }
-  if (!clock_advanced_at_ || caller_time_ - *clock_advanced_at_ < kMinReportedStall) return "";
+  if (std::ranges::all_of(workers_, [](const auto& entry) { return is_excluded(entry.second); })) {
+    return fmt::format("waiting for workers: all {} connected are excluded", workers_.size());
+  }
+  if (std::string retries = failure_policy_.describe_retries(); !retries.empty()) return retries;
+  if (!clock_advanced_at_ || now_ - *clock_advanced_at_ < kMinReportedStall) return "";
   const bool is_granting = partitions_.count_ungranted_units(min_clock_ + staleness_bound_) > 0;
   if (is_granting &&
       now_ - servers_verified_at_ < kMinReportedStall + 3 * (timing_.get_typical_compute_time() +
@@ -63,7 +73,7 @@ std::string Scheduler::describe_wait() const {
   }
   const auto blocked_count = std::ranges::count_if(workers_, [this](const auto& entry) {
     return std::ranges::any_of(entry.second.attempts, [this](const AttemptState& attempt) {
-      return is_long_blocked(attempt);
+      return attempt.is_blocked() && now_ - attempt.blocked_since > kSuspicionTimeout;
     });
   });
   if (blocked_count > 0) {
@@ -75,6 +85,7 @@ std::string Scheduler::describe_wait() const {
 
 std::string Scheduler::describe_state(const WorkerState& worker) const {
   if (worker.is_draining) return "draining";
+  if (is_excluded(worker)) return "excluded";
   if (worker.is_silent || worker.is_stalled || worker.has_aborted_attempt) return "stalled";
   if (timing_.is_slow(worker)) return "slow";
   return worker.attempts.empty() ? "idle" : "running";

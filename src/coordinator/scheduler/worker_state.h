@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -10,6 +11,7 @@
 #include "base/executor.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
+#include "rpc/failure_detector.h"
 
 namespace spotps::coordinator {
 
@@ -17,13 +19,19 @@ namespace spotps::coordinator {
 using WorkerId = uint64_t;
 constexpr WorkerId kNoWorker = 0;
 
-// A live attempt, as of its worker's last report. Times are on the scheduler's clock, which stops
-// while the coordinator is paused.
+constexpr base::Duration kSuspicionTimeout =
+    rpc::get_suspicion_timeout(rpc::kWorkerHeartbeatInterval);
+
+struct WorkerFailures;
+
+// A live attempt, as of its worker's last report.
 struct AttemptState {
   protocol::AttemptId id = 0;
   protocol::UnitId unit;
+  uint32_t unit_count = 1;
   size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
-  bool is_recovery = false;        // The worker of the unit's previous attempt has left.
+  bool is_retry = false;           // The unit has had another attempt.
+  bool is_late = false;            // needs_backup was true at the last tick.
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
   base::TimePoint granted_at;
   base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
@@ -32,10 +40,11 @@ struct AttemptState {
   base::Duration inactive_time{0};
   base::Duration max_inactive_time{0};
   base::TimePoint blocked_since;
-  // The part of the current wait for servers in which other attempts were known to get through.
-  base::Duration isolated_time{0};
+  // Since when other attempts are known to get through during the current wait for servers.
+  std::optional<base::TimePoint> isolated_since;
   std::optional<base::TimePoint> recalled_at;
 
+  bool is_backup() const { return prior_attempt_count > 0; }
   bool is_blocked() const { return phase == pb::ATTEMPT_PULLING || phase == pb::ATTEMPT_PUSHING; }
 
   base::Duration get_compute_time(base::TimePoint now) const {
@@ -48,6 +57,7 @@ struct AttemptState {
 using ReadyKey = std::tuple<uint32_t, bool, uint64_t>;
 
 struct WorkerState {
+  base::TimePoint next_check_at;  // Earlier ticks skip this worker.
   WorkerId id = kNoWorker;
   std::string name;
   bool is_loader = false;
@@ -58,12 +68,13 @@ struct WorkerState {
   bool has_aborted_attempt = false;
   protocol::Clock clock = 0;
   uint64_t committed_unit_count = 0;
-  // Zero until three units have been measured.
+  // Per unit. Zero until three attempts have been measured.
   std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;
 
   uint64_t report_sequence = 0;
   base::TimePoint reported_at;
+  rpc::FailureDetector failure_detector{rpc::kWorkerHeartbeatInterval, reported_at};
   // The last time that an attempt started or finished computing, or an idle worker got one.
   base::TimePoint progressed_at;
 
@@ -74,6 +85,10 @@ struct WorkerState {
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
   base::TimePoint suspended_until;
+  std::shared_ptr<WorkerFailures> failures;  // Null if none since the last commit.
+  // Units taken from it since its last commit. They are reassignments if it turns out to be faulty.
+  uint32_t displaced_unit_count = 0;
+  bool has_reassigned_units = false;  // Since its last commit.
 
   std::optional<ReadyKey> ready_key;
 
@@ -85,8 +100,15 @@ struct WorkerState {
   }
 
   // A pipelined worker's other attempts may be waiting behind a pull, whatever their phase.
-  bool is_pulling() const {
-    return std::ranges::count(attempts, pb::ATTEMPT_PULLING, &AttemptState::phase) > 0;
+  const AttemptState* find_pull() const {
+    const auto attempt = std::ranges::find(attempts, pb::ATTEMPT_PULLING, &AttemptState::phase);
+    return attempt == attempts.end() ? nullptr : &*attempt;
+  }
+
+  bool is_computing() const {
+    return has_aborted_attempt ||
+           (find_pull() == nullptr &&
+            std::ranges::count(attempts, pb::ATTEMPT_COMPUTING, &AttemptState::phase) > 0);
   }
 
   AttemptState* find_attempt(protocol::AttemptId attempt_id) {

@@ -5,7 +5,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const MAX_CLOCK_COUNT = 6;
 const MAX_BLOCKING_UNIT_COUNT = 4;
 const MAX_SMALL_FLEET_SIZE = 120;
-const WORKER_STATES = ["running", "idle", "slow", "stalled", "draining"];
+const WORKER_STATES = ["running", "idle", "slow", "stalled", "excluded", "draining"];
 
 const getElement = (id) => document.getElementById(id);
 const formatInteger = new Intl.NumberFormat("en").format;
@@ -48,7 +48,8 @@ function showPhase(text, className) {
 
 function renderHeader(status) {
   const hasJob = status.phase !== "no_job";
-  showPhase(status.phase.replace("_", " "), status.phase === "failed" ? "bad" : hasJob ? "good" : "");
+  const hasStopped = ["failed", "paused", "cancelled"].includes(status.phase);
+  showPhase(status.phase.replace("_", " "), hasStopped ? "bad" : hasJob ? "good" : "");
   getElement("job").textContent = hasJob ?
       `job ${status.job_id} · ${status.model} · staleness bound ${status.staleness_bound}` : "";
   getElement("coordinator").textContent =

@@ -79,7 +79,7 @@ Status read_unit_examples(client::UnitState& state) {
 Result<std::shared_ptr<const Examples>> Unit::read_examples() {
   if (state_->examples) return state_->examples;
   if (const Status status = read_unit_examples(*state_); !status.ok()) {
-    fail(status.message());
+    fail(status);
     return status;
   }
   return state_->examples;

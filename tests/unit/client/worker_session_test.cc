@@ -143,6 +143,17 @@ TEST_F(WorkerSessionTest, PullFailsOverOnNotReadyCloseAndTimeout) {
   EXPECT_EQ(take_message(Message::kCommitRequest).message.commit_request().read_progress(), 77);
 }
 
+TEST_F(WorkerSessionTest, PullTimeoutAllowsForALargeReply) {
+  start_attempt(1);
+  constexpr size_t kReplyBytes = 50'000'000;
+  session_.pull(1, {{0, base::Buffer::copy_from("keys"), kReplyBytes}}, [](const auto&) {});
+  take_message(Message::kPullRequest);
+  run_with_heartbeats(5s);
+  EXPECT_EQ(network_.take_messages(Message::kPullRequest).size(), 0);
+  run_with_heartbeats(2s);
+  EXPECT_GT(network_.take_messages(Message::kPullRequest).size(), 0);
+}
+
 TEST_F(WorkerSessionTest, PullsAvoidASlowReplicaAndReturnWhenItRecovers) {
   start_attempt(1);
   start_pull(1);

@@ -64,11 +64,13 @@ FleetSimulation::FleetSimulation(FleetOptions options)
 FleetSimulation::Worker& FleetSimulation::add_worker() {
   Worker& worker = workers_.emplace_back();
   worker.id = workers_.size();
+  worker.host_name = fmt::format("host-{}", worker.id - 1);
   schedule(base::Duration(generator_() % kUnitTime.count()), [this, &worker] {
+    if (!worker.is_alive) return;
     send_to_coordinator([this, &worker] {
       pb::WorkerHello hello;
-      hello.set_name(fmt::format("worker-{}", worker.id - 1));
-      scheduler_.add_worker(worker.id, hello, now_);
+      hello.set_name(fmt::format("{}:{}", worker.host_name, worker.id));
+      scheduler_.add_worker(worker.id, hello, get_running_time());
     });
     send_heartbeat(worker);
   });
@@ -85,7 +87,7 @@ FleetSimulation::Worker& FleetSimulation::choose_live_worker() {
 void FleetSimulation::kill_worker(Worker& worker) {
   worker.is_alive = false;
   while (!worker.attempts.empty()) drop_attempt(worker, worker.attempts.back().id);
-  send_to_coordinator([this, &worker] { scheduler_.remove_worker(worker.id, now_); });
+  send_to_coordinator([this, &worker] { scheduler_.remove_worker(worker.id, get_running_time()); });
 }
 
 void FleetSimulation::block_worker(Worker& worker) const {
@@ -96,6 +98,16 @@ void FleetSimulation::block_worker(Worker& worker) const {
 void FleetSimulation::warn_worker(Worker& worker) {
   worker.is_draining = true;
   receive_update(worker, {});
+}
+
+void FleetSimulation::pause_coordinator(base::Duration duration) {
+  const base::TimePoint start_time = std::max(now_, coordinator_resumes_at_);
+  coordinator_resumes_at_ = std::max(start_time, now_ + duration);
+  paused_time_ += coordinator_resumes_at_ - start_time;
+}
+
+base::TimePoint FleetSimulation::get_running_time() const {
+  return std::max(now_, coordinator_resumes_at_) - paused_time_;
 }
 
 void FleetSimulation::schedule(base::Duration delay, std::function<void()> action) {
@@ -117,7 +129,7 @@ FleetSimulation::Measurements FleetSimulation::take_measurements() {
       std::exchange(acknowledged_seconds_, 0) / std::exchange(capacity_seconds_, 0);
   measurements_.repeated_fraction =
       std::exchange(repeated_seconds_, 0) / std::exchange(useful_seconds_, 0);
-  measurements_.counters = scheduler_.take_counters(now_);
+  measurements_.counters = scheduler_.take_counters(get_running_time());
   return std::exchange(measurements_, {});
 }
 
@@ -149,14 +161,15 @@ void FleetSimulation::tick() {
     if (!worker.is_alive || worker.is_silent || !worker.reaches_servers) continue;
     capacity_seconds_ += worker.speed * base::to_seconds(interval);
   }
-  if (now_ >= coordinator_resumes_at_) run_on_coordinator([this] { scheduler_.tick(now_); });
+  if (now_ >= coordinator_resumes_at_)
+    run_on_coordinator([this] { scheduler_.tick(get_running_time()); });
   schedule(now_ < coordinator_resumes_at_ ? std::min(interval, coordinator_resumes_at_ - now_)
                                           : interval,
            [this] { tick(); });
 }
 
 void FleetSimulation::apply_effects() {
-  SchedulerEffects effects = scheduler_.take_effects(now_);
+  SchedulerEffects effects = scheduler_.take_effects(get_running_time());
   for (auto& [worker_id, update] : effects.updates) {
     for (const auto& grant : update.grants()) {
       SPOTPS_CHECK(grant.clock() <= state_.get_min_clock() + options_.staleness_bound);
@@ -182,7 +195,7 @@ void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_
                                     base::Duration compute_time) {
   const std::optional<Lease> lease = scheduler_.find_lease(attempt_id);
   if (!lease) return drop_attempt(worker, attempt_id);
-  scheduler_.accept_commit(attempt_id, now_);
+  scheduler_.accept_commit(attempt_id, get_running_time());
   SPOTPS_CHECK(undecided_attempts_.erase(attempt_id) == 1);
   schedule(kAppendTime, [=, this, &worker, unit = lease->unit] {
     run_on_coordinator([=, this, &worker] {
@@ -192,7 +205,7 @@ void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_
       record.mutable_unit_committed()->set_partition(unit.partition);
       record.mutable_unit_committed()->set_clock(unit.clock);
       state_.apply_record(record);
-      scheduler_.handle_durable_state(state_, now_);
+      scheduler_.handle_durable_state(state_, get_running_time());
       ++worker.committed_unit_count;
       acknowledged_seconds_ += base::to_seconds(get_unit_time(unit));
       useful_seconds_ += base::to_seconds(compute_time);
@@ -229,7 +242,7 @@ void FleetSimulation::send_report(Worker& worker) {
     }
   }
   send_to_coordinator([this, &worker, report = std::move(report)] {
-    scheduler_.handle_report(worker.id, report, now_);
+    scheduler_.handle_report(worker.id, report, get_running_time());
   });
 }
 
@@ -279,6 +292,7 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
     return schedule(kRetryInterval, [=, this, &worker] { advance_attempt(worker, attempt_id); });
   }
   if (attempt->phase == pb::ATTEMPT_PULLING) {
+    if (on_computation) on_computation(worker, attempt->unit);
     const double slowdown = worker.speed > 0 ? 1 / worker.speed : 1;
     return enter_phase(worker, *attempt, pb::ATTEMPT_COMPUTING,
                        base::scale_duration(get_unit_time(attempt->unit), slowdown));
@@ -293,6 +307,7 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
     pb::WorkerReport::Failure& failure = *worker.next_report.add_failures();
     failure.set_attempt_id(attempt_id);
     failure.set_reason("clicks.tsv:7: injected failure");
+    failure.set_kind(options_.failure_kind);
   }
   if (has_failed || attempt->is_revoked) {
     drop_attempt(worker, attempt_id);

@@ -23,6 +23,7 @@ struct FleetOptions {
   base::Duration server_delay{0};
   // Of grants and reports.
   double loss_probability = 0;
+  pb::FailureKind failure_kind = pb::FAILURE_RETRYABLE;
   uint64_t seed = 1;
 };
 
@@ -38,6 +39,7 @@ class FleetSimulation {
     bool reaches_servers = true;
     std::function<bool(protocol::UnitId)> fails_unit;
 
+    std::string host_name;
     bool is_alive = true;
     bool is_draining = false;
     std::optional<base::TimePoint> blocked_at;
@@ -75,7 +77,7 @@ class FleetSimulation {
   void block_worker(Worker& worker) const;
   void warn_worker(Worker& worker);
   void pause_servers(base::Duration duration) { servers_resume_at_ = now_ + duration; }
-  void pause_coordinator(base::Duration duration) { coordinator_resumes_at_ = now_ + duration; }
+  void pause_coordinator(base::Duration duration);
 
   void schedule(base::Duration delay, std::function<void()> action);
   // Stops early when the job is complete or has failed.
@@ -89,8 +91,12 @@ class FleetSimulation {
   pb::JobStatus get_status() const;
   std::mt19937_64& get_generator() { return generator_; }
 
+  // Called when a worker starts to compute a unit.
+  std::function<void(Worker&, protocol::UnitId)> on_computation;
+
  private:
   // The coordinator.
+  base::TimePoint get_running_time() const;
   void send_to_coordinator(std::function<void()> handler);
   void run_on_coordinator(const std::function<void()>& handler);
   void tick();
@@ -117,6 +123,7 @@ class FleetSimulation {
   std::multimap<base::TimePoint, std::function<void()>> events_;
   base::TimePoint servers_resume_at_;
   base::TimePoint coordinator_resumes_at_;
+  base::Duration paused_time_{0};
 
   protocol::JobState state_;
   Scheduler scheduler_;

@@ -246,19 +246,26 @@ TEST(FleetTest, BlockedThreadGetsABackupSoonAlthoughUnitsAreLong) {
   EXPECT_EQ(fleet.take_measurements().counters.backup_attempt_count(), 1);
 }
 
-TEST(FleetTest, UnitThatFailsEverywhereFailsTheJob) {
-  for (const uint32_t worker_count : {1, 2, 32}) {
-    FleetSimulation fleet({.worker_count = worker_count, .partition_count = 8});
-    for (size_t index = 0; index < worker_count; ++index) {
-      fleet.get_worker(index).fails_unit = [](protocol::UnitId unit) {
-        return unit == protocol::UnitId{2, 5};
-      };
-    }
-    fleet.run_for(30s);
-    EXPECT_THAT(fleet.get_failure_reason().value_or(""),
-                testing::AllOf(HasSubstr("(partition 5, clock 2) failed 4 times"),
-                               HasSubstr("clicks.tsv:7")));
+TEST(FleetTest, FewOfTheFirstLongUnitsRunTwice) {
+  for (const bool uses_cpu : {true, false}) {
+    FleetSimulation fleet({.partition_count = 4,
+                           .get_unit_time = [](protocol::UnitId) { return 30s; },
+                           .uses_cpu = uses_cpu});
+    fleet.run_for(100s);
+    EXPECT_LE(fleet.take_measurements().counters.backup_attempt_count(), 3);
   }
+}
+
+TEST(FleetTest, CountsAboutOneReassignmentPerRevocationAndNoneForSlowWorkers) {
+  FleetSimulation fleet({.partition_count = 640, .staleness_bound = 0});
+  const auto result = measure_after_warm_up(fleet, 120s, [&] {
+    schedule_slow_sets(fleet, 32, 0.2, 0.2, 10s);
+    schedule_revocations(fleet, 12500ms, 0.5, 3s);
+  });
+  EXPECT_GT(result.counters.backup_attempt_count(), 20);
+  EXPECT_EQ(result.counters.revocation_count(), 9);
+  EXPECT_GE(result.counters.reassignment_count(), 9);
+  EXPECT_LE(result.counters.reassignment_count(), 18);
 }
 
 TEST(FleetTest, BrokenWorkersDoNotFailTheJob) {

@@ -225,7 +225,7 @@ TEST_F(SchedulerTest, PermanentFailureStopsTheJobAtOnce) {
   pb::WorkerReport::Failure& failure = *report.add_failures();
   failure.set_attempt_id(attempt_ids_.at({0, 0}));
   failure.set_reason("clicks.tsv:3: label is \"1-2\"");
-  failure.set_is_permanent(true);
+  failure.set_kind(pb::FAILURE_PERMANENT);
   scheduler_->handle_report(1, report, now_);
   add_worker(2, 1);
   const SchedulerEffects effects = scheduler_->take_effects(now_);

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/scheduler/worker_state.h"
+
+namespace spotps::coordinator {
+
+// A worker's failures since its last commit. A restarted worker inherits them.
+struct WorkerFailures {
+  std::string worker_name;
+  std::string reason;  // Of the last failure.
+  base::TimePoint failed_at;
+  // When another worker first committed a unit that had failed on this one.
+  std::optional<base::TimePoint> contradicted_at;
+  bool is_excluded = false;
+};
+
+// Returns the delay after fault_count consecutive faults, which is within kReassignmentDeadline.
+base::Duration compute_backoff(uint32_t fault_count);
+
+// Finds the cause of attempts that fail, hang or lose their worker, by comparing what happens to
+// one unit on other workers and to other units on one worker. Performs no I/O.
+//
+// - A bad worker keeps failing after its unit has succeeded elsewhere. It is excluded: its failures
+//   count against no unit, until it commits again.
+// - A bad unit keeps failing, hanging or ending its workers while other units do not. The job
+//   pauses.
+// - Anything else is an outage. The job pauses when a unit has failed for outage_timeout.
+class FailurePolicy {
+ public:
+  FailurePolicy(base::Duration outage_timeout, base::TimePoint now)
+      : outage_timeout_(outage_timeout), fleet_changed_at_(now), suspects_held_until_(now) {}
+
+  void add_worker(WorkerState& worker, base::TimePoint now);
+  // Call while the worker still has its attempts.
+  void remove_worker(const WorkerState& worker, base::TimePoint now);
+  // Call before the attempt is aborted.
+  void record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,
+                      base::TimePoint now);
+  void record_commit(WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
+
+  // attempts are all the live attempts of one unit. typical_time is a unit's usual compute time, if
+  // that is known.
+  void check_for_hang(std::span<const AttemptState> attempts,
+                      std::optional<base::Duration> typical_time, base::TimePoint now);
+
+  // Returns whether several attempts of the unit have failed or lost their worker. Grant such a
+  // unit to a random worker that holds no other suspect, so that the outcome is evidence about it.
+  bool is_suspect(protocol::UnitId unit) const;
+  // Returns whether grants of suspects must wait. They share one backoff, which shows whether
+  // workers also depart while no suspect runs.
+  bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
+
+  // Set once the job must pause.
+  const std::optional<std::string>& get_pause_reason() const { return pause_reason_; }
+
+  // Returns a status's wait_reason, or an empty string if no unit is suspect.
+  std::string describe_retries() const;
+  // Sets excluded_worker_count and excluded_workers.
+  void fill_status(const std::map<WorkerId, WorkerState>& workers, base::TimePoint now,
+                   pb::JobStatus& status) const;
+
+ private:
+  // Worker time, and the workers that departed during it.
+  struct Exposure {
+    double worker_seconds = 0;
+    uint64_t departure_count = 0;
+  };
+
+  // An uncommitted unit with an attempt that has failed or lost its worker.
+  struct UnitHistory {
+    uint32_t fault_count = 0;
+
+    std::vector<std::shared_ptr<WorkerFailures>> failed_workers;
+    // The rest of this group omits failures on excluded workers.
+    uint32_t failure_count = 0;
+    uint32_t reproducible_failure_count = 0;
+    uint32_t isolated_failure_count = 0;  // While no other unit was failing.
+    base::TimePoint first_failed_at;
+    base::TimePoint last_failed_at;
+    base::Duration failing_time{0};
+    std::string last_failure;
+
+    uint32_t loss_count = 0;
+    Exposure fleet_exposure_at_first_loss;
+    double lost_attempt_seconds = 0;  // After the first loss.
+  };
+
+  void record_unit_failure(const AttemptState& attempt, pb::FailureKind kind, UnitHistory& history,
+                           base::TimePoint now);
+  void record_loss(const WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
+  void record_fault(UnitHistory& history, base::TimePoint now);
+  void update_exposure(base::TimePoint now);
+  void pause_job(protocol::UnitId unit, std::string_view description);
+
+  base::Duration outage_timeout_;
+  std::map<protocol::UnitId, UnitHistory> units_;
+  size_t failing_unit_count_ = 0;
+  // The latest grant time of an attempt that has committed.
+  base::TimePoint succeeded_grant_time_;
+
+  // By worker name without a process ID.
+  std::multimap<std::string, std::shared_ptr<WorkerFailures>> departed_workers_;
+  base::TimePoint departed_workers_pruned_at_;
+
+  size_t worker_count_ = 0;
+  Exposure fleet_exposure_;
+  base::TimePoint fleet_changed_at_;
+
+  base::TimePoint suspects_held_until_;
+  std::optional<std::string> pause_reason_;
+};
+
+}  // namespace spotps::coordinator
