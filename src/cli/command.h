@@ -19,6 +19,7 @@ void add_recover_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_submit_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_cancel_command(CLI::App& app);
 void add_drain_server_command(CLI::App& app);
 void add_predict_command(CLI::App& app);
 void add_export_command(CLI::App& app);

@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   spotps::cli::add_server_command(app);
   spotps::cli::add_submit_command(app);
   spotps::cli::add_status_command(app);
+  spotps::cli::add_cancel_command(app);
   spotps::cli::add_drain_server_command(app);
   spotps::cli::add_predict_command(app);
   spotps::cli::add_export_command(app);

@@ -9,6 +9,7 @@
 #include "cli/text_output.h"
 #include "client/job_status.h"
 #include "client/replica_check.h"
+#include "protocol/job_state.h"
 
 namespace spotps::cli {
 namespace {
@@ -26,6 +27,10 @@ struct StatusOptions : RequestOptions {
   bool prints_json = false;
   bool lists_workers = false;
   bool compares_replicas = false;
+};
+
+struct CancelOptions : RequestOptions {
+  uint64_t job_id = 0;
 };
 
 struct DrainOptions : RequestOptions {
@@ -64,13 +69,33 @@ Status print_status(const StatusOptions& options) {
                     fmt::join(comparison.differing_shards, ", "));
 }
 
+Status cancel_job(const CancelOptions& options) {
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(get_cluster_access(options.connection)));
+  ASSIGN_OR_RETURN(pb::JobReply job, client->fetch_job(options.job_id, options.get_timeout()));
+  const uint64_t job_id = job.spec().job_id();
+  if (protocol::is_unfinished(job.phase())) {
+    ASSIGN_OR_RETURN(
+        job, client->control_job(job_id, client::make_control_request(pb::ControlRequest::CANCEL),
+                                 options.get_timeout()));
+  }
+  if (job.phase() == pb::PHASE_CANCELLED) {
+    spdlog::info("job {} is cancelled", job_id);
+    return {};
+  }
+  if (job_id == 0) return {ErrorCode::kFailedPrecondition, "there is no job to cancel"};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "there is no job to cancel: job {} has ended in phase {}", job_id,
+                    client::get_phase_name(job.phase()));
+}
+
 Status wait_until_drained(client::OperatorClient& client, const DrainOptions& options) {
   for (int64_t logged_replica_count = -1;;) {
     ASSIGN_OR_RETURN(const pb::JobStatus status, client.fetch_status(false, options.get_timeout()));
     const auto server =
         std::ranges::find(status.servers(), options.server_name, &pb::ServerStatus::name);
-    if (status.phase() == pb::PHASE_EXPORTED || status.phase() == pb::PHASE_FAILED ||
-        server == status.servers().end() || server->state() == "drained") {
+    if (!protocol::is_unfinished(status.phase()) || server == status.servers().end() ||
+        server->state() == "drained") {
       spdlog::info("{} holds no data that a job needs and can be stopped", options.server_name);
       return {};
     }
@@ -108,6 +133,14 @@ void add_status_command(CLI::App& app) {
   command.add_flag("--compare-replicas", options->compares_replicas,
                    "Compare the digests of each shard's replicas; fails if any differ");
   set_command_action(command, [options] { return print_status(*options); });
+}
+
+void add_cancel_command(CLI::App& app) {
+  const auto options = std::make_shared<CancelOptions>();
+  CLI::App& command = *app.add_subcommand("cancel", "End the current job and delete its work");
+  add_request_options(command, *options);
+  command.add_option("--job-id", options->job_id, "Cancel only this job, as in `spotps status`");
+  set_command_action(command, [options] { return cancel_job(*options); });
 }
 
 void add_drain_server_command(CLI::App& app) {

@@ -23,9 +23,15 @@ Status run_worker(const WorkerArguments& arguments) {
   if (arguments.compute_time_ms) {
     options.compute_time = std::chrono::milliseconds(*arguments.compute_time_ms);
   }
-  Result<Worker> worker = Worker::connect(std::move(options));
-  if (worker.ok()) return models::run_builtin_worker(*worker);
-  return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
+  while (true) {
+    Result<Worker> worker = Worker::connect(options);
+    if (!worker.ok()) {
+      return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
+    }
+    Status status = models::run_builtin_worker(*worker);
+    // kAborted means that a resume has changed the job's spec, which a new session fetches.
+    if (status.code() != ErrorCode::kAborted) return status;
+  }
 }
 
 }  // namespace

@@ -113,7 +113,11 @@ void JobState::apply_record(const pb::LogRecord& record) {
         decided_attempts_.insert(attempt_id, attempt_id + 1);
       }
       break;
+    case pb::LogRecord::kServerJoined:
+      add_known_server(record.server_joined().name());
+      break;
     case pb::LogRecord::kServerStarted:
+      add_known_server(record.server_started().name());
       apply_server_started(record.server_started(), log_index, *fields_.mutable_shard_map());
       break;
     case pb::LogRecord::kShardMapChanged:
@@ -164,6 +168,10 @@ void JobState::finish_batch(std::string_view serialized_batch) {
   if (get_log_index() == get_sealed_index()) fields_.set_sealed_hash(get_log_hash());
 }
 
+bool JobState::is_server_known(const std::string& name) const {
+  return std::ranges::count(fields_.known_server_names(), name) > 0;
+}
+
 bool JobState::has_job_ended(uint64_t job_id) const {
   return std::ranges::count(fields_.ended_job_ids(), job_id) > 0;
 }
@@ -202,12 +210,20 @@ void JobState::create_job(const pb::JobSpec& spec) {
   created.fields_.set_log_hash(get_log_hash());
   *created.fields_.mutable_term() = get_term();
   *created.fields_.mutable_ended_job_ids() = fields_.ended_job_ids();
+  *created.fields_.mutable_known_server_names() = fields_.known_server_names();
   *created.fields_.mutable_spec() = spec;
   created.fields_.set_phase(pb::PHASE_RUNNING);
   created.fields_.set_created_index(get_log_index() + 1);
   created.fields_.set_min_clock(spec.load_unit_count() > 0 ? kLoadClock : 0);
   created.decided_attempts_.insert(0, make_attempt_id(get_term().term(), 1));
   *this = std::move(created);
+}
+
+void JobState::add_known_server(const std::string& name) {
+  if (is_server_known(name)) return;
+  auto& names = *fields_.mutable_known_server_names();
+  if (get_known_server_count() == kMaxServerCount) names.erase(names.begin());
+  *names.Add() = name;
 }
 
 void JobState::resume_job(const pb::JobResumed& record) {

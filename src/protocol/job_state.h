@@ -41,6 +41,9 @@ class JobState {
   std::span<const uint64_t> get_ended_job_ids() const {
     return {fields_.ended_job_ids().data(), static_cast<size_t>(fields_.ended_job_ids_size())};
   }
+  bool is_server_known(const std::string& name) const;
+  // Includes the servers that are down.
+  uint32_t get_known_server_count() const { return fields_.known_server_names_size(); }
 
   // The latest job's state, which the next job replaces.
   pb::JobPhase get_phase() const { return fields_.phase(); }
@@ -82,6 +85,7 @@ class JobState {
   };
 
   void create_job(const pb::JobSpec& spec);
+  void add_known_server(const std::string& name);
   void resume_job(const pb::JobResumed& record);
   void end_job(pb::JobPhase phase, const std::string& failure_reason);
   void commit_unit(const pb::UnitCommitted& commit);
@@ -94,10 +98,11 @@ class JobState {
   IntervalSet committed_attempts_;
 };
 
-inline bool has_unfinished_job(const JobState& state) {
-  const pb::JobPhase phase = state.get_phase();
+inline bool is_unfinished(pb::JobPhase phase) {
   return phase == pb::PHASE_RUNNING || phase == pb::PHASE_SEALED || phase == pb::PHASE_PAUSED;
 }
+
+inline bool has_unfinished_job(const JobState& state) { return is_unfinished(state.get_phase()); }
 
 inline bool has_finished_job(const JobState& state) {
   return state.get_phase() != pb::PHASE_NO_JOB && !has_unfinished_job(state);

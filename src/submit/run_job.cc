@@ -8,7 +8,9 @@
 
 #include "base/file_system.h"
 #include "client/job_status.h"
+#include "protocol/job_state.h"
 #include "submit/job_results.h"
+#include "submit/job_resume.h"
 #include "submit/progress_display.h"
 #include "submit/warm_start.h"
 
@@ -32,6 +34,7 @@ class JobRunner {
     RETURN_IF_ERROR(wait_until_sealed(spec));
     ASSIGN_OR_RETURN(const pb::JobReply job,
                      client_.fetch_job(spec.job_id(), options_.outage_timeout));
+    RETURN_IF_ERROR(check_job_phase(job));
     spdlog::info("training is complete; exporting the model");
     RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
     // The model is complete, whether or not the coordinator learns of it.
@@ -60,25 +63,50 @@ class JobRunner {
                       model_directory);
   }
 
+  Result<pb::JobReply> fetch_latest_job() {
+    pb::Message request;
+    request.mutable_job_request();
+    ASSIGN_OR_RETURN(pb::Message reply, call_through_outage(request, pb::Message::kJobReply));
+    return std::move(*reply.mutable_job_reply());
+  }
+
  private:
   // Returns the spec of the job in force.
   Result<pb::JobSpec> submit_job(const pb::JobSpec& requested_spec) {
+    ASSIGN_OR_RETURN(const pb::JobReply latest_job, fetch_latest_job());
+    if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = requested_spec;
     ASSIGN_OR_RETURN(const pb::Message reply, call_through_outage(request, pb::Message::kJobReply));
-    const pb::JobSpec& spec = reply.job_reply().spec();
-    if (spec.job_id() == requested_spec.job_id()) {
-      spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", spec.job_id(),
-                   spec.partition_count(), spec.clock_count(), spec.staleness_bound());
-      return spec;
+    const pb::JobReply& job = reply.job_reply();
+    if (job.spec().job_id() != requested_spec.job_id() && protocol::is_unfinished(job.phase())) {
+      return resume_job(job, requested_spec);
     }
-    RETURN_IF_ERROR(check_same_settings(spec, requested_spec));
-    if (reply.job_reply().phase() == pb::PHASE_PAUSED) {
-      RETURN_IF_ERROR(client_
-                          .control_job(spec.job_id(),
-                                       client::make_control_request(pb::ControlRequest::RESUME),
-                                       options_.outage_timeout)
-                          .status());
+    spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", requested_spec.job_id(),
+                 requested_spec.partition_count(), requested_spec.clock_count(),
+                 requested_spec.staleness_bound());
+    return requested_spec;
+  }
+
+  Result<pb::JobSpec> resume_job(const pb::JobReply& job, const pb::JobSpec& requested_spec) {
+    const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
+    if (!has_same_id) RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
+    const pb::JobSpec& spec = has_same_id ? requested_spec : job.spec();
+    if (const Status error = job.sealed_index() == 0 ? check_input_is_unchanged(spec) : Status();
+        !error.ok()) {
+      return make_error(error.code(),
+                        "cannot resume job {}: {}. Restore the file, or {} to discard the job",
+                        spec.job_id(), error.message(), options_.discard_instruction);
+    }
+    pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
+    resume.set_log_index(job.log_index());
+    if (spec.workload() != job.spec().workload() ||
+        spec.max_bad_row_count() != job.spec().max_bad_row_count()) {
+      *resume.mutable_spec() = spec;
+      resume.clear_log_index();  // The old spec may pause the job at any moment.
+    }
+    if (resume.has_spec() || job.phase() == pb::PHASE_PAUSED) {
+      RETURN_IF_ERROR(client_.control_job(spec.job_id(), resume, options_.outage_timeout).status());
     }
     ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
     measurements_.resumed_example_count = status.totals().example_count();
@@ -104,7 +132,7 @@ class JobRunner {
                               std::cref(spec), loader_stop_source.get_token());
         }
         if (loader.valid() && loader.wait_for(0s) == std::future_status::ready) {
-          RETURN_IF_ERROR(loader.get());
+          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader.get()));
         }
       }
       display.show_status(status);
@@ -112,22 +140,54 @@ class JobRunner {
     }
   }
 
+  // Releases the workers, which cannot go on without this command.
+  Status pause_on_error(uint64_t job_id, const Status& status) {
+    if (status.ok() || status.code() == ErrorCode::kAborted) return status;
+    const auto job =
+        client_.control_job(job_id,
+                            client::make_control_request(pb::ControlRequest::PAUSE,
+                                                         "--init-model: " + status.message()),
+                            kVisibleTimeout);
+    if (job.ok()) RETURN_IF_ERROR(check_job_phase(*job));
+    return status;
+  }
+
   // Fails unless the job is running or sealed.
   Result<pb::JobStatus> fetch_status(uint64_t job_id) {
     pb::Message request;
+    request.set_job_id(job_id);
     request.mutable_status_request();
-    ASSIGN_OR_RETURN(const pb::Message reply,
-                     call_through_outage(request, pb::Message::kStatusReply));
-    const pb::JobStatus& status = reply.status_reply();
-    if (status.job_id() != job_id || status.phase() == pb::PHASE_EXPORTED) {
-      return make_error(ErrorCode::kAborted, "another command has ended job {}", job_id);
+    while (true) {
+      ASSIGN_OR_RETURN(const pb::Message reply,
+                       call_through_outage(request, pb::Message::kStatusReply));
+      const pb::JobStatus& status = reply.status_reply();
+      options_.on_status(status);
+      if (status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_SEALED) return status;
+      // A deposed coordinator may report a pause that has ended, but it cannot answer this request.
+      ASSIGN_OR_RETURN(const pb::JobReply job, client_.fetch_job(job_id, options_.outage_timeout));
+      RETURN_IF_ERROR(check_job_phase(job));
     }
-    options_.on_status(status);
-    if (status.phase() != pb::PHASE_RUNNING && status.phase() != pb::PHASE_SEALED) {
-      return make_error(ErrorCode::kFailedPrecondition, "the job {}: {}",
-                        client::get_phase_name(status.phase()), status.failure_reason());
+  }
+
+  Status check_job_phase(const pb::JobReply& job) const {
+    const uint64_t job_id = job.spec().job_id();
+    switch (job.phase()) {
+      case pb::PHASE_RUNNING:
+      case pb::PHASE_SEALED:
+        return {};
+      case pb::PHASE_PAUSED:
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "job {} is paused: {}\nIts committed work is kept. Repeat the command to "
+                          "resume it, or {} to discard it.",
+                          job_id, job.failure_reason(), options_.discard_instruction);
+      case pb::PHASE_CANCELLED:
+        return make_error(ErrorCode::kAborted, "job {} was cancelled", job_id);
+      case pb::PHASE_FAILED:
+        return make_error(ErrorCode::kFailedPrecondition, "the job failed: {}",
+                          job.failure_reason());
+      default:
+        return make_error(ErrorCode::kAborted, "another command has ended job {}", job_id);
     }
-    return status;
   }
 
   // Repeats request for up to outage_timeout, and logs the reason for the wait.
@@ -154,6 +214,12 @@ class JobRunner {
 bool has_exported_model(const std::string& output_directory) {
   std::error_code ignored_error;
   return std::filesystem::exists(get_model_directory(output_directory), ignored_error);
+}
+
+Result<pb::JobReply> fetch_latest_job(const RunOptions& options) {
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
+  return JobRunner(options, *client).fetch_latest_job();
 }
 
 Status run_job(const RunOptions& options, const pb::JobSpec& spec) {

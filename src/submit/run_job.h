@@ -24,6 +24,8 @@ struct RunOptions {
   base::TimePoint start_time = std::chrono::steady_clock::now();
   // A stop makes run_job return kAborted soon. The job stays resumable.
   std::stop_token stop_token;
+  // Tells the user how to give up an unfinished job.
+  std::string discard_instruction = "run `spotps cancel`";
   // Gets every status that run_job fetches, and one with PHASE_FAILED if run_job fails the job.
   std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
 };
@@ -41,8 +43,11 @@ Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec);
 // the job of running_spec. Both come from prepare_job.
 Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec);
 
-// Submits the job of spec, which comes from prepare_job, or attaches to the unfinished one if it
-// has the same settings; loads the warm start; shows progress on standard error; writes
+// Returns the cluster's latest job, after waiting up to options.outage_timeout for a coordinator.
+Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
+
+// Submits the job of spec, or resumes the unfinished one if it has the same ID or the same
+// settings; loads the warm start; shows progress on standard error; writes
 // commits.tsv, report.json and model/ in options.output_directory; and has "exported" logged.
 //
 // Blocks, and may be called before the coordinators listen. After a crash or an error at any point,
