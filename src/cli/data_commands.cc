@@ -11,6 +11,7 @@
 #include "data/conversion.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/synthetic/text_export.h"
+#include "models/store/stored_model.h"
 #include "object_store/local_files.h"
 
 namespace spotps::cli {
@@ -25,6 +26,7 @@ struct GenerateOptions {
 
 struct ConvertOptions {
   data::InputOptions input;
+  std::string model_directory;
   std::string output_path;
 };
 
@@ -70,8 +72,12 @@ Status check_output_is_not_input(const ConvertOptions& options) {
 
 Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
                                         const std::string& scratch_directory) {
-  ASSIGN_OR_RETURN(const pb::Manifest manifest,
-                   data::make_manifest(options.input, scratch_directory));
+  data::InputOptions input = options.input;
+  if (!options.model_directory.empty()) {
+    ASSIGN_OR_RETURN(const auto model, models::StoredModel::open(options.model_directory));
+    input.model_schema = model.get_metadata().input_schema();
+  }
+  ASSIGN_OR_RETURN(const pb::Manifest manifest, data::make_manifest(input, scratch_directory));
   return data::convert_input(manifest, options.output_path);
 }
 
@@ -115,6 +121,10 @@ void add_convert_command(CLI::App& app) {
   const auto options = std::make_shared<ConvertOptions>();
   options->input.label_type = pb::LABEL_REAL;
   add_input_options(command, options->input)->required();
+  command
+      .add_option("--model", options->model_directory,
+                  "Derive keys as a warm start from this model would")
+      ->type_name("DIRECTORY");
   command.add_option("--output", options->output_path, "Output file")
       ->type_name("PATH")
       ->required();

@@ -1,14 +1,28 @@
 #include "cli/input_options.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <cmath>
 #include <limits>
+
+#include "data/features/column_names.h"
 
 namespace spotps::cli {
 namespace {
 
 constexpr const char* kGroup = "Input";
 
-void add_column_list_option(CLI::App& command, const std::string& name,
-                            google::protobuf::RepeatedPtrField<std::string>* columns,
+// Keeps empty names, which stand for unnamed columns.
+data::NameList split_names(const std::string& text) {
+  data::NameList names;
+  for (const absl::string_view name : absl::StrSplit(text, ',')) {
+    names.Add(std::string(absl::StripAsciiWhitespace(name)));
+  }
+  return names;
+}
+
+void add_column_list_option(CLI::App& command, const std::string& name, data::NameList* columns,
                             const std::string& description) {
   command
       .add_option_function<std::vector<std::string>>(
@@ -19,27 +33,102 @@ void add_column_list_option(CLI::App& command, const std::string& name,
       ->group(kGroup);
 }
 
-void add_csv_options(CLI::App& command, pb::InputSchema& schema) {
-  command
+CLI::Option* add_text_option(CLI::App& command, const std::string& name, std::string* value,
+                             const std::string& description) {
+  return command.add_option(name, *value, description)->type_name("NAME")->group(kGroup);
+}
+
+CLI::Option* add_character_option(CLI::App& command, const std::string& name, std::string* value,
+                                  const std::string& description) {
+  return command
       .add_option_function<std::string>(
-          "--label-column", [&schema](const std::string& name) { schema.set_label_column(name); },
-          "CSV label column (default: the column named label, click, clicked, target or rating)")
-      ->type_name("NAME")
-      ->group(kGroup);
-  add_column_list_option(command, "--ignore-columns", schema.mutable_ignored_columns(),
-                         "CSV columns to skip");
-  add_column_list_option(command, "--numeric-columns", schema.mutable_numeric_columns(),
-                         "CSV columns of numbers, bucketed on a logarithmic scale");
-  add_column_list_option(command, "--real-columns", schema.mutable_real_columns(),
-                         "CSV columns of numbers, used as feature values without scaling");
-  command
-      .add_option_function<std::string>(
-          "--separator",
-          [&schema](const std::string& text) {
-            schema.set_separator(text == "tab" || text == "\\t" ? "\t" : text);
+          name,
+          [value](const std::string& text) {
+            *value = text == "tab" || text == "\\t" ? "\t" : text;
           },
-          "Column separator: one character, or 'tab' (default: detected)")
+          description)
       ->type_name("CHAR")
+      ->group(kGroup);
+}
+
+void add_rate_option(CLI::App& command, const std::string& name,
+                     const std::function<void(double)>& set_rate, const std::string& description) {
+  const auto store_rate = [name, set_rate](double rate) {
+    if (std::isnan(rate)) throw CLI::ValidationError(name, "nan is not a rate");
+    set_rate(rate);
+  };
+  command.add_option_function<double>(name, store_rate, description)
+      ->check(CLI::Range(1e-6, 1.0).description(""))
+      ->group(kGroup);
+}
+
+void add_column_options(CLI::App& command, pb::InputSchema& schema) {
+  add_text_option(
+      command, "--label-column", schema.mutable_label_column(),
+      "Label column (default: the column named label, click, clicked, target or rating)");
+  add_column_list_option(command, "--ignore-columns", schema.mutable_ignored_columns(),
+                         "Columns to skip");
+  add_column_list_option(
+      command, "--categorical-columns", schema.mutable_categorical_columns(),
+      "Columns with one feature for each distinct text (default: all without fractions)");
+  add_column_list_option(command, "--numeric-columns", schema.mutable_numeric_columns(),
+                         "Columns of numbers, bucketed on a logarithmic scale");
+  add_column_list_option(command, "--real-columns", schema.mutable_real_columns(),
+                         "Columns of numbers, used as feature values without scaling");
+  add_column_list_option(command, "--list-columns", schema.mutable_list_columns(),
+                         "Columns with one feature for each element of a list");
+  add_character_option(command, "--list-separator", schema.mutable_list_separator(),
+                       "Separator of list elements (default: detected)");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--cross",
+          [&schema](const std::vector<std::string>& crosses) {
+            for (const std::string& cross : crosses) {
+              *schema.add_crosses()->mutable_columns() = split_names(cross);
+            }
+          },
+          "Add a feature of these columns' combined values; repeatable")
+      ->type_name("NAME,NAME[,...]")
+      ->group(kGroup);
+}
+
+void add_weight_options(CLI::App& command, pb::InputSchema& schema) {
+  add_text_option(command, "--weight-column", schema.mutable_weight_column(),
+                  "Column of row weights");
+  add_rate_option(
+      command, "--negative-sampling-rate",
+      [&schema](double rate) { schema.set_negative_sampling_rate(rate); },
+      "Share of the non-clicks that --data kept; predictions are for unsampled traffic");
+  add_rate_option(
+      command, "--validation-negative-sampling-rate",
+      [&schema](double rate) { schema.set_validation_negative_sampling_rate(rate); },
+      "Share of the non-clicks that --validation kept (default: 1)");
+}
+
+void add_syntax_options(CLI::App& command, pb::InputSchema& schema) {
+  static const std::map<std::string, pb::Quoting> kQuotings = {{"double", pb::QUOTING_DOUBLE},
+                                                               {"backslash", pb::QUOTING_BACKSLASH},
+                                                               {"none", pb::QUOTING_NONE}};
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--columns",
+          [&schema](const std::vector<std::string>& texts) {
+            *schema.mutable_headerless_columns() = split_names(absl::StrJoin(texts, ","));
+          },
+          "Names of the columns of files without a header")
+      ->type_name("NAME,...")
+      ->group(kGroup);
+  add_character_option(command, "--separator", schema.mutable_separator(),
+                       "Column separator: one character, or 'tab' (default: detected)");
+  add_character_option(command, "--decimal-separator", schema.mutable_decimal_separator(),
+                       "'.' or ',' (default: '.')")
+      ->check(CLI::IsMember({".", ","}).description(""));
+  command
+      .add_option_function<std::string>(
+          "--quoting",
+          [&schema](const std::string& name) { schema.set_quoting(kQuotings.at(name)); },
+          "How a quoted cell escapes a quote; none if quotes are ordinary text (default: detected)")
+      ->check(CLI::IsMember(kQuotings))
       ->group(kGroup);
   command
       .add_flag_callback(
@@ -80,7 +169,9 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
                   "Skip up to this many malformed rows instead of failing (default: 0)")
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()).description(""))
       ->group(kGroup);
-  add_csv_options(command, options.schema);
+  add_column_options(command, options.schema);
+  add_weight_options(command, options.schema);
+  add_syntax_options(command, options.schema);
   return data_option;
 }
 

@@ -11,7 +11,7 @@ namespace spotps::cli {
 // Returns the formats by their names on the command line.
 const std::map<std::string, pb::InputFormat>& get_input_formats();
 
-// Adds --data, --format, --max-bad-rows and the CSV options to command. options must outlive the
+// Adds --data, --format, --max-bad-rows and the column options to command. options must outlive the
 // parsing. Returns the --data option, which is not required by default.
 CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options);
 

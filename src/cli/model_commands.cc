@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/input_options.h"
 #include "cli/text_output.h"
+#include "data/pipe_spool.h"
 #include "models/store/model_input.h"
 #include "models/store/model_scorer.h"
 
@@ -36,7 +37,7 @@ std::string make_scratch_path() {
                      base::generate_system_random());
 }
 
-Status print_predictions(const PredictOptions& options) {
+Status score_input(const PredictOptions& options) {
   ASSIGN_OR_RETURN(const models::StoredModel model,
                    models::StoredModel::open(options.model_directory));
   RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
@@ -48,6 +49,12 @@ Status print_predictions(const PredictOptions& options) {
                    models::make_model_manifest(model.get_metadata().input_schema(), options.input,
                                                scratch_directory));
   return models::ModelScorer(model).write_predictions(manifest, write_standard_output);
+}
+
+Status print_predictions(PredictOptions options) {
+  data::PipeSpool spool;
+  RETURN_IF_ERROR(spool.replace_pipes(options.input.locations));
+  return spool.restore_locations(score_input(options));
 }
 
 Status print_rows(const ExportOptions& options) {

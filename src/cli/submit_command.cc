@@ -4,6 +4,7 @@
 #include "cli/connection_options.h"
 #include "cli/job_options.h"
 #include "cli/run_options.h"
+#include "submit/job_input.h"
 
 namespace spotps::cli {
 namespace {
@@ -27,7 +28,9 @@ Status submit_job(const SubmitOptions& options) {
   // A finished job needs no plan: run_job only completes or refuses it.
   if (submit::has_exported_model(run.output_directory)) return submit::run_job(run, {});
   const std::string scratch_directory = run.output_directory + "/converted-input";
-  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(options.job, scratch_directory));
+  ASSIGN_OR_RETURN(const submit::JobOptions job,
+                   submit::add_model_input_options(options.job, run.init_model_directory));
+  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job, scratch_directory));
   ASSIGN_OR_RETURN(spec, submit::prepare_job(run, std::move(spec)));
   RETURN_IF_ERROR(submit::run_job(run, spec));
   return base::get_posix_file_system().remove_path(scratch_directory);

@@ -23,7 +23,7 @@ class StreamConverter {
       : file_(file),
         header_(header),
         options_(options),
-        delimiter_(make_row_delimiter(options.schema, header.layout)),
+        delimiter_(make_row_delimiter(options.schema, header)),
         writer_(writer),
         bad_row_budget_(options.max_bad_row_count) {}
 
@@ -38,12 +38,6 @@ class StreamConverter {
  private:
   // The number of chunks is unknown, so the task after the last one stops the run with this code.
   static constexpr ErrorCode kEndOfStream = ErrorCode::kAborted;
-
-  static RowDelimiter make_row_delimiter(const pb::InputSchema& schema,
-                                         const pb::TextLayout& layout) {
-    if (schema.format() != pb::FORMAT_CSV) return {};
-    return {.is_multiline = true, .separator = layout.separator().front()};
-  }
 
   Result<TextChunk> read_chunk(uint64_t chunk_index) {
     std::unique_lock lock(mutex_);
@@ -60,7 +54,8 @@ class StreamConverter {
       return fmt::format("{}:{}", object_store::redact_location(file_.location()),
                          chunk.first_line_number + count_lines(chunk.get_text().substr(0, index)));
     };
-    TextDecoder decoder(options_.schema, header_.layout, options_.label_type, delimiter_);
+    TextDecoder decoder(options_.schema, header_.layout, options_.label_type, delimiter_,
+                        {.includes_fields = true});
     return decoder.decode_rows(chunk.get_text(), bad_row_budget, locate_row, callback);
   }
 
@@ -118,8 +113,11 @@ Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string&
     return base::Completion(
         [&writer, blocks = encoder.take_blocks()] { return writer.append_blocks(blocks); });
   };
-  ASSIGN_OR_RETURN(const RowCounts counts,
-                   scan_chunks(manifest, base::get_cpu_count(), encode_chunk));
+  // The file's schema keeps the rate, which is applied when the file is read.
+  pb::Manifest unweighted_manifest = manifest;
+  unweighted_manifest.mutable_schema()->clear_negative_sampling_rate();
+  ASSIGN_OR_RETURN(const RowCounts counts, scan_chunks(unweighted_manifest, base::get_cpu_count(),
+                                                       encode_chunk, {.includes_fields = true}));
   RETURN_IF_ERROR(writer.finish());
   return counts;
 }

@@ -13,7 +13,7 @@ Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifes
                                                      const pb::InputFile& file,
                                                      ReaderOptions options) {
   if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file, options);
-  auto reader = open_binary_reader(manifest, file);
+  auto reader = open_binary_reader(manifest, file, options);
   if (!file.is_converted() || reader.status().code() != ErrorCode::kNotFound) return reader;
   return make_error(ErrorCode::kNotFound,
                     "{}; this file was converted from compressed or multiline text when the job "
@@ -66,12 +66,39 @@ class MultiFileReader final : public ExampleReader {
   std::unique_ptr<FileReader> file_reader_;
 };
 
+// Gives each non-click the weight of the non-clicks that it stands for.
+class NegativeWeightingReader final : public ExampleReader {
+ public:
+  NegativeWeightingReader(std::unique_ptr<ExampleReader> reader, double sampling_rate)
+      : reader_(std::move(reader)), negative_weight_(1 / sampling_rate) {}
+
+  Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
+    return reader_->read_range(begin, end, [&](ExampleBatch batch) {
+      weights_.resize(batch.get_row_count());
+      for (size_t row = 0; row < weights_.size(); ++row) {
+        weights_[row] = batch.get_weight(row) * (batch.labels[row] == 0 ? negative_weight_ : 1);
+      }
+      batch.weights = weights_;
+      return callback(batch);
+    });
+  }
+
+ private:
+  std::unique_ptr<ExampleReader> reader_;
+  float negative_weight_;
+  std::vector<float> weights_;
+};
+
 }  // namespace
 
 std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest,
                                                    ReaderOptions options) {
-  if (manifest.has_synthetic()) return make_synthetic_reader(manifest.synthetic(), options);
-  return std::make_unique<MultiFileReader>(manifest, options);
+  std::unique_ptr<ExampleReader> reader =
+      manifest.has_synthetic() ? make_synthetic_reader(manifest.synthetic(), options)
+                               : std::make_unique<MultiFileReader>(manifest, options);
+  const double rate = manifest.schema().negative_sampling_rate();
+  if (rate == 0 || rate == 1) return reader;
+  return std::make_unique<NegativeWeightingReader>(std::move(reader), rate);
 }
 
 }  // namespace spotps::data

@@ -11,12 +11,16 @@ namespace spotps::data {
 
 inline constexpr int kCriteoIntegerCount = 13;
 inline constexpr int kCriteoFieldCount = 39;
+inline constexpr int kMantissaBitCount = 23;
 inline constexpr int kBucketShift = 20;
 
-// Keeps the sign, the exponent and 3 mantissa bits: integers up to 16 are exact, and every further
-// power of two has 8 buckets.
-constexpr uint32_t get_number_bucket(float number) {
-  return number == 0 ? 0 : std::bit_cast<uint32_t>(number) >> kBucketShift;
+// The limit of feature values and row weights, which training squares in 32 bits.
+inline constexpr float kMaxFeatureValue = 1e19F;
+
+// By default keeps the sign, the exponent and 3 mantissa bits: integers up to 16 are exact, and
+// every further power of two has 8 buckets.
+constexpr uint32_t get_number_bucket(float number, int shift = kBucketShift) {
+  return number == 0 ? 0 : std::bit_cast<uint32_t>(number) >> shift;
 }
 
 // field counts from 1. value is a number's bucket, or the value of 8 hexadecimal digits.
@@ -35,8 +39,8 @@ inline uint64_t make_text_key(uint64_t column_seed, std::string_view text) {
   return make_hashed_key(base::hash_bytes(text, column_seed));
 }
 
-constexpr uint64_t make_bucket_key(uint64_t column_seed, float number) {
-  return make_hashed_key(base::mix64(column_seed + get_number_bucket(number)));
+constexpr uint64_t make_bucket_key(uint64_t column_seed, float number, int shift = kBucketShift) {
+  return make_hashed_key(base::mix64(column_seed + get_number_bucket(number, shift)));
 }
 
 }  // namespace spotps::data

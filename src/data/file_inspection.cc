@@ -5,9 +5,12 @@
 
 #include "data/binary/binary_reader.h"
 #include "data/conversion.h"
+#include "data/features/column_resolution.h"
+#include "data/features/format_rules.h"
+#include "data/features/schema_compatibility.h"
 #include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
-#include "data/text/columns.h"
+#include "data/text/text_samples.h"
 
 namespace spotps::data {
 namespace {
@@ -17,10 +20,17 @@ namespace {
 constexpr uint64_t kTotalQuoteSampleSize = 32 << 20;
 constexpr uint64_t kMinQuoteSampleSize = 128 << 10;
 
+// Column types are inferred from this many bytes, of this many files and one of each other layout.
+constexpr uint64_t kCellSampleSize = 2 << 20;
+constexpr uint64_t kCellSampleFileCount = 8;
+
 struct Candidate {
   SplittableFile result;
   TextHeader header;
-  bool needs_conversion = false;
+  pb::InputSchema binary_schema;
+
+  bool has_named_columns() const { return !header.layout.column_names().empty(); }
+  bool needs_conversion() const { return header.is_compressed || header.has_multiline_rows; }
 };
 
 Result<std::vector<Candidate>> list_candidates(const std::vector<std::string>& locations) {
@@ -41,33 +51,12 @@ Result<std::vector<Candidate>> list_candidates(const std::vector<std::string>& l
   return candidates;
 }
 
-// Whether a binary file that was converted with stored has the keys that requested describes. A
-// request that names no column leaves the choice of columns to the conversion.
-bool is_compatible(pb::InputSchema requested, const pb::InputSchema& stored) {
-  if ((requested.format() == pb::FORMAT_CRITEO && stored.format() == pb::FORMAT_CSV) ||
-      (requested.format() == pb::FORMAT_CSV && stored.format() != pb::FORMAT_CSV)) {
-    return false;
-  }
-  if (!has_column_options(requested)) return true;
-  if (requested.label_column().empty()) requested.set_label_column(stored.label_column());
-  return have_equal_columns(requested, stored);
-}
-
-std::string describe_schema(pb::InputSchema schema) {
-  schema.clear_feature_columns();
-  return schema.ShortDebugString();
-}
-
-Status inspect_binary_file(SplittableFile& result, pb::InputSchema& schema) {
-  ASSIGN_OR_RETURN(const pb::BinaryFooter footer, read_binary_footer(result.file));
-  result.file.set_format(pb::FORMAT_BINARY);
-  result.binary_row_count = get_end_row(footer.pages());
-  if (schema.format() == pb::FORMAT_DETECT && !has_column_options(schema)) schema = footer.schema();
-  if (is_compatible(schema, footer.schema())) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} was converted with the options {{{}}}; expected {{{}}}",
-                    object_store::redact_location(result.file.location()),
-                    describe_schema(footer.schema()), describe_schema(schema));
+Status inspect_binary_file(Candidate& candidate) {
+  ASSIGN_OR_RETURN(const pb::BinaryFooter footer, read_binary_footer(candidate.result.file));
+  candidate.result.file.set_format(pb::FORMAT_BINARY);
+  candidate.result.binary_row_count = get_end_row(footer.pages());
+  candidate.binary_schema = footer.schema();
+  return {};
 }
 
 Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_t quote_sample_size,
@@ -77,38 +66,35 @@ Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_
   if (candidate.header.is_empty) return {};
   file.set_format(schema.format());
   file.set_data_offset(candidate.header.data_offset);
-  candidate.result.layout = candidate.header.layout;
-  const bool is_csv = schema.format() == pb::FORMAT_CSV;
-  candidate.needs_conversion =
-      candidate.header.is_compressed || (is_csv && schema.multiline_rows());
-  if (is_csv && !candidate.needs_conversion) {
-    ASSIGN_OR_RETURN(candidate.needs_conversion,
-                     detect_multiline_rows(file, candidate.header, quote_sample_size));
-  }
+  ASSIGN_OR_RETURN(candidate.header.has_multiline_rows,
+                   detect_multiline_rows(file, candidate.header, schema, quote_sample_size));
   return {};
 }
 
-Status inspect_candidates(std::vector<Candidate>& candidates, InputOptions& options) {
-  const bool requires_binary = options.schema.format() == pb::FORMAT_BINARY;
-  if (requires_binary) options.schema.clear_format();
+// Reads each file's header or footer, and sets the format of options.schema if it is to be
+// detected.
+Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat given_format,
+                          InputOptions& options) {
+  if (options.schema.format() == pb::FORMAT_BINARY) options.schema.clear_format();
   const uint64_t sample_size =
       std::max(kTotalQuoteSampleSize / candidates.size(), kMinQuoteSampleSize);
   const auto inspect = [&](Candidate& candidate, pb::InputSchema& schema) -> Status {
     const pb::InputFile& file = candidate.result.file;
     ASSIGN_OR_RETURN(const bool is_binary, is_binary_file(file));
-    if (is_binary) return inspect_binary_file(candidate.result, schema);
-    if (!requires_binary)
+    if (is_binary) return inspect_binary_file(candidate);
+    if (given_format != pb::FORMAT_BINARY) {
       return inspect_text_file(candidate, options.label_type, sample_size, schema);
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not in the binary format that `spotps convert` writes",
                       object_store::redact_location(file.location()));
   };
-  // The first file with text resolves the schema; the later ones are only checked against it.
   size_t first_index = 0;
-  for (bool is_resolved = false; !is_resolved && first_index < candidates.size(); ++first_index) {
-    RETURN_IF_ERROR(inspect(candidates[first_index], options.schema));
-    const pb::InputFormat format = candidates[first_index].result.file.format();
-    is_resolved = format != pb::FORMAT_DETECT && format != pb::FORMAT_BINARY;
+  while (options.schema.format() == pb::FORMAT_DETECT && first_index < candidates.size()) {
+    Candidate& candidate = candidates[first_index++];
+    RETURN_IF_ERROR(inspect(candidate, options.schema));
+    if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
+    options.schema.set_format(candidate.binary_schema.format());
   }
   return base::run_parallel_tasks(candidates.size() - first_index, base::kIoThreadCount,
                                   [&](uint64_t index) {
@@ -117,11 +103,95 @@ Status inspect_candidates(std::vector<Candidate>& candidates, InputOptions& opti
                                   });
 }
 
+Status apply_binary_schemas(const std::vector<Candidate>& candidates,
+                            const pb::InputSchema& given_schema, InputOptions& options) {
+  const pb::InputSchema* first_schema = nullptr;
+  for (const Candidate& candidate : candidates) {
+    const pb::InputSchema& schema = candidate.binary_schema;
+    if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
+    const Status status = first_schema == nullptr
+                              ? apply_binary_schema(schema, given_schema, options)
+                              : check_same_conversion(*first_schema, schema);
+    if (first_schema == nullptr) first_schema = &schema;
+    if (status.ok()) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{} was converted with other options: {}{}",
+                      object_store::redact_location(candidate.result.file.location()),
+                      status.message(),
+                      options.model_schema ? " (`spotps convert --model` uses a model's)" : "");
+  }
+  return {};
+}
+
+// Returns the first candidate of each distinct layout.
+std::vector<const Candidate*> select_distinct_layouts(const std::vector<Candidate>& candidates) {
+  std::vector<const Candidate*> selection;
+  std::set<std::string> layouts;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.header.location.empty()) continue;
+    if (layouts.insert(candidate.header.layout.SerializeAsString()).second) {
+      selection.push_back(&candidate);
+    }
+  }
+  return selection;
+}
+
+// Returns files at even steps through the input's bytes, and a file of each layout.
+std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& candidates) {
+  const auto get_size = [](const Candidate& candidate) {
+    return candidate.has_named_columns() ? candidate.result.file.byte_count() : 0;
+  };
+  uint64_t total_size = 0;
+  for (const Candidate& candidate : candidates) total_size += get_size(candidate);
+  const uint64_t step = std::max<uint64_t>(total_size / kCellSampleFileCount, 1);
+  std::vector<const Candidate*> selection = select_distinct_layouts(candidates);
+  uint64_t offset = 0;
+  for (const Candidate& candidate : candidates) {
+    const uint64_t begin = std::exchange(offset, offset + get_size(candidate));
+    if (begin / step != offset / step) selection.push_back(&candidate);
+  }
+  std::ranges::sort(selection);
+  selection.erase(std::unique(selection.begin(), selection.end()), selection.end());
+  return selection;
+}
+
+Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
+                                 const pb::InputSchema& schema) {
+  const std::vector<const Candidate*> selection = select_sample_files(candidates);
+  const uint64_t size = kCellSampleSize / std::min(selection.size(), kCellSampleFileCount);
+  TableSample sample;
+  const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
+    const Candidate& candidate = *selection[index];
+    ASSIGN_OR_RETURN(TableSample part,
+                     sample_text_cells(candidate.result.file, candidate.header, schema, size));
+    return base::Completion([&sample, part = std::move(part)]() mutable {
+      for (auto& [name, column] : part) {
+        sample[name].is_list |= column.is_list;
+        std::ranges::move(column.cells, std::back_inserter(sample[name].cells));
+      }
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(selection.size(), base::kIoThreadCount, sample_file));
+  return sample;
+}
+
+Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& options) {
+  std::vector<TableHeader> headers;
+  for (const Candidate* candidate : select_distinct_layouts(candidates)) {
+    const pb::TextLayout& layout = candidate->header.layout;
+    if (layout.has_label_weights()) options.schema.set_weight_column(kLibsvmWeightColumn);
+    headers.push_back({candidate->header.location, layout});
+  }
+  if (options.schema.format() == pb::FORMAT_LIBSVM) return {};
+  return resolve_columns(
+      headers, [&] { return sample_cells(candidates, options.schema); }, options);
+}
+
 Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions& options,
                           const std::string& scratch_directory) {
   std::vector<Candidate*> pending;
   for (Candidate& candidate : candidates) {
-    if (candidate.needs_conversion) pending.push_back(&candidate);
+    if (candidate.needs_conversion()) pending.push_back(&candidate);
   }
   // Decompression is sequential within a file, and keeps about this many parsing threads busy.
   constexpr int kMaxThreadsPerFile = 8;
@@ -132,8 +202,7 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
     ASSIGN_OR_RETURN(result.file,
                      convert_unsplittable_file(result.file, pending[index]->header, options,
                                                scratch_directory, thread_count));
-    pb::InputSchema schema = options.schema;
-    return inspect_binary_file(result, schema);
+    return inspect_binary_file(*pending[index]);
   });
 }
 
@@ -141,11 +210,17 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
 
 Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
                                                   const std::string& scratch_directory) {
+  const pb::InputSchema given_schema = options.schema;
+  RETURN_IF_ERROR(apply_model_schema(options));
   ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options.locations));
-  RETURN_IF_ERROR(inspect_candidates(candidates, options));
+  RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
+  RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
+  RETURN_IF_ERROR(check_sampling_rate_is_given(options));
+  RETURN_IF_ERROR(resolve_schema(candidates, options));
   RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {
+    candidate.result.layout = std::move(candidate.header.layout);
     if (!candidate.header.is_empty) files.push_back(std::move(candidate.result));
   }
   return files;

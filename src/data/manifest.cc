@@ -7,11 +7,11 @@
 #include <map>
 #include <mutex>
 
+#include "data/features/columns.h"
 #include "data/file_inspection.h"
 #include "data/input_files.h"
 #include "data/parallel_scan.h"
 #include "data/synthetic/synthetic_spec.h"
-#include "data/text/tokens.h"
 
 namespace spotps::data {
 namespace {
@@ -21,16 +21,24 @@ constexpr uint64_t kFirstSampleRowCount = 64;
 constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
 
-// Labels are summed in fixed point, so that the sum does not depend on the order of the threads.
-constexpr double kLabelResolution = 1 << 20;
-constexpr double kMaxSampledLabel = 1e15;
+// Labels and weights are summed in fixed point, so that the sums do not depend on the order of the
+// threads.
+constexpr double kSumResolution = 1 << 30;
+constexpr double kMaxSummand = 1e20;
+
+__int128 convert_to_fixed_point(double number) {
+  return static_cast<__int128>(std::clamp(number, -kMaxSummand, kMaxSummand) * kSumResolution);
+}
 
 struct SampleTotals {
   RowCounts counts;
   uint64_t position_count = 0;
   uint64_t feature_count = 0;
   __int128 label_sum = 0;
+  __int128 weight_sum = 0;
+  uint32_t field_count = 0;
   bool has_values = false;
+  bool lacks_fields = false;
 };
 
 bool has_text_files(const pb::Manifest& manifest) {
@@ -48,14 +56,25 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride,
     const std::lock_guard lock(mutex);
     totals.feature_count += batch.keys.size();
     totals.has_values |= !batch.values.empty();
-    for (const double label : batch.labels) {
-      totals.label_sum += static_cast<__int128>(
-          std::clamp(label, -kMaxSampledLabel, kMaxSampledLabel) * kLabelResolution);
+    totals.lacks_fields |= batch.fields.size() != batch.keys.size();
+    for (const uint32_t field_index : batch.fields) {
+      totals.field_count = std::max(totals.field_count, field_index + 1);
+    }
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      const double weight = batch.get_weight(row);
+      totals.label_sum += convert_to_fixed_point(weight * batch.labels[row]);
+      totals.weight_sum += convert_to_fixed_point(weight);
     }
     return Status();
   };
-  ASSIGN_OR_RETURN(totals.counts, scan_samples(manifest, stride, size, add_batch));
+  ASSIGN_OR_RETURN(totals.counts,
+                   scan_samples(manifest, stride, size, add_batch, {.includes_fields = true}));
   return totals;
+}
+
+uint32_t count_schema_fields(const pb::InputSchema& schema) {
+  if (schema.format() == pb::FORMAT_DETECT) return 0;
+  return make_feature_columns(schema).size() + schema.crosses_size();
 }
 
 // Enlarges the samples until they have enough rows or cover the input. The estimated row count is
@@ -63,7 +82,7 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride,
 Status estimate_statistics(pb::Manifest& manifest) {
   uint64_t size = has_text_files(manifest) ? kFirstSampleByteCount : kFirstSampleRowCount;
   SampleTotals totals;
-  while (totals.counts.row_count < kMinSampledRowCount &&
+  while ((totals.counts.row_count < kMinSampledRowCount || totals.weight_sum == 0) &&
          totals.position_count < manifest.position_count()) {
     const uint64_t stride = std::max(size, manifest.position_count() / kSampleCount + 1);
     ASSIGN_OR_RETURN(totals, read_samples(manifest, stride, size));
@@ -74,7 +93,13 @@ Status estimate_statistics(pb::Manifest& manifest) {
   manifest.set_estimated_row_count(
       std::llround(row_count * manifest.position_count() / totals.position_count));
   manifest.set_mean_feature_count(totals.feature_count / row_count);
-  manifest.set_mean_label(totals.label_sum / kLabelResolution / row_count);
+  if (totals.weight_sum == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "all {} rows have the weight 0", row_count);
+  }
+  manifest.set_mean_label(static_cast<double>(totals.label_sum) /
+                          static_cast<double>(totals.weight_sum));
+  if (!totals.lacks_fields)
+    manifest.set_field_count(std::max(totals.field_count, count_schema_fields(manifest.schema())));
   manifest.set_has_values(totals.has_values);
   return {};
 }
@@ -122,7 +147,15 @@ Status add_files(InputOptions options, const std::string& scratch_directory,
   return {};
 }
 
-Status add_synthetic_spec(std::string_view location, pb::Manifest& manifest) {
+Status add_synthetic_spec(const InputOptions& options, pb::Manifest& manifest) {
+  const std::string_view location = options.locations[0];
+  const pb::InputSchema& schema = options.schema;
+  if (!schema.crosses().empty() || !schema.weight_column().empty() ||
+      schema.negative_sampling_rate() != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--cross, --weight-column and --negative-sampling-rate do not apply to {}",
+                      location);
+  }
   ASSIGN_OR_RETURN(*manifest.mutable_synthetic(),
                    parse_synthetic_spec(location.substr(kSyntheticPrefix.size())));
   if (manifest.synthetic().ratings() && manifest.label_type() == pb::LABEL_BINARY) {
@@ -133,27 +166,17 @@ Status add_synthetic_spec(std::string_view location, pb::Manifest& manifest) {
   return {};
 }
 
-Status check_options(const InputOptions& options) {
-  if (options.locations.empty()) return {ErrorCode::kInvalidArgument, "--data is required"};
-  const std::string& separator = options.schema.separator();
-  if (separator.size() > 1 || separator.find_first_of("\"\r\n") != std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--separator is {}; expected one character other than a quote or a line end",
-                      quote_text(separator));
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<pb::Manifest> make_manifest(const InputOptions& options,
                                    const std::string& scratch_directory) {
-  RETURN_IF_ERROR(check_options(options));
+  if (options.locations.empty())
+    return make_error(ErrorCode::kInvalidArgument, "--data is required");
   pb::Manifest manifest;
   manifest.set_label_type(options.label_type);
   manifest.set_max_bad_row_count(options.max_bad_row_count);
   if (options.locations.size() == 1 && options.locations[0].starts_with(kSyntheticPrefix)) {
-    RETURN_IF_ERROR(add_synthetic_spec(options.locations[0], manifest));
+    RETURN_IF_ERROR(add_synthetic_spec(options, manifest));
   } else {
     RETURN_IF_ERROR(add_files(options, scratch_directory, manifest));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,10 @@ struct InputOptions {
   pb::InputSchema schema;
   pb::LabelType label_type = pb::LABEL_BINARY;
   uint64_t max_bad_row_count = 0;
+  // The schema of a model whose keys the input must have. It supplies what schema leaves unset.
+  std::optional<pb::InputSchema> model_schema;
+  // The input is only scored: columns that the model lacks are ignored rather than added.
+  bool is_scoring = false;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

@@ -29,12 +29,12 @@ Status describe_excess_bad_row(pb::Manifest manifest, uint64_t begin, uint64_t e
 
 Result<RowCounts> scan_ranges(
     const pb::Manifest& manifest, uint64_t stride, uint64_t chunk_size, int thread_count,
-    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk) {
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk, ReaderOptions options) {
   std::vector<std::unique_ptr<ExampleReader>> readers(thread_count);
   RowCounts totals;
   const auto run_chunk = [&](uint64_t chunk_index, int thread_index) -> Result<base::Completion> {
     std::unique_ptr<ExampleReader>& reader = readers[thread_index];
-    if (!reader) reader = make_example_reader(manifest);
+    if (!reader) reader = make_example_reader(manifest, options);
     const uint64_t begin = chunk_index * stride;
     const uint64_t end = std::min(begin + chunk_size, manifest.position_count());
     RowCounts counts;
@@ -64,18 +64,20 @@ Result<RowCounts> scan_ranges(
 
 Result<RowCounts> scan_chunks(
     const pb::Manifest& manifest, int thread_count,
-    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk) {
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk, ReaderOptions options) {
   const uint64_t chunk_size = get_positions_per_chunk(manifest);
-  return scan_ranges(manifest, chunk_size, chunk_size, thread_count, process_chunk);
+  return scan_ranges(manifest, chunk_size, chunk_size, thread_count, process_chunk, options);
 }
 
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
-                               BatchCallback callback) {
-  return scan_ranges(manifest, stride, size, base::kIoThreadCount,
-                     [&](ChunkReader read_chunk) -> Result<base::Completion> {
-                       RETURN_IF_ERROR(read_chunk(callback));
-                       return base::Completion([] { return Status(); });
-                     });
+                               BatchCallback callback, ReaderOptions options) {
+  return scan_ranges(
+      manifest, stride, size, base::kIoThreadCount,
+      [&](ChunkReader read_chunk) -> Result<base::Completion> {
+        RETURN_IF_ERROR(read_chunk(callback));
+        return base::Completion([] { return Status(); });
+      },
+      options);
 }
 
 }  // namespace spotps::data

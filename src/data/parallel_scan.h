@@ -22,12 +22,13 @@ using ChunkReader = absl::FunctionRef<Status(BatchCallback)>;
 // run_ordered_tasks. Fails if the input has more bad rows than the manifest allows.
 Result<RowCounts> scan_chunks(
     const pb::Manifest& manifest, int thread_count,
-    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk);
+    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk,
+    ReaderOptions options = {});
 
 // Passes the rows of the positions [i * stride, i * stride + size), for every i, to callback, which
 // runs concurrently. Applies the limit on bad rows to the samples.
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
-                               BatchCallback callback);
+                               BatchCallback callback, ReaderOptions options = {});
 
 // Processes every row in parallel and delivers the results in input order. Each chunk of some
 // thousand rows gets a default-constructed Output. accumulate runs concurrently for different

@@ -131,11 +131,14 @@ CSV_JOB = ["train", "--data", CSV_DIRECTORY / "input.txt", "--output", "out", "-
     ([*CRITEO_JOB, "--init-model", CSV_DIRECTORY / "model"], "its model is fm, but --model is lr"),
     ([*CRITEO_JOB, "--init-model", CRITEO_DIRECTORY / "model", "--optimizer", "ftrl"],
      "in the initial model"),
-    ([*CSV_JOB, "--init-model", CSV_DIRECTORY / "model", "--factors", 2], "--numeric-columns"),
+    ([*CSV_JOB, "--init-model", CSV_DIRECTORY / "model", "--factors", 2, "--real-columns", "price"],
+     'trained with "price" as numeric'),
+    (["predict", "--model", CSV_DIRECTORY / "model", "--data", CRITEO_DIRECTORY / "input.txt"],
+     "input.txt:1: the input has format criteo"),
     ([*CRITEO_JOB, "--spot-price", 1], "--on-demand-price"),
     ([*CRITEO_JOB, "--spot-price", "nan", "--on-demand-price", 1], "--spot-price"),
     (["train", "--model", "integer", "--validation", "no-price.csv", "--output", "out"],
-     "expected lr, fm or mf"),
+     "expected lr, fm, mf"),
 ])
 def test_error_names_its_cause_and_writes_nothing(tmp_path, arguments, expected_text):
     shutil.copytree(CRITEO_DIRECTORY / "model", tmp_path / "corrupt")

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "submit/job_input.h"
 
 namespace spotps::cli {
 namespace {
@@ -101,7 +102,9 @@ Status plan_or_resume_job(const submit::JobOptions& job_options,
     ASSIGN_OR_RETURN(state.layout, allocate_layout(coordinator_count, job_options.server_count));
   }
   DirectoryRollback rollback(directory + kScratchDirectory);
-  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job_options, directory + kScratchDirectory));
+  ASSIGN_OR_RETURN(const submit::JobOptions job,
+                   submit::add_model_input_options(job_options, run_options.init_model_directory));
+  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job, directory + kScratchDirectory));
   ASSIGN_OR_RETURN(state.spec, submit::prepare_job(run_options, std::move(spec)));
   if (is_resumed) {
     RETURN_IF_ERROR(check_same_job(directory + kSpecFile, state.spec));

@@ -18,7 +18,7 @@ namespace spotps::data {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::string_view kBinaryMagic = "\x89SPOTPS\n";
-inline constexpr uint32_t kBinaryVersion = 1;
+inline constexpr uint32_t kBinaryVersion = 2;
 inline constexpr size_t kBinaryHeaderSize = kBinaryMagic.size() + sizeof(uint32_t);
 inline constexpr size_t kBinaryTrailerSize = sizeof(uint32_t) + kBinaryMagic.size();
 inline constexpr size_t kMaxRecordSize = 256 << 20;

@@ -61,8 +61,9 @@ Status check_format_version(const pb::InputFile& file, object_store::ByteSource&
   uint32_t version = 0;
   RETURN_IF_ERROR(
       source.read_at(kBinaryMagic.size(), {reinterpret_cast<char*>(&version), sizeof(version)}));
-  if (version == kBinaryVersion) return {};
-  return make_error(ErrorCode::kInvalidArgument, "{} has binary format version {}; expected {}",
+  if (version >= 1 && version <= kBinaryVersion) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} has binary format version {}; expected 1 to {}",
                     object_store::redact_location(file.location()), version, kBinaryVersion);
 }
 
@@ -88,8 +89,13 @@ Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, object_store::By
 class BinaryReader final : public FileReader {
  public:
   BinaryReader(const pb::Manifest& manifest, const pb::InputFile& file,
-               std::unique_ptr<object_store::ByteSource> source, pb::BinaryFooter footer)
-      : manifest_(manifest), file_(file), source_(std::move(source)), footer_(std::move(footer)) {}
+               std::unique_ptr<object_store::ByteSource> source, pb::BinaryFooter footer,
+               ReaderOptions options)
+      : manifest_(manifest),
+        file_(file),
+        source_(std::move(source)),
+        footer_(std::move(footer)),
+        decoder_(std::max(footer_.version(), 1U), options) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
@@ -217,10 +223,12 @@ uint64_t get_end_row(const pb::BinaryIndex& index) {
 }
 
 Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
-                                                       const pb::InputFile& file) {
+                                                       const pb::InputFile& file,
+                                                       ReaderOptions options) {
   ASSIGN_OR_RETURN(auto source, open_input_file(file));
   ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file, *source));
-  return std::make_unique<BinaryReader>(manifest, file, std::move(source), std::move(footer));
+  return std::make_unique<BinaryReader>(manifest, file, std::move(source), std::move(footer),
+                                        options);
 }
 
 }  // namespace spotps::data

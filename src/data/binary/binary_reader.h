@@ -17,6 +17,7 @@ uint64_t get_end_row(const pb::BinaryIndex& index);
 
 // manifest and file must outlive the reader.
 Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
-                                                       const pb::InputFile& file);
+                                                       const pb::InputFile& file,
+                                                       ReaderOptions options);
 
 }  // namespace spotps::data

@@ -19,6 +19,7 @@ Result<BinaryWriter> BinaryWriter::create(const std::string& path, const pb::Inp
   BinaryWriter writer(std::move(file));
   writer.offset_ = header.size();
   *writer.footer_.mutable_schema() = schema;
+  writer.footer_.set_version(kBinaryVersion);
   writer.footer_.set_source_location(source_location);
   return writer;
 }

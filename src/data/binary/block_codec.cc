@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "data/binary/binary_format.h"
-
 namespace spotps::data {
 namespace {
 
@@ -18,6 +16,11 @@ constexpr size_t kMaxBlockKeyCount = 9 << 20;
 
 bool are_finite(std::span<const float> numbers) {
   return std::ranges::all_of(numbers, [](float number) { return std::isfinite(number); });
+}
+
+template <typename T>
+std::span<const T> get_optional_range(const std::vector<T>& elements, size_t begin, size_t count) {
+  return elements.empty() ? std::span<const T>() : std::span(elements).subspan(begin, count);
 }
 
 }  // namespace
@@ -33,7 +36,10 @@ void BlockEncoder::add_batch(const ExampleBatch& batch) {
         builder_.add_feature(batch.keys[index], batch.values[index]);
       }
     }
-    builder_.finish_row(batch.labels[row]);
+    if (!batch.fields.empty()) {
+      fields_.insert(fields_.end(), batch.fields.begin() + begin, batch.fields.begin() + end);
+    }
+    builder_.finish_row(batch.labels[row], batch.get_weight(row));
     if (builder_.get_row_count() == kMaxBlockRowCount ||
         builder_.get_key_count() >= kTargetBlockKeyCount) {
       finish_block(0);
@@ -76,6 +82,9 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
   header.key_count = codes.size();
   header.dictionary_size = dictionary.size();
   header.value_count = batch.values.size();
+  header.weight_count = batch.weights.size();
+  if (fields_.size() != codes.size()) fields_.clear();
+  header.field_count = fields_.size();
   std::string payload;
   base::append_scalar(payload, header);
   array_encoder_.append_array<float>(batch.labels, payload);
@@ -83,11 +92,14 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
   array_encoder_.append_array<uint64_t>(dictionary, payload);
   array_encoder_.append_array<uint32_t>(codes, payload);
   array_encoder_.append_array<float>(batch.values, payload);
+  array_encoder_.append_array<float>(batch.weights, payload);
+  array_encoder_.append_array<uint32_t>(fields_, payload);
+  fields_.clear();
   blocks_.push_back({header.row_count + header.bad_row_count, make_record(std::move(payload))});
 }
 
 bool BlockDecoder::decode_block(std::string_view payload) {
-  return base::take_scalar(payload, header_) && header_.row_count <= kMaxBlockRowCount &&
+  return take_header(payload) && header_.row_count <= kMaxBlockRowCount &&
          header_.key_count <= kMaxBlockKeyCount && header_.dictionary_size <= header_.key_count &&
          (header_.value_count == 0 || header_.value_count == header_.key_count) &&
          array_decoder_.take_array(payload, header_.row_count, labels_) &&
@@ -95,7 +107,26 @@ bool BlockDecoder::decode_block(std::string_view payload) {
          array_decoder_.take_array(payload, header_.dictionary_size, dictionary_) &&
          array_decoder_.take_array(payload, header_.key_count, codes_) &&
          array_decoder_.take_array(payload, header_.value_count, values_) && are_finite(labels_) &&
-         are_finite(values_) && convert_lengths_to_offsets() && resolve_codes() && payload.empty();
+         are_finite(values_) && convert_lengths_to_offsets() && resolve_codes() &&
+         (version_ == 1 ? payload.empty() : take_weights_and_fields(payload));
+}
+
+bool BlockDecoder::take_header(std::string_view& payload) {
+  const size_t size = version_ == 1 ? offsetof(BlockHeader, weight_count) : sizeof(header_);
+  if (payload.size() < size) return false;
+  std::memcpy(&header_, payload.data(), size);
+  payload.remove_prefix(size);
+  return true;
+}
+
+// The fields are last, so that they are decompressed only on request.
+bool BlockDecoder::take_weights_and_fields(std::string_view payload) {
+  const auto is_weight = [](float weight) { return weight >= 0 && weight <= kMaxFeatureValue; };
+  return (header_.weight_count == 0 || header_.weight_count == header_.row_count) &&
+         (header_.field_count == 0 || header_.field_count == header_.key_count) &&
+         array_decoder_.take_array(payload, header_.weight_count, weights_) &&
+         std::ranges::all_of(weights_, is_weight) &&
+         (!includes_fields_ || array_decoder_.take_array(payload, header_.field_count, fields_));
 }
 
 ExampleBatch BlockDecoder::get_rows(uint32_t begin, uint32_t end) {
@@ -103,9 +134,13 @@ ExampleBatch BlockDecoder::get_rows(uint32_t begin, uint32_t end) {
   const uint32_t key_count = row_offsets_[end] - first_key;
   batch_offsets_.assign(row_offsets_.begin() + begin, row_offsets_.begin() + end + 1);
   for (uint32_t& offset : batch_offsets_) offset -= first_key;
-  return {std::span(labels_).subspan(begin, end - begin), batch_offsets_,
+  return {std::span(labels_).subspan(begin, end - begin),
+          batch_offsets_,
           std::span(keys_).subspan(first_key, key_count),
-          values_.empty() ? std::span<float>() : std::span(values_).subspan(first_key, key_count)};
+          get_optional_range(values_, first_key, key_count),
+          0,
+          get_optional_range(weights_, begin, end - begin),
+          get_optional_range(fields_, first_key, key_count)};
 }
 
 bool BlockDecoder::convert_lengths_to_offsets() {

@@ -8,8 +8,9 @@
 
 #include "base/array_codec.h"
 #include "data/batch_builder.h"
+#include "data/binary/binary_format.h"
 
-// block = BlockHeader, labels, row lengths, dictionary, codes, values
+// block = BlockHeader, labels, row lengths, dictionary, codes, values, weights, fields
 //
 // Each is an array of array_codec.h. The dictionary has the block's distinct keys in order of first
 // occurrence. A feature's code is 0 for the next unused dictionary entry, else 1 + its index.
@@ -21,6 +22,9 @@ struct BlockHeader {
   uint32_t key_count;
   uint32_t dictionary_size;
   uint32_t value_count;  // 0 if every value is 1, else key_count.
+  // Version 1 lacks these counts and their arrays.
+  uint32_t weight_count;  // 0 if every weight is 1, else row_count.
+  uint32_t field_count;   // 0 if the source had no field indexes, else key_count.
 };
 
 struct EncodedBlock {
@@ -44,6 +48,7 @@ class BlockEncoder {
 
   bool keeps_bad_rows_;
   BatchBuilder builder_;
+  std::vector<uint32_t> fields_;
   std::vector<EncodedBlock> blocks_;
   base::ArrayEncoder array_encoder_;
   absl::flat_hash_map<uint64_t, uint32_t> codes_by_key_;
@@ -51,6 +56,9 @@ class BlockEncoder {
 
 class BlockDecoder {
  public:
+  explicit BlockDecoder(uint32_t version = kBinaryVersion, ReaderOptions options = {})
+      : version_(version), includes_fields_(options.includes_fields) {}
+
   // Returns false if payload is malformed.
   bool decode_block(std::string_view payload);
 
@@ -60,9 +68,13 @@ class BlockDecoder {
   ExampleBatch get_rows(uint32_t begin, uint32_t end);
 
  private:
+  bool take_header(std::string_view& payload);
+  bool take_weights_and_fields(std::string_view payload);
   bool convert_lengths_to_offsets();
   bool resolve_codes();
 
+  uint32_t version_;
+  bool includes_fields_;
   BlockHeader header_{};
   base::ArrayDecoder array_decoder_;
   std::vector<float> labels_;
@@ -71,6 +83,8 @@ class BlockDecoder {
   std::vector<uint32_t> codes_;
   std::vector<uint64_t> keys_;
   std::vector<float> values_;
+  std::vector<float> weights_;
+  std::vector<uint32_t> fields_;
   std::vector<uint32_t> batch_offsets_;
 };
 

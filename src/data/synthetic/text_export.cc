@@ -7,8 +7,8 @@
 
 #include "base/ordered_tasks.h"
 #include "data/feature_keys.h"
+#include "data/features/columns.h"
 #include "data/synthetic/synthetic_reader.h"
-#include "data/text/columns.h"
 #include "object_store/output_file.h"
 
 namespace spotps::data {

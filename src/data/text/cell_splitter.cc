@@ -12,7 +12,14 @@ size_t skip_blanks(std::string_view text, size_t index, char separator) {
   return index;
 }
 
-size_t find_closing_quote(std::string_view text, size_t opening_index) {
+size_t find_closing_quote(std::string_view text, size_t opening_index, QuoteSyntax syntax) {
+  if (syntax == QuoteSyntax::kBackslash) {
+    for (size_t index = opening_index + 1; index < text.size(); ++index) {
+      if (text[index] == '"') return index;
+      index += text[index] == '\\';
+    }
+    return kNotFound;
+  }
   size_t index = text.find('"', opening_index + 1);
   while (index != kNotFound && index + 1 < text.size() && text[index + 1] == '"') {
     index = text.find('"', index + 2);
@@ -20,54 +27,77 @@ size_t find_closing_quote(std::string_view text, size_t opening_index) {
   return index;
 }
 
-}  // namespace
-
-size_t find_row_end(std::string_view text, char separator) {
-  const size_t line_end = text.find('\n');
-  if (text.substr(0, line_end).find('"') == kNotFound) return line_end;
+size_t find_unquoted_newline(std::string_view text, char separator, QuoteSyntax syntax) {
   size_t index = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   for (;; ++index) {
     index = skip_blanks(text, index, separator);
-    if (index < text.size() && text[index] == '"') index = find_closing_quote(text, index);
+    if (index < text.size() && text[index] == '"') index = find_closing_quote(text, index, syntax);
     while (index < text.size() && text[index] != separator && text[index] != '\n') ++index;
     if (index >= text.size()) return kNotFound;
     if (text[index] == '\n') return index;
   }
 }
 
-Status CellSplitter::split_row(std::string_view row) {
+}  // namespace
+
+QuoteSyntax get_quote_syntax(pb::Quoting quoting) {
+  if (quoting == pb::QUOTING_NONE) return QuoteSyntax::kNone;
+  return quoting == pb::QUOTING_BACKSLASH ? QuoteSyntax::kBackslash : QuoteSyntax::kDouble;
+}
+
+size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) {
+  const size_t line_end = text.find('\n');
+  const std::string_view line = text.substr(0, line_end + 1);
+  if (quoting == pb::QUOTING_NONE || line.find('"') == kNotFound) return line_end;
+  if (quoting == pb::QUOTING_DETECT && line.find("\\\"") != kNotFound &&
+      CellSplitter(separator)
+          .split_row(trim_line(line.substr(0, line_end)), QuoteSyntax::kBackslash)
+          .ok()) {
+    return line_end;
+  }
+  return find_unquoted_newline(text, separator, get_quote_syntax(quoting));
+}
+
+Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
   cells_.clear();
   unescaped_text_.clear();
   unescaped_text_.reserve(row.size());  // Cells point into it, so it must not reallocate.
   for (size_t index = 0; index <= row.size(); ++index) {
     const size_t begin = skip_blanks(row, index, separator_);
-    if (begin == row.size() || row[begin] != '"') {
-      index = std::min(row.find(separator_, begin), row.size());
-      cells_.push_back(trim_blanks(row.substr(begin, index - begin)));
-      continue;
+    if (begin < row.size() && row[begin] == '"' && syntax != QuoteSyntax::kNone) {
+      const size_t end = find_closing_quote(row, begin, syntax);
+      if (end != kNotFound) index = skip_blanks(row, end + 1, separator_);
+      if (end != kNotFound && (index == row.size() || row[index] == separator_)) {
+        cells_.push_back(
+            trim_blanks(unescape_quotes(row.substr(begin + 1, end - begin - 1), syntax)));
+        continue;
+      }
+      if (syntax != QuoteSyntax::kLenient) return make_quote_error(end != kNotFound);
     }
-    const size_t end = find_closing_quote(row, begin);
-    if (end == kNotFound) {
-      return make_error(ErrorCode::kFailedPrecondition, "the quote in column {} is not closed",
-                        cells_.size() + 1);
-    }
-    index = skip_blanks(row, end + 1, separator_);
-    if (index < row.size() && row[index] != separator_) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "text follows the closing quote in column {}; expected {}",
-                        cells_.size() + 1, quote_text({&separator_, 1}));
-    }
-    cells_.push_back(trim_blanks(unescape_quotes(row.substr(begin + 1, end - begin - 1))));
+    index = std::min(row.find(separator_, begin), row.size());
+    cells_.push_back(trim_blanks(row.substr(begin, index - begin)));
   }
   return {};
 }
 
-std::string_view CellSplitter::unescape_quotes(std::string_view text) {
-  if (text.find('"') == kNotFound) return text;
+Status CellSplitter::make_quote_error(bool is_closed) const {
+  if (!is_closed) {
+    return make_error(ErrorCode::kFailedPrecondition, "the quote in column {} is not closed",
+                      cells_.size() + 1);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "text follows the closing quote in column {}; expected {}", cells_.size() + 1,
+                    quote_text({&separator_, 1}));
+}
+
+std::string_view CellSplitter::unescape_quotes(std::string_view text, QuoteSyntax syntax) {
+  const char escape = syntax == QuoteSyntax::kBackslash ? '\\' : '"';
+  if (text.find(escape) == kNotFound) return text;
   const size_t begin = unescaped_text_.size();
   for (size_t index = 0; index < text.size(); ++index) {
+    index += text[index] == escape && index + 1 < text.size() &&
+             (text[index + 1] == '"' || text[index + 1] == escape);
     unescaped_text_.push_back(text[index]);
-    if (text[index] == '"') ++index;
   }
   return std::string_view(unescaped_text_).substr(begin);
 }

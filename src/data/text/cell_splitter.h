@@ -6,14 +6,25 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "data/manifest.pb.h"
 
-// RFC 4180 quoting. A quote opens a quoted cell only at the start of a cell, after any blanks;
-// elsewhere it is an ordinary character.
+// A quote opens a quoted cell only at the start of a cell, after any blanks; elsewhere it is an
+// ordinary character.
 namespace spotps::data {
+
+enum class QuoteSyntax {
+  kDouble,     // RFC 4180: "" within a quoted cell is a quote.
+  kBackslash,  // Spark: \" is a quote, and \\ is a backslash.
+  kLenient,    // As kDouble, but a cell that is not quoted properly is literal text.
+  kNone,       // Every cell is literal text.
+};
+
+// Returns the syntax that is tried first.
+QuoteSyntax get_quote_syntax(pb::Quoting quoting);
 
 // Returns the index of the first newline in text that is outside quoted cells, or npos. text must
 // start at the start of a row.
-size_t find_row_end(std::string_view text, char separator);
+size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting);
 
 class CellSplitter {
  public:
@@ -21,13 +32,14 @@ class CellSplitter {
 
   // Splits row into cells without their quotes and surrounding blanks. Returns kFailedPrecondition
   // if a quoted cell is not closed, and kInvalidArgument if text follows a closing quote.
-  Status split_row(std::string_view row);
+  Status split_row(std::string_view row, QuoteSyntax syntax);
 
   // Valid until the next split_row, and as long as its row.
   std::span<const std::string_view> get_cells() const { return cells_; }
 
  private:
-  std::string_view unescape_quotes(std::string_view text);
+  Status make_quote_error(bool is_closed) const;
+  std::string_view unescape_quotes(std::string_view text, QuoteSyntax syntax);
 
   char separator_;
   std::vector<std::string_view> cells_;

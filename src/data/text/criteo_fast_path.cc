@@ -243,6 +243,6 @@ RegularRowParser select_regular_row_parser() {
 
 #else
 
-spotps::RegularRowParser spotps::select_regular_row_parser() { return nullptr; }
+spotps::data::RegularRowParser spotps::data::select_regular_row_parser() { return nullptr; }
 
 #endif

@@ -1,73 +1,34 @@
 #include <absl/algorithm/container.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <cmath>
 
-#include "data/feature_keys.h"
-#include "data/text/cell_splitter.h"
-#include "data/text/columns.h"
+#include "data/features/feature_encoder.h"
 #include "data/text/criteo_fast_path.h"
 #include "data/text/row_parser.h"
+#include "data/text/row_splitter.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
 namespace {
 
-// Removes ".0" from a whole number. pandas appends it whenever a column has a missing value, which
-// would change the column's keys from one file to the next.
-std::string_view remove_zero_fraction(std::string_view cell) {
-  if (!cell.ends_with(".0")) return cell;
-  const std::string_view number = cell.substr(0, cell.size() - 2);
-  const std::string_view digits = number.substr(number.starts_with('-'));
-  return !digits.empty() && absl::c_all_of(digits, absl::ascii_isdigit) ? number : cell;
-}
-
-uint64_t make_criteo_categorical_key(uint64_t field, std::string_view cell) {
-  if (cell.size() != 8) return make_text_key(field, cell);
-  uint32_t value = 0;
-  for (const char digit : cell) {
-    const bool is_decimal = digit >= '0' && digit <= '9';
-    if (!is_decimal && (digit < 'a' || digit > 'f')) return make_text_key(field, cell);
-    value = value << 4 | (is_decimal ? digit - '0' : digit - 'a' + 10);
-  }
-  return make_field_key(field, value);
-}
-
-bool is_missing_number(std::string_view cell) {
-  constexpr std::string_view kSpellings[] = {"na", "n/a", "#n/a", "nan", "null", "none", "\\n"};
-  return absl::c_linear_search(kSpellings, absl::AsciiStrToLower(std::string(cell)));
-}
-
-Status add_number(const Column& column, std::string_view cell, BatchBuilder& builder) {
-  const std::optional<float> number = parse_number(cell);
-  if (!number || (column.type == ColumnType::kReal && !std::isfinite(*number))) {
-    if (is_missing_number(cell)) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "column {} is {}; expected a finite number such as 1234.5, or an empty cell",
-                      quote_text(column.name), quote_text(cell));
-  }
-  if (column.type == ColumnType::kReal) {
-    builder.add_feature(make_hashed_key(column.seed), *number);
-  } else if (column.type == ColumnType::kNumeric) {
-    builder.add_feature(make_bucket_key(column.seed, *number));
-  } else {
-    builder.add_feature(make_field_key(column.seed, get_number_bucket(*number)));
-  }
-  return {};
-}
+using Cells = std::span<const std::string_view>;
 
 class DelimitedParser final : public RowParser {
  public:
   DelimitedParser(const pb::InputSchema& schema, const pb::TextLayout& layout,
                   pb::LabelType label_type)
       : is_criteo_(schema.format() == pb::FORMAT_CRITEO),
+        checks_multiline_rows_(!is_criteo_ && !schema.multiline_rows()),
         layout_(layout),
         label_type_(label_type),
-        columns_(make_columns(schema, layout)),
-        splitter_(layout.separator().front()),
-        regular_row_parser_(is_published_criteo_order(columns_) ? select_regular_row_parser()
-                                                                : nullptr) {}
+        splitter_(schema, layout),
+        encoder_(schema, make_columns(schema, layout), label_type),
+        header_names_(layout.column_names()) {
+    if (is_published_criteo_order(make_columns(schema, layout)) && schema.crosses().empty() &&
+        !layout.has_trailing_separator()) {
+      regular_row_parser_ = select_regular_row_parser();
+    }
+  }
 
   size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
     if (regular_row_parser_ == nullptr) return 0;
@@ -77,63 +38,98 @@ class DelimitedParser final : public RowParser {
   }
 
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
-    RETURN_IF_ERROR(split_row(row));
-    const std::span<const std::string_view> cells = splitter_.get_cells();
-    if (is_blank_row(row, cells)) return {};
-    if (std::ranges::equal(cells, layout_.column_names())) return {};
-    if (cells.size() != columns_.size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "found {} columns separated by {}; expected {}", cells.size(),
-                        quote_text(layout_.separator()), columns_.size());
+    if (checks_multiline_rows_) RETURN_IF_ERROR(check_joined_lines(row));
+    const Status split_status = splitter_.split_row(row);
+    const Cells cells = splitter_.get_cells();
+    const bool has_quote_error = !split_status.ok() && row.find('"') != std::string_view::npos;
+    if (!has_quote_error && absl::c_all_of(cells, std::mem_fn(&std::string_view::empty))) {
+      return is_example_without_cells(cells.size()) ? encoder_.add_text_row({}, builder) : Status();
     }
-    return add_cells(cells, builder);
+    if (is_repeated_header(cells)) return {};
+    const std::string_view label = split_status.ok() ? splitter_.get_label_cell().value_or("") : "";
+    if (!contains_digit(label)) RETURN_IF_ERROR(check_row_without_number_label(cells, label));
+    if (!split_status.ok()) return explain_split_error(row, split_status);
+    return encoder_.add_text_row(cells, builder);
   }
 
  private:
-  // Without a label column, a row of empty cells is an example without features, and skipping it
-  // would pair every later prediction with the wrong row.
-  bool is_blank_row(std::string_view row, std::span<const std::string_view> cells) const {
-    if (!absl::c_all_of(cells, [](std::string_view cell) { return cell.empty(); })) return false;
-    return row.empty() || cells.size() != columns_.size() ||
-           std::ranges::count(columns_, ColumnType::kLabel, &Column::type) > 0;
-  }
-
-  Status split_row(std::string_view row) {
-    Status status = splitter_.split_row(row);
-    if (status.code() != ErrorCode::kFailedPrecondition) return status;
-    if (is_criteo_) return {ErrorCode::kInvalidArgument, status.message()};
-    return make_error(status.code(), "{} (if cells contain newlines, pass --multiline-rows)",
-                      status.message());
-  }
-
-  Status add_cells(std::span<const std::string_view> cells, BatchBuilder& builder) const {
-    float label = 0;
-    for (size_t index = 0; index < cells.size(); ++index) {
-      const Column& column = columns_[index];
-      const std::string_view cell = cells[index];
-      if (column.type == ColumnType::kLabel) {
-        ASSIGN_OR_RETURN(label, parse_label(cell, label_type_));
-      } else if (cell.empty() || column.type == ColumnType::kIgnored) {
-        continue;
-      } else if (column.type == ColumnType::kCategorical) {
-        builder.add_feature(make_text_key(column.seed, remove_zero_fraction(cell)));
-      } else if (column.type == ColumnType::kCriteoCategorical) {
-        builder.add_feature(make_criteo_categorical_key(column.seed, cell));
-      } else {
-        RETURN_IF_ERROR(add_number(column, cell, builder));
-      }
-      builder.assign_field(column.field_index);
+  // Two stray quotes would make one cell of all the rows between them.
+  Status check_joined_lines(std::string_view row) {
+    const size_t first_end = row.find('\n');
+    if (first_end == std::string_view::npos) return {};
+    const std::string_view leading_lines = row.substr(0, row.rfind('\n'));
+    if (!splitter_.is_complete_row(row.substr(leading_lines.size() + 1)) ||
+        !(splitter_.is_complete_row(row.substr(0, first_end)) ||
+          splitter_.is_complete_row(leading_lines.substr(leading_lines.rfind('\n') + 1))) ||
+        !splitter_.split_row(row).ok()) {
+      return {};
     }
-    builder.finish_row(label);
-    return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "quotes join {} lines that are also complete rows (pass --quoting none if "
+                      "quotes are ordinary text, or --multiline-rows if cells contain newlines)",
+                      absl::c_count(row, '\n') + 1);
+  }
+
+  // Training skips the empty rows that spreadsheets write, since they have no label. Prediction
+  // must score them, or every later prediction would be paired with the wrong row. A blank line is
+  // such a row only in a table of one column.
+  bool is_example_without_cells(size_t cell_count) const {
+    return label_type_ == pb::LABEL_IGNORED &&
+           (cell_count > 1 || encoder_.get_columns().size() == 1);
+  }
+
+  // In a table of one column, the column's name is also a possible value.
+  bool is_repeated_header(Cells cells) const {
+    return cells.size() > 1 &&
+           std::ranges::equal(cells, layout_.column_names(), equals_ignoring_case);
+  }
+
+  // Concatenated files may have different headers. The rows after one must not be read by the
+  // first.
+  Status check_row_without_number_label(Cells cells, std::string_view label) const {
+    if (layout_.version() == 0) {  // It lacks the labels "t" and "f".
+      return label.size() == 1 ? make_label_error(label, label_type_) : Status();
+    }
+    NameSet names;
+    size_t name_count = 0;
+    for (size_t index = 0; index < cells.size() && 2 * (index - name_count) < cells.size();
+         ++index) {
+      const std::string_view cell = cells[index];
+      name_count += !cell.empty() && header_names_.contains(cell) && !parse_number(cell) &&
+                    names.insert(cell);
+    }
+    if ((name_count < 2 || 2 * name_count <= cells.size()) &&
+        (is_criteo_ || !is_customary_label_name(label))) {
+      return {};
+    }
+    return {ErrorCode::kFailedPrecondition,
+            "found a second header that differs from the first; pass its rows as another file"};
+  }
+
+  Status explain_split_error(std::string_view row, const Status& status) const {
+    if (is_criteo_) return {ErrorCode::kInvalidArgument, status.message()};
+    // The cell's first line may have been accepted as a row with a literal quote.
+    const bool may_end_quoted_cell =
+        splitter_.accepts_unclosed_quotes() && absl::c_count(row, '"') % 2 == 1;
+    if (status.code() != ErrorCode::kFailedPrecondition && !may_end_quoted_cell &&
+        row.find('\n') == std::string_view::npos) {
+      return status;
+    }
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} (if cells contain newlines, pass --multiline-rows; if quotes are ordinary "
+        "text, --quoting none; if they are escaped as \\\", --quoting backslash)",
+        status.message());
   }
 
   bool is_criteo_;
+  bool checks_multiline_rows_;
   pb::TextLayout layout_;
   pb::LabelType label_type_;
-  std::vector<Column> columns_;
-  CellSplitter splitter_;
-  RegularRowParser regular_row_parser_;
+  RowSplitter splitter_;
+  FeatureEncoder encoder_;
+  NameSet header_names_;
+  RegularRowParser regular_row_parser_ = nullptr;
 };
 
 }  // namespace

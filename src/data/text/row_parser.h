@@ -30,7 +30,9 @@ class RowParser {
   }
 };
 
-std::unique_ptr<RowParser> make_libsvm_parser(pb::LabelType label_type);
+std::unique_ptr<RowParser> make_libsvm_parser(const pb::InputSchema& schema,
+                                              const pb::TextLayout& layout,
+                                              pb::LabelType label_type);
 
 // Parses Criteo or CSV rows, according to schema.format.
 std::unique_ptr<RowParser> make_delimited_parser(const pb::InputSchema& schema,

@@ -6,7 +6,7 @@
 namespace spotps::data {
 
 size_t RowDelimiter::find_first_end(std::string_view text) const {
-  return is_multiline ? find_row_end(text, separator) : text.find('\n');
+  return is_multiline ? find_row_end(text, separator, quoting) : text.find('\n');
 }
 
 size_t RowDelimiter::get_complete_size(std::string_view text) const {
@@ -14,6 +14,13 @@ size_t RowDelimiter::get_complete_size(std::string_view text) const {
   size_t size = 0;
   while (const size_t row_size = find_first_end(text.substr(size)) + 1) size += row_size;
   return size;
+}
+
+RowDelimiter make_row_delimiter(const pb::InputSchema& schema, const TextHeader& header) {
+  if (!header.has_multiline_rows) return {};
+  return {.is_multiline = true,
+          .separator = header.layout.separator().front(),
+          .quoting = schema.quoting()};
 }
 
 size_t count_lines(std::string_view text) {
@@ -32,7 +39,7 @@ Status make_long_row_error(std::string_view row_location) {
 TextDecoder::TextDecoder(const pb::InputSchema& schema, const pb::TextLayout& layout,
                          pb::LabelType label_type, RowDelimiter delimiter, ReaderOptions options)
     : parser_(schema.format() == pb::FORMAT_LIBSVM
-                  ? make_libsvm_parser(label_type)
+                  ? make_libsvm_parser(schema, layout, label_type)
                   : make_delimited_parser(schema, layout, label_type)),
       delimiter_(delimiter),
       builder_(options) {}

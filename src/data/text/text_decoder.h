@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "data/text/row_parser.h"
+#include "data/text/text_header.h"
 
 namespace spotps::data {
 
@@ -15,6 +16,7 @@ using RowLocator = absl::FunctionRef<std::string(size_t)>;
 struct RowDelimiter {
   bool is_multiline = false;
   char separator = ',';
+  pb::Quoting quoting = pb::QUOTING_DETECT;
 
   // Returns the index of the newline that ends the first row of text, or npos.
   size_t find_first_end(std::string_view text) const;
@@ -22,6 +24,8 @@ struct RowDelimiter {
   // Returns the length of the longest prefix of text that consists of terminated rows.
   size_t get_complete_size(std::string_view text) const;
 };
+
+RowDelimiter make_row_delimiter(const pb::InputSchema& schema, const TextHeader& header);
 
 // Returns the number of newlines in text.
 size_t count_lines(std::string_view text);

@@ -1,219 +1,257 @@
 #include "data/text/text_header.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
-#include "data/byte_stream.h"
-#include "data/feature_keys.h"
-#include "data/text/cell_splitter.h"
-#include "data/text/columns.h"
+#include "data/features/format_rules.h"
+#include "data/features/schema_compatibility.h"
+#include "data/text/libsvm_dialect.h"
+#include "data/text/row_splitter.h"
 #include "data/text/text_decoder.h"
+#include "data/text/text_prefix.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
 namespace {
 
-using Cells = std::span<const std::string_view>;
+constexpr int kMaxTitleRowCount = 16;
 
-constexpr size_t kNotFound = std::string_view::npos;
-constexpr std::string_view kSeparators = "\t,;|";
-
-// The start of a file, up to its first row that is not blank.
-struct Prefix {
-  std::string text;
-  size_t row_begin = 0;
-  size_t row_end = 0;  // The index of the row's newline, or text.size().
-
-  std::string_view get_row() const {
-    return trim_line(std::string_view(text).substr(row_begin, row_end - row_begin));
+NameList split_cells(std::string_view row, char separator, const pb::InputSchema& schema) {
+  CellSplitter splitter(separator);
+  if (!splitter.split_row(row, get_quote_syntax(schema.quoting())).ok()) {
+    SPOTPS_CHECK(splitter.split_row(row, QuoteSyntax::kLenient).ok());
   }
-  size_t get_line_number() const {
-    return count_lines(std::string_view(text).substr(0, row_begin)) + 1;
-  }
-};
-
-Status check_file_type(std::string_view text) {
-  constexpr std::pair<std::string_view, std::string_view> kSignatures[] = {
-      {"\xff\xfe", "UTF-16 or UTF-32 text; save it as UTF-8"},
-      {"\xfe\xff", "UTF-16 text; save it as UTF-8"},
-      {"PK\x03\x04", "a ZIP archive or a spreadsheet; extract it, or save it as CSV"},
-      {"\x04\x22\x4d\x18", "compressed with LZ4; use gzip, zstd or plain text"},
-      {"\xfd"
-       "7zXZ",
-       "compressed with xz; use gzip, zstd or plain text"},
-      {"PAR1\x15", "a Parquet file; export it as CSV"},
-      {"\x89SPOTPS\n", "a compressed file of the binary format; decompress it"}};
-  for (const auto& [signature, description] : kSignatures) {
-    if (text.starts_with(signature)) {
-      return make_error(ErrorCode::kInvalidArgument, "the file is {}", description);
-    }
-  }
-  if (text.starts_with("BZh") && text.size() > 4 && text.substr(4).starts_with("1AY&SY")) {
-    return {ErrorCode::kInvalidArgument,
-            "the file is compressed with bzip2; use gzip, zstd or plain text"};
-  }
-  if (text.size() > 262 && text.substr(257, 5) == "ustar") {
-    return {ErrorCode::kInvalidArgument, "the file is a tar archive; extract it"};
-  }
-  return {};
+  NameList cells;
+  for (const std::string_view cell : splitter.get_cells()) cells.Add(std::string(cell));
+  return cells;
 }
 
-Status check_first_row(std::string_view row) {
-  if (row.find('\0') != kNotFound) {
-    return {ErrorCode::kInvalidArgument,
-            "the first row contains NUL bytes, as UTF-16 text and binary files do; expected UTF-8"};
-  }
-  if (row.find('\r') != kNotFound && row.find('\n') == kNotFound) {
-    return {ErrorCode::kInvalidArgument,
-            "lines end with a carriage return alone; expected LF or CRLF line ends"};
-  }
-  return {};
+NameList split_current_row(const TextPrefix& prefix, const pb::InputSchema& schema) {
+  return split_cells(prefix.get_row(), detect_separator(prefix.get_row(), schema), schema);
 }
 
-char detect_separator(std::string_view line, const pb::InputSchema& schema) {
-  if (!schema.separator().empty()) return schema.separator().front();
-  const auto count_cells = [&](char separator) {
-    CellSplitter splitter(separator);
-    // A quoted cell that continues on the next line counts too.
-    const bool has_open_cell = splitter.split_row(line).code() == ErrorCode::kFailedPrecondition;
-    return splitter.get_cells().size() + has_open_cell;
+int count_filled_cells(const NameList& cells) { return cells.size() - absl::c_count(cells, ""); }
+
+// Whether cells are 0, 1, 2, ... or 1, 2, 3, ... in any order, as pandas names unnamed columns.
+bool is_numbered_header(const NameList& cells) {
+  const NameSet names(cells);
+  const int first_number = !names.contains("0");
+  const int name_count = count_filled_cells(cells);
+  for (int index = 0; index < name_count; ++index) {
+    if (!names.contains(fmt::to_string(first_number + index))) return false;
+  }
+  return name_count >= std::max(3, cells.size() - 2);
+}
+
+// A Criteo header has a name, where a row has a number or nothing, in every leading column but the
+// first, which pandas leaves unnamed.
+bool is_criteo_header(const NameList& cells) {
+  const auto is_value = [](const std::string& cell) {
+    return cell.empty() || parse_number(cell) || is_missing_number(cell);
   };
-  return *absl::c_max_element(
-      kSeparators, [&](char left, char right) { return count_cells(left) < count_cells(right); });
+  return cells.size() >= kCriteoFieldCount &&
+         (std::none_of(cells.begin() + 1, cells.begin() + kCriteoIntegerCount, is_value) ||
+          is_numbered_header(cells));
 }
 
-// Sets the row's bounds in prefix. Returns false if prefix.text ends before the row does.
-bool find_first_row(Prefix& prefix, const pb::InputSchema& schema) {
-  const std::string_view text = prefix.text;
-  for (;; prefix.row_begin = prefix.row_end + 1) {
-    prefix.row_end = std::min(text.find('\n', prefix.row_begin), text.size());
-    if (prefix.row_end == text.size()) return false;
-    if (prefix.get_row().find_first_not_of(" \t,;|") != kNotFound) break;
+bool names_known_columns(const NameList& cells, const pb::InputSchema& schema) {
+  return !find_label_candidates(cells, schema).empty() || has_criteo_field_names(cells) ||
+         (!schema.feature_columns().empty() &&
+          NameSet(cells).contains_all(schema.feature_columns()));
+}
+
+// Moves the cursor to the header if only titles precede it: rows of one or two texts.
+void skip_titles(TextPrefix& prefix, const pb::InputSchema& schema) {
+  if (schema.format() == pb::FORMAT_LIBSVM || !schema.headerless_columns().empty()) return;
+  TextPrefix candidate = prefix;
+  for (int row_count = 0, title_width = 1; row_count <= kMaxTitleRowCount; ++row_count) {
+    const NameList cells = split_current_row(candidate, schema);
+    const bool is_comment = candidate.get_row().starts_with('#');
+    if (names_known_columns(cells, schema) && (row_count == 0 || !is_comment)) {
+      if (count_filled_cells(cells) > title_width) prefix = std::move(candidate);
+      return;
+    }
+    if (!is_comment) title_width = std::max(title_width, count_filled_cells(cells));
+    if (title_width > 2 || absl::c_any_of(cells, parse_number)) return;
+    if (!candidate.advance_row(schema)) return;
   }
-  if (schema.format() != pb::FORMAT_CSV && schema.format() != pb::FORMAT_DETECT) return true;
-  const size_t row_size =
-      find_row_end(text.substr(prefix.row_begin), detect_separator(prefix.get_row(), schema));
-  prefix.row_end = row_size == kNotFound ? text.size() : prefix.row_begin + row_size;
-  return row_size != kNotFound;
-}
-
-Result<Prefix> read_prefix(ByteStream& stream, const pb::InputSchema& schema) {
-  Prefix prefix;
-  while (prefix.text.size() <= kMaxRowBytes) {
-    ASSIGN_OR_RETURN(const size_t read_size,
-                     stream.append_to(prefix.text, std::max<size_t>(prefix.text.size(), 4096)));
-    if (find_first_row(prefix, schema) || read_size == 0) break;
-  }
-  return prefix;
-}
-
-bool is_libsvm_row(std::string_view row) {
-  BatchBuilder builder;
-  const std::string padded_row = std::string(row) + std::string(kTextPadding, '\0');
-  return make_libsvm_parser(pb::LABEL_IGNORED)
-      ->parse_row({padded_row.data(), row.size()}, builder)
-      .ok();
 }
 
 // Returns whether the first line of text that is not a comment starts as a LIBSVM row does. It is
 // parsed only to its first feature, because text may end within the line.
 bool has_libsvm_row_after_comments(std::string_view text) {
-  for (const auto line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
-    const std::string_view row = trim_blanks(trim_line({line.data(), line.size()}));
+  while (!text.empty()) {
+    const std::string_view row = trim_blanks(take_line(text));
     if (row.empty() || row.starts_with('#')) continue;
     return is_libsvm_row(row.substr(0, row.find_first_of(" \t", row.find(':'))));
   }
   return true;
 }
 
-// A Criteo header has a name, where a row has a number or nothing, in every leading column but the
-// first, which pandas leaves unnamed.
-bool is_criteo_header(Cells cells) {
-  return cells.size() >= kCriteoFieldCount &&
-         absl::c_none_of(cells.subspan(1, kCriteoIntegerCount - 1),
-                         [](std::string_view cell) { return cell.empty() || parse_number(cell); });
-}
-
-void add_column_names(Cells cells, pb::TextLayout& layout) {
-  for (const std::string_view cell : cells) layout.add_column_names(std::string(cell));
-}
-
-// As Criteo, a header's other columns would be dropped; as CSV, its numbers would be categories.
-Status check_only_criteo_columns(const pb::TextLayout& layout) {
-  pb::InputSchema schema;
-  schema.set_format(pb::FORMAT_CRITEO);
-  for (const Column& column : make_columns(schema, layout)) {
-    if (column.type != ColumnType::kIgnored || column.name.empty()) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the header has the Criteo columns and also {}; pass --format criteo to "
-                      "ignore the other columns, or --format csv to use every column",
-                      quote_text(column.name));
-  }
-  return {};
-}
-
-Result<pb::InputFormat> detect_format(const Prefix& prefix, Cells cells,
+Result<pb::InputFormat> detect_format(const TextPrefix& prefix, const NameList& cells,
                                       const pb::InputSchema& schema) {
-  if (has_column_options(schema)) return pb::FORMAT_CSV;
-  pb::TextLayout layout;
-  add_column_names(cells, layout);
-  if (has_criteo_field_names(layout)) {
-    RETURN_IF_ERROR(check_only_criteo_columns(layout));
-    return pb::FORMAT_CRITEO;
+  if (!schema.headerless_columns().empty()) {
+    return detect_table_format(schema.headerless_columns(), schema);
+  }
+  if (has_column_options(schema) || has_criteo_field_names(cells)) {
+    return detect_table_format(cells, schema);
   }
   const std::string_view row = prefix.get_row();
   const bool is_comment = trim_blanks(row).starts_with('#');
-  if (is_comment && has_libsvm_row_after_comments(prefix.text)) return pb::FORMAT_LIBSVM;
-  // A row with a trailing separator is better reported as such than as a CSV header.
-  const bool has_criteo_width = cells.size() == kCriteoFieldCount ||
-                                cells.size() == kCriteoFieldCount + 1 ||
-                                (cells.size() == kCriteoFieldCount + 2 && cells.back().empty());
-  const bool has_colon = !is_comment && row.find(':') != kNotFound;
-  if (!is_comment && is_libsvm_row(row) && (has_colon || !has_criteo_width))
+  if (is_comment && has_libsvm_row_after_comments(prefix.get_remainder())) return pb::FORMAT_LIBSVM;
+  const bool has_criteo_width =
+      cells.size() == kCriteoFieldCount || cells.size() == kCriteoFieldCount + 1 ||
+      (cells.size() == kCriteoFieldCount + 2 && (cells.rbegin()->empty() || cells[0].empty()));
+  const bool has_colon = !is_comment && row.find(':') != std::string_view::npos;
+  if (!is_comment && is_libsvm_row(row) && (has_colon || !has_criteo_width)) {
     return pb::FORMAT_LIBSVM;
-  if (has_criteo_width && !is_criteo_header(cells)) return pb::FORMAT_CRITEO;
+  }
+  if (has_criteo_width && (!is_criteo_header(cells) || is_numbered_header(cells))) {
+    return pb::FORMAT_CRITEO;
+  }
+  if (cells.size() == 1 && is_row_of_numbers(row)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the row {} may be LIBSVM with indexes and no values (pass --format libsvm) "
+                      "or a table (pass --separator ' ' and --columns)",
+                      quote_text(row));
+  }
   // A malformed LIBSVM row is better reported as such than as a CSV header.
-  return cells.size() == 1 && has_colon ? pb::FORMAT_LIBSVM : pb::FORMAT_CSV;
+  std::string_view tokens = row;
+  const bool is_vowpal_wabbit = parse_number(take_token(tokens)) && tokens.starts_with(" |");
+  return (cells.size() == 1 && has_colon) || is_vowpal_wabbit ? pb::FORMAT_LIBSVM : pb::FORMAT_CSV;
 }
 
-Status parse_header(const Prefix& prefix, pb::LabelType label_type, pb::InputSchema& schema,
+// Returns whether the first row of a file is a header although --columns names the columns.
+Result<bool> has_header_despite_columns(const NameList& cells, const pb::InputSchema& schema) {
+  const NameList& names = schema.headerless_columns();
+  const NameSet cell_set(cells);
+  const int match_count = absl::c_count_if(names, [&](const std::string& name) {
+    return !name.empty() && !parse_number(name) && cell_set.contains(name);
+  });
+  const std::vector<std::string> label_names = find_label_candidates(names, schema);
+  if (label_names.empty() || cells.size() != names.size()) {
+    return names.size() > 1 && 2 * match_count > count_filled_cells(cells);
+  }
+  const std::string& label = cells[absl::c_find(names, label_names[0]) - names.begin()];
+  if (contains_digit(label) || label.size() <= 1 || is_missing_number(label) ||
+      parse_label(label, pb::LABEL_REAL).ok()) {
+    return match_count == names.size();
+  }
+  if (match_count == names.size()) return true;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "label is {}; the row looks like a header with other names than --columns {}",
+                    quote_text(label), absl::StrJoin(names, ","));
+}
+
+// Returns whether the file has a header.
+Result<bool> detect_header(const NameList& cells, const pb::InputSchema& schema) {
+  if (!schema.headerless_columns().empty()) return has_header_despite_columns(cells, schema);
+  if (schema.format() == pb::FORMAT_CRITEO) return is_criteo_header(cells);
+  const std::string& label_name = schema.label_column();
+  // A model of reading version 0 may have taken its names from a row.
+  if (!parse_number(label_name) || is_numbered_header(cells) || !schema.feature_columns().empty()) {
+    return true;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--label-column is the number {}; expected a name from the header; the first "
+                    "row is {} (--columns names the columns of a file without a header)",
+                    label_name, quote_text(absl::StrJoin(cells, ", ")));
+}
+
+// Without a label and with a trailing separator, a row has as many cells as a labeled one, but its
+// first token is in the position of the last number.
+bool has_criteo_label(const std::vector<NameList>& rows) {
+  if (rows.front().size() == kCriteoFieldCount) return false;
+  const auto ends_with_separator = [](const NameList& cells) {
+    return cells.size() == kCriteoFieldCount + 1 && cells.rbegin()->empty();
+  };
+  const auto has_shifted_token = [](const NameList& cells) {
+    return cells[kCriteoIntegerCount].size() == 8;
+  };
+  return !absl::c_all_of(rows, ends_with_separator) ||
+         2 * absl::c_count_if(rows, has_shifted_token) <= std::ssize(rows);
+}
+
+// Prediction ignores labels, so it would score a title or a row of units, and shift every later
+// line.
+Status check_first_label(const std::vector<NameList>& rows, const pb::InputSchema& schema,
+                         const pb::TextLayout& layout) {
+  const std::vector<Column> columns = make_columns(schema, layout);
+  const int index = std::ranges::find(columns, ColumnType::kLabel, &Column::type) - columns.begin();
+  const auto has_label = [&](const NameList& cells) {
+    return index < cells.size() && parse_label(cells[index], pb::LABEL_REAL).ok();
+  };
+  if (rows.empty() || index >= rows[0].size() ||
+      2 * absl::c_count_if(rows, has_label) <= std::ssize(rows)) {
+    return {};
+  }
+  const std::string& label = rows[0][index];
+  if (has_label(rows[0]) || label.empty() || label == "?" || is_missing_number(label)) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the first row has the label {}, as a title or a row of units would; expected a "
+      "number or an empty cell; the row is {}",
+      quote_text(label), quote_text(absl::StrJoin(rows[0], layout.separator())));
+}
+
+Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
+                          const pb::InputSchema& schema, TextHeader& header) {
+  const char separator = detect_separator(prefix.get_row(), schema);
+  std::vector<NameList> rows;
+  for (const std::string_view line : prefix.get_lines()) {
+    rows.push_back(split_cells(line, separator, schema));
+  }
+  pb::TextLayout& layout = header.layout;
+  layout.set_separator(std::string(1, separator));
+  ASSIGN_OR_RETURN(const bool has_header, detect_header(rows.front(), schema));
+  *layout.mutable_column_names() = has_header ? rows.front() : schema.headerless_columns();
+  int column_count = layout.column_names_size();
+  if (has_header) {
+    RETURN_IF_ERROR(
+        CellSplitter(separator).split_row(prefix.get_row(), get_quote_syntax(schema.quoting())));
+    header.data_offset = prefix.get_row_end_offset();
+    rows.erase(rows.begin());
+  } else if (column_count == 0) {
+    layout.set_has_label(label_type != pb::LABEL_IGNORED || has_criteo_label(rows));
+    column_count = kCriteoFieldCount + layout.has_label();
+  }
+  const auto has_trailing_separator = [&](const NameList& cells) {
+    return cells.size() == column_count + 1 && cells.rbegin()->empty();
+  };
+  layout.set_has_trailing_separator(2 * absl::c_count_if(rows, has_trailing_separator) >
+                                    std::ssize(rows));
+  return label_type == pb::LABEL_IGNORED ? check_first_label(rows, schema, layout) : Status();
+}
+
+// A file of another format is better reported as such than as a header that lacks columns.
+Status check_is_not_other_format(const TextPrefix& prefix, const pb::InputSchema& schema) {
+  const NameList cells = split_current_row(prefix, schema);
+  if (schema.format() != pb::FORMAT_CSV || schema.feature_columns().empty() ||
+      !schema.headerless_columns().empty() || names_known_columns(cells, schema)) {
+    return {};
+  }
+  const Result<pb::InputFormat> format = detect_format(prefix, cells, {});
+  if (!format.ok() || *format == pb::FORMAT_CSV) return {};
+  pb::InputSchema file_schema;
+  file_schema.set_format(*format);
+  return check_same_keys(schema, file_schema);
+}
+
+Status parse_header(const TextPrefix& prefix, pb::LabelType label_type, pb::InputSchema& schema,
                     TextHeader& header) {
-  const std::string_view row = prefix.get_row();
-  RETURN_IF_ERROR(check_file_type(prefix.text));
-  RETURN_IF_ERROR(check_first_row(row));
-  const char separator = detect_separator(row, schema);
-  CellSplitter splitter(separator);
-  const Status split_status = splitter.split_row(row);
-  const Cells cells = splitter.get_cells();
   if (schema.format() == pb::FORMAT_DETECT) {
-    ASSIGN_OR_RETURN(const pb::InputFormat format, detect_format(prefix, cells, schema));
+    ASSIGN_OR_RETURN(const pb::InputFormat format,
+                     detect_format(prefix, split_current_row(prefix, schema), schema));
     schema.set_format(format);
   }
-  const bool is_csv = schema.format() == pb::FORMAT_CSV;
-  if (!is_csv && has_column_options(schema)) {
-    return {ErrorCode::kInvalidArgument,
-            "--label-column, --ignore-columns, --numeric-columns and --real-columns require "
-            "--format csv"};
-  }
-  if (schema.format() == pb::FORMAT_LIBSVM) return {};
-  header.layout.set_separator(std::string(1, separator));
-  header.layout.set_has_label(label_type != pb::LABEL_IGNORED || cells.size() != kCriteoFieldCount);
-  if (!is_csv && !is_criteo_header(cells)) return {};
-  RETURN_IF_ERROR(split_status);
-  add_column_names(cells, header.layout);
-  header.data_offset = std::min(prefix.row_end + 1, prefix.text.size());
-  return resolve_columns(header.layout, label_type, schema);
-}
-
-bool has_quoted_newline(std::string_view text, char separator) {
-  if (text.find('"') == kNotFound) return false;
-  for (size_t line_end = 0; (line_end = text.find('\n')) != kNotFound;) {
-    if (find_row_end(text.substr(0, line_end + 1), separator) == kNotFound) return true;
-    text.remove_prefix(line_end + 1);
-  }
-  return false;
+  RETURN_IF_ERROR(check_is_not_other_format(prefix, schema));
+  RETURN_IF_ERROR(check_format_options(schema));
+  header.layout.set_version(kLayoutVersion);
+  return schema.format() == pb::FORMAT_LIBSVM
+             ? detect_libsvm_dialect(prefix.get_lines(), schema, label_type, header.layout)
+             : parse_table_header(prefix, label_type, schema, header);
 }
 
 }  // namespace
@@ -221,36 +259,20 @@ bool has_quoted_newline(std::string_view text, char separator) {
 Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType label_type,
                                     pb::InputSchema& schema) {
   ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file));
-  ASSIGN_OR_RETURN(const Prefix prefix, read_prefix(*stream, schema));
-  const std::string row_location = fmt::format(
-      "{}:{}", object_store::redact_location(file.location()), prefix.get_line_number());
+  ASSIGN_OR_RETURN(TextPrefix prefix, TextPrefix::read(*stream, schema));
   TextHeader header;
-  header.is_empty = trim_blanks(prefix.get_row()).empty() && prefix.text.size() <= kMaxRowBytes;
+  header.is_empty = trim_blanks(prefix.get_row()).empty() && prefix.get_size() <= kMaxRowBytes;
   if (header.is_empty) return header;
   header.is_compressed = stream->is_compressed();
-  if (prefix.row_end > kMaxRowBytes && check_first_row(prefix.get_row()).ok()) {
-    return make_long_row_error(row_location);
-  }
-  const Status status = parse_header(prefix, label_type, schema, header);
+  Status status = prefix.check_file_type();
+  const bool is_too_long = prefix.get_row_end_offset() > kMaxRowBytes + 1;
+  if (status.ok() && !is_too_long) skip_titles(prefix, schema);
+  header.location = fmt::format("{}:{}", object_store::redact_location(file.location()),
+                                prefix.get_line_number());
+  if (status.ok() && is_too_long) return make_long_row_error(header.location);
+  if (status.ok()) status = parse_header(prefix, label_type, schema, header);
   if (status.ok()) return header;
-  return make_error(ErrorCode::kInvalidArgument, "{}: {}", row_location, status.message());
-}
-
-Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
-                                   uint64_t sample_size) {
-  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
-  const uint64_t data_size = file.byte_count() - header.data_offset;
-  const uint64_t sample_count = data_size <= sample_size ? 1 : 8;
-  std::string text(std::min(data_size, sample_size / sample_count), '\0');
-  for (uint64_t index = 0; index < sample_count && !text.empty(); ++index) {
-    RETURN_IF_ERROR(source->read_at(header.data_offset + data_size / sample_count * index, text));
-    const size_t line_begin = index == 0 ? 0 : text.find('\n') + 1;
-    if (has_quoted_newline(std::string_view(text).substr(line_begin),
-                           header.layout.separator().front())) {
-      return true;
-    }
-  }
-  return false;
+  return make_error(ErrorCode::kInvalidArgument, "{}: {}", header.location, status.message());
 }
 
 }  // namespace spotps::data

@@ -33,8 +33,13 @@ Result<float> parse_label(std::string_view text, pb::LabelType label_type) {
   if (const std::optional<float> number = parse_number(text)) {
     if (const std::optional<float> label = convert_label(*number, label_type)) return *label;
   }
-  if (absl::EqualsIgnoreCase({text.data(), text.size()}, "true")) return 1;
-  if (absl::EqualsIgnoreCase({text.data(), text.size()}, "false")) return 0;
+  const absl::string_view word(text.data(), text.size());
+  if (absl::EqualsIgnoreCase(word, "true") || absl::EqualsIgnoreCase(word, "t")) return 1;
+  if (absl::EqualsIgnoreCase(word, "false") || absl::EqualsIgnoreCase(word, "f")) return 0;
+  return make_label_error(text, label_type);
+}
+
+Status make_label_error(std::string_view text, pb::LabelType label_type) {
   return make_error(ErrorCode::kInvalidArgument, "label is {}; expected {}", quote_text(text),
                     label_type == pb::LABEL_BINARY ? "0, 1 or -1" : "a finite number");
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -27,6 +28,24 @@ constexpr std::string_view trim_line(std::string_view line) {
   return line;
 }
 
+// Removes the first line from text, and returns it as trim_line does.
+constexpr std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(line.size() + 1, text.size()));
+  return trim_line(line);
+}
+
+// Removes the first blank-delimited token from text and returns it; empty at the end of text.
+constexpr std::string_view take_token(std::string_view& text) {
+  size_t begin = 0;
+  while (begin < text.size() && is_blank(text[begin])) ++begin;
+  size_t end = begin;
+  while (end < text.size() && !is_blank(text[end])) ++end;
+  const std::string_view token = text.substr(begin, end - begin);
+  text.remove_prefix(end);
+  return token;
+}
+
 // Parses all of text as a decimal number. The result is infinite on overflow and never NaN.
 std::optional<float> parse_number(std::string_view text);
 
@@ -34,6 +53,8 @@ std::optional<float> parse_number(std::string_view text);
 std::optional<float> convert_label(float number, pb::LabelType label_type);
 
 Result<float> parse_label(std::string_view text, pb::LabelType label_type);
+
+Status make_label_error(std::string_view text, pb::LabelType label_type);
 
 // Returns the start of text in double quotes, with every unprintable byte escaped.
 std::string quote_text(std::string_view text);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data/features/schema_compatibility.h"
 #include "data/manifest.h"
 #include "models/workload.pb.h"
 
@@ -8,9 +9,7 @@ namespace spotps::models {
 // Returns the schema that a model trained on workload stores.
 pb::InputSchema get_model_schema(const pb::Workload& workload);
 
-// Returns kInvalidArgument, naming the option, if input of input_schema gives its features other
-// keys than the model's training input did.
-Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchema& input_schema);
+using data::check_same_keys;
 
 // Makes the manifest of input for a trained model. Each schema field that options leaves empty is
 // the model's.

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "data/feature_keys.h"
 #include "data/parallel_scan.h"
 
 namespace spotps::data {
@@ -18,6 +19,7 @@ void Contents::add_batch(const ExampleBatch& batch) {
     const uint32_t end = batch.row_offsets[index + 1];
     Row& row = rows.emplace_back();
     row.label = batch.labels[index];
+    row.weight = batch.get_weight(index);
     row.keys.assign(batch.keys.begin() + begin, batch.keys.begin() + end);
     if (batch.values.empty()) continue;
     row.values.assign(batch.values.begin() + begin, batch.values.begin() + end);
@@ -27,7 +29,7 @@ void Contents::add_batch(const ExampleBatch& batch) {
 
 std::ostream& operator<<(std::ostream& stream, const Row& row) {
   return stream << row.label << ' ' << testing::PrintToString(row.keys) << ' '
-                << testing::PrintToString(row.values);
+                << testing::PrintToString(row.values) << " weight " << row.weight;
 }
 
 Result<Contents> read_contents(const pb::Manifest& manifest, uint64_t range_size) {
@@ -40,6 +42,10 @@ Result<Contents> read_contents(const pb::Manifest& manifest, uint64_t range_size
     }));
   }
   return contents;
+}
+
+uint64_t get_csv_key(std::string_view column, std::string_view cell) {
+  return make_text_key(base::hash_bytes(column), cell);
 }
 
 std::string make_criteo_row(const std::string& label, const std::string& integer,

@@ -15,6 +15,7 @@ struct Row {
   float label = 0;
   std::vector<uint64_t> keys;
   std::vector<float> values;  // Empty if all are 1.
+  float weight = 1;
 
   bool operator==(const Row&) const = default;
 };
@@ -31,6 +32,9 @@ std::ostream& operator<<(std::ostream& stream, const Row& row);
 
 // Reads consecutive ranges of range_size positions.
 Result<Contents> read_contents(const pb::Manifest& manifest, uint64_t range_size = 1 << 30);
+
+// Returns the key of a categorical cell in its canonical spelling.
+uint64_t get_csv_key(std::string_view column, std::string_view cell);
 
 // Returns a Criteo row whose first integer and first token are given and whose other cells are
 // empty.

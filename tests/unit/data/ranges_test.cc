@@ -170,8 +170,8 @@ TEST_F(RangeTest, EveryFlippedOrMissingByteOfABinaryFileIsAnError) {
     EXPECT_NE(get_text_error(bytes.substr(0, index)), "") << index;
   }
   std::string newer_bytes = bytes;
-  newer_bytes[kBinaryMagic.size()] = 2;
-  EXPECT_THAT(get_text_error(newer_bytes), HasSubstr("binary format version 2; expected 1"));
+  newer_bytes[kBinaryMagic.size()] = 3;
+  EXPECT_THAT(get_text_error(newer_bytes), HasSubstr("binary format version 3; expected 1 to 2"));
 }
 
 TEST_F(RangeTest, ABinaryFileKeepsItsSchemaAndItsRawLabels) {
@@ -184,10 +184,10 @@ TEST_F(RangeTest, ABinaryFileKeepsItsSchemaAndItsRawLabels) {
   options_.label_type = pb::LABEL_BINARY;
   EXPECT_THAT(get_location_error(path), HasSubstr("row 2 has label 4"));
   options_.schema.add_ignored_columns("b");
-  EXPECT_THAT(get_location_error(path), HasSubstr("was converted with the options"));
+  EXPECT_THAT(get_location_error(path), HasSubstr("other options: --ignore-columns was unset"));
   options_.schema.Clear();
   options_.schema.set_format(pb::FORMAT_CRITEO);
-  EXPECT_THAT(get_location_error(path), HasSubstr("was converted with the options"));
+  EXPECT_THAT(get_location_error(path), HasSubstr("other options: --format was \"csv\""));
 }
 
 TEST(OrderedTasksTest, ReturnsTheFirstErrorInTaskOrder) {

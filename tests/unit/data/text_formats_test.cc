@@ -1,5 +1,5 @@
 #include "data/feature_keys.h"
-#include "data/text/columns.h"
+#include "data/features/columns.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -13,10 +13,6 @@ using testing::SizeIs;
 using CriteoTest = InputTest;
 using LibsvmTest = InputTest;
 using CsvTest = InputTest;
-
-uint64_t get_csv_key(std::string_view column, std::string_view cell) {
-  return make_text_key(base::hash_bytes(column), cell);
-}
 
 std::string make_criteo_header() {
   std::string header = "label";
@@ -64,7 +60,7 @@ TEST_F(CriteoTest, DetectsAHeaderWithUnnamedColumnsAndRefusesOtherColumns) {
   EXPECT_EQ(read_text("," + make_criteo_header() + "\n0," + row), expected_rows);
   EXPECT_THAT(get_text_error("Id," + make_criteo_header() + "\n7," + row),
               AllOf(HasSubstr("also \"Id\""), HasSubstr("--format criteo")));
-  EXPECT_THAT(get_text_error(cells + ",\n"), HasSubstr(":1: found 41 columns"));
+  EXPECT_THAT(get_text_error(row + cells + ",x\n"), HasSubstr(":2: found 41 columns"));
 }
 
 TEST_F(CriteoTest, RefusesALabeledHeaderThatLacksAColumnForPrediction) {
@@ -126,7 +122,7 @@ TEST_F(LibsvmTest, KeepsRealLabelsForRegression) {
 
 TEST_F(LibsvmTest, RejectsMalformedTokens) {
   for (const std::string feature :
-       {"3", "3:", ":1", "-3:1", "3:nan", "3:inf", "3:1e39", "3:1:1", "18446744073709551616:1"}) {
+       {"3", "3:", ":1", "-:1", "3:x", "3:inf", "3:1e39", "3:1:1", "18446744073709551616:1"}) {
     EXPECT_THAT(get_text_error("1 1:1\n0 " + feature + " 5:1\n"),
                 HasSubstr(":2: feature is \"" + feature + '"'));
   }
@@ -151,17 +147,9 @@ TEST_F(CsvTest, ReadsTheSameRowsHoweverTheFileWasSaved) {
   }
 }
 
-TEST_F(CsvTest, KeepsAnUnlabeledRowWithoutFeatures) {
-  options_.label_type = pb::LABEL_IGNORED;
-  const Row row = {0, {get_csv_key("a", "x")}};
-  EXPECT_THAT(read_text("a,b\n,\n\nx,\n"), ElementsAre(Row{}, row));
-  EXPECT_THAT(read_text("a\n\"\"\n\nx\n"), ElementsAre(Row{}, row));
-  EXPECT_THAT(read_text("label,a\n,\n1,x\n"), ElementsAre(row));
-}
-
 TEST_F(CsvTest, ALeadingCommentDoesNotImplyLibsvm) {
   EXPECT_THAT(read_text("#id,label\nx,1\n"), ElementsAre(Row{1, {get_csv_key("#id", "x")}}));
-  EXPECT_THAT(get_text_error("# exported today\nlabel,a\n1,x\n"),
+  EXPECT_THAT(get_text_error("# exported today\ny,a\n1,x\n"),
               AllOf(HasSubstr(":1: "), HasSubstr("the first row must be the header")));
   EXPECT_THAT(read_text("# a, b\n\n#\n1 7:1\n"), ElementsAre(Row{1, {7}}));
   EXPECT_THAT(get_text_error(make_criteo_row("#N/A", "1", "a") + make_criteo_row("1", "1", "a")),
@@ -228,7 +216,7 @@ TEST_F(CsvTest, ChecksTheHeaderOfEveryFile) {
   EXPECT_THAT(get_location_error(get_path("parts")),
               HasSubstr("3.csv:1: the feature column \"b\" is missing"));
   EXPECT_THAT(get_text_error("label,a,A\n1,x,y\n"), HasSubstr("column \"A\" appears twice"));
-  EXPECT_THAT(get_text_error("Report\nlabel,a\n1,x\n"),
+  EXPECT_THAT(get_text_error("Report\ny,a\n1,x\n"),
               AllOf(HasSubstr("--label-column"), HasSubstr("\"Report\"")));
 }
 

@@ -170,13 +170,14 @@ TEST_F(ModelTest, WriterRefusesValuesAndStateThatAreNotFinite) {
 TEST(ModelInputTest, RefusesInputWhoseKeysDiffer) {
   pb::InputSchema model_schema;
   model_schema.set_format(pb::FORMAT_CSV);
+  model_schema.add_feature_columns("price");
   model_schema.add_numeric_columns("price");
   pb::InputSchema input_schema = model_schema;
   input_schema.set_label_column("other");
   EXPECT_TRUE(check_same_keys(model_schema, input_schema).ok());
-  input_schema.add_numeric_columns("age");
+  input_schema.clear_numeric_columns();
   EXPECT_THAT(check_same_keys(model_schema, input_schema).message(),
-              HasSubstr("--numeric-columns is \"price,age\""));
+              HasSubstr("\"price\" is read as categorical; the model expects numeric"));
   input_schema.set_format(pb::FORMAT_CRITEO);
   EXPECT_THAT(check_same_keys(model_schema, input_schema).message(), HasSubstr("trained on csv"));
 }

@@ -1,0 +1,106 @@
+#include "data/features/cell_text.h"
+
+#include <absl/algorithm/container.h>
+
+#include "data/features/column_names.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+constexpr BooleanSpelling kBooleanSpellings[] = {
+    {"1", "0"}, {"true", "false"}, {"t", "f"}, {"yes", "no"}, {"y", "n"}};
+
+// Removes a fraction of at most max_zero_count zeros from a whole number. pandas appends ".0"
+// whenever a column has a missing value, and a DECIMAL column has a fixed number of digits.
+std::string_view remove_zero_fraction(std::string_view cell, size_t max_zero_count) {
+  if (!cell.ends_with('0')) return cell;
+  const size_t point_index = cell.find_last_not_of('0');
+  if (point_index == kNotFound || cell[point_index] != '.' ||
+      cell.size() - point_index - 1 > max_zero_count) {
+    return cell;
+  }
+  const std::string_view number = cell.substr(0, point_index);
+  const std::string_view digits = number.substr(number.starts_with('-'));
+  return !digits.empty() && absl::c_all_of(digits, absl::ascii_isdigit) ? number : cell;
+}
+
+// Removes the first element of an array literal's contents from text and returns it.
+std::string_view take_array_element(std::string_view& text, char separator) {
+  text = trim_blanks(text);
+  const bool is_quoted = text.starts_with('"') || text.starts_with('\'');
+  const char separators[] = {',', separator};
+  const size_t end = std::min(
+      is_quoted ? text.find(text.front(), 1) : text.find_first_of(separators, 0, 2), text.size());
+  const std::string_view element = text.substr(is_quoted, end - is_quoted);
+  text.remove_prefix(std::min(end + 1, text.size()));
+  return !is_quoted && element == "None" ? std::string_view() : element;
+}
+
+}  // namespace
+
+const BooleanSpelling* find_boolean_spelling(std::string_view text) {
+  for (const BooleanSpelling& spelling : kBooleanSpellings) {
+    if (equals_ignoring_case(text, spelling.true_text) ||
+        equals_ignoring_case(text, spelling.false_text)) {
+      return &spelling;
+    }
+  }
+  return nullptr;
+}
+
+std::string_view normalize_category(std::string_view cell, uint32_t reading_version) {
+  if (reading_version == 0) return remove_zero_fraction(cell, 1);
+  if (cell.size() <= 5) {
+    // "NA" and "None" are also names of categories.
+    constexpr std::string_view kNullSpellings[] = {"\\N", "NULL", "null", "NaN", "nan"};
+    if (absl::c_linear_search(kNullSpellings, cell)) return {};
+    if (equals_ignoring_case(cell, "true")) return "true";
+    if (equals_ignoring_case(cell, "false")) return "false";
+  }
+  return remove_zero_fraction(cell, cell.size());
+}
+
+bool is_missing_number(std::string_view cell) {
+  constexpr std::string_view kSpellings[] = {"na", "n/a", "#n/a", "nan", "null", "none", "\\n"};
+  return absl::c_any_of(
+      kSpellings, [&](std::string_view spelling) { return equals_ignoring_case(cell, spelling); });
+}
+
+bool contains_digit(std::string_view cell) { return absl::c_any_of(cell, absl::ascii_isdigit); }
+
+bool is_placeholder(std::string_view cell) {
+  return !contains_digit(cell) && absl::c_all_of(cell, absl::ascii_isascii);
+}
+
+std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_comma) {
+  if (!has_decimal_comma) return parse_number(cell);
+  if (cell.size() > 4 && cell[cell.size() - 4] == '.') return std::nullopt;
+  std::string text(cell);
+  absl::c_replace(text, ',', '.');
+  return parse_number(text);
+}
+
+bool is_array_literal(std::string_view cell) {
+  return (cell.starts_with('[') && cell.ends_with(']')) ||
+         (cell.starts_with('{') && cell.ends_with('}'));
+}
+
+Status split_list(std::string_view cell, char separator,
+                  absl::FunctionRef<Status(std::string_view)> callback) {
+  if (is_array_literal(cell)) {
+    for (cell = cell.substr(1, cell.size() - 2); !cell.empty();) {
+      RETURN_IF_ERROR(callback(take_array_element(cell, separator)));
+    }
+    return {};
+  }
+  for (size_t begin = 0, end = 0; begin < cell.size(); begin = end + 1) {
+    end = std::min(cell.find(separator, begin), cell.size());
+    RETURN_IF_ERROR(callback(cell.substr(begin, end - begin)));
+  }
+  return {};
+}
+
+}  // namespace spotps::data

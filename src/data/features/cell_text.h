@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/errors.h"
+
+// The spellings of one value that exporters differ in. Stored models depend on these functions.
+namespace spotps::data {
+
+// The InputSchema::reading_version of new models.
+inline constexpr uint32_t kReadingVersion = 1;
+
+struct BooleanSpelling {
+  std::string_view true_text;
+  std::string_view false_text;
+};
+
+// Returns the spelling that has text as either value, in any letter case, or nullptr.
+const BooleanSpelling* find_boolean_spelling(std::string_view text);
+
+// Returns the text that is hashed for a categorical cell; empty for a missing value.
+std::string_view normalize_category(std::string_view cell, uint32_t reading_version);
+
+bool is_missing_number(std::string_view cell);
+
+bool contains_digit(std::string_view cell);
+
+// Whether cell is ASCII text without digits, such as "unknown", and so no formatted number.
+bool is_placeholder(std::string_view cell);
+
+// As parse_number. With has_decimal_comma, "1,5" is 1.5, and "1.500" is ambiguous and refused.
+std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_comma);
+
+// Whether cell is an array as JSON, Python or PostgreSQL write it: [a, b], ['a', 'b'] or {a,b}.
+bool is_array_literal(std::string_view cell);
+
+// Passes each element of an array literal, or each part between separators, to callback.
+Status split_list(std::string_view cell, char separator,
+                  absl::FunctionRef<Status(std::string_view)> callback);
+
+}  // namespace spotps::data

@@ -1,0 +1,360 @@
+#include "data/features/column_resolution.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "data/features/column_alphabet.h"
+#include "data/features/feature_encoder.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr std::string_view kWeightNames[] = {
+    "weight",     "weights",        "sample_weight",   "sample_weights",   "sampling_weight",
+    "row_weight", "example_weight", "instance_weight", "importance_weight"};
+
+Status make_column_error(const TableHeader& header, std::string_view problem) {
+  return make_error(ErrorCode::kInvalidArgument, "{}: {}", header.location, problem);
+}
+
+Status make_header_error(const TableHeader& header, std::string_view problem) {
+  const bool is_text = !header.layout.separator().empty();
+  return make_column_error(
+      header,
+      fmt::format("{}; {} columns are {}{}", problem,
+                  is_text ? "the first row must be the header, and its" : "the file's",
+                  quote_text(absl::StrJoin(header.layout.column_names(), ", ")),
+                  is_text ? " (--columns names the columns of a file without a header)" : ""));
+}
+
+Status check_distinct_names(const TableHeader& header) {
+  NameSet names;
+  for (const std::string& name : header.layout.column_names()) {
+    if (name.empty() || names.insert(name)) continue;
+    return make_header_error(header, fmt::format("column {} appears twice", quote_text(name)));
+  }
+  return {};
+}
+
+// Names that differ only in a trailing number must be in the order of those numbers.
+Status check_ascending_names(const TableHeader& header) {
+  std::map<std::string, std::pair<uint64_t, std::string>> last_by_prefix;
+  for (const std::string& name : header.layout.column_names()) {
+    const size_t prefix_size = name.find_last_not_of("0123456789") + 1;
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(name.substr(prefix_size), &number)) continue;
+    const auto last = std::exchange(last_by_prefix[name.substr(0, prefix_size)], {number, name});
+    if (number >= last.first) continue;
+    return make_column_error(
+        header, fmt::format("column {} follows {}; Criteo columns are taken by position unless "
+                            "they are named I1-I13 and C1-C26",
+                            quote_text(name), quote_text(last.second)));
+  }
+  return {};
+}
+
+class ColumnResolver {
+ public:
+  ColumnResolver(std::span<const TableHeader> headers,
+                 absl::FunctionRef<Result<TableSample>()> read_sample, InputOptions& options)
+      : headers_(headers), read_sample_(read_sample), options_(options), schema_(options.schema) {}
+
+  Status resolve_schema() {
+    for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_distinct_names(header));
+    if (schema_.format() == pb::FORMAT_CRITEO) {
+      for (const TableHeader& header : headers_) RETURN_IF_ERROR(resolve_criteo_header(header));
+    } else {
+      RETURN_IF_ERROR(resolve_csv_columns());
+    }
+    for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_weight_column(header));
+    return options_.is_scoring ? Status() : check_crosses();
+  }
+
+ private:
+  Result<const ColumnSample*> get_sample(const std::string& name) {
+    if (!sample_) {
+      ASSIGN_OR_RETURN(sample_, read_sample_());
+    }
+    return &(*sample_)[convert_to_lowercase(name)];
+  }
+
+  // Returns the columns to which an option gives a type or a role.
+  NameSet get_assigned_names() const {
+    NameSet names(schema_.ignored_columns());
+    names.insert_all(schema_.categorical_columns());
+    names.insert_all(schema_.numeric_columns());
+    names.insert_all(schema_.real_columns());
+    names.insert_all(schema_.list_columns());
+    names.insert(schema_.weight_column());
+    return names;
+  }
+
+  // Of several customary names, the label is the only one whose cells are labels.
+  Result<std::string> choose_label_column(const TableHeader& header) {
+    std::vector<std::string> names = find_label_candidates(header.layout.column_names(), schema_);
+    const NameSet assigned_names = get_assigned_names();
+    std::erase_if(names, [&](const std::string& name) { return assigned_names.contains(name); });
+    if (names.empty()) return "";
+    if (names.size() == 1 || options_.label_type == pb::LABEL_IGNORED) return names[0];
+    std::vector<std::string> valid_names;
+    for (const std::string& name : names) {
+      ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
+      if (are_labels(sample->cells, options_.label_type)) valid_names.push_back(name);
+    }
+    if (valid_names.size() <= 1) return valid_names.empty() ? names[0] : valid_names[0];
+    return make_column_error(
+        header, fmt::format("both {} and {} could be the label; choose one with --label-column",
+                            quote_text(valid_names[0]), quote_text(valid_names[1])));
+  }
+
+  Status resolve_label_column(const TableHeader& header) {
+    if (schema_.label_column().empty() && options_.model_schema &&
+        NameSet(header.layout.column_names()).contains(options_.model_schema->label_column())) {
+      schema_.set_label_column(options_.model_schema->label_column());
+    }
+    if (!schema_.label_column().empty()) return {};
+    ASSIGN_OR_RETURN(*schema_.mutable_label_column(), choose_label_column(header));
+    return {};
+  }
+
+  Status check_label_column(const TableHeader& header) const {
+    if (options_.label_type == pb::LABEL_IGNORED) return {};
+    const std::string& name = schema_.label_column();
+    if (!name.empty()) {
+      if (NameSet(header.layout.column_names()).contains(name)) return {};
+      return make_header_error(header,
+                               fmt::format("the label column {} is missing", quote_text(name)));
+    }
+    const std::vector<Column> columns = make_columns(schema_, header.layout);
+    if (schema_.format() == pb::FORMAT_CRITEO &&
+        std::ranges::count(columns, ColumnType::kLabel, &Column::type) > 0) {
+      return {};
+    }
+    return make_header_error(header, "found no label column; name it with --label-column");
+  }
+
+  // Validation rows without the column have the weight 1.
+  Status check_weight_column(const TableHeader& header) const {
+    const std::string& name = schema_.weight_column();
+    if (name.empty() || options_.is_scoring) return {};
+    if (equals_ignoring_case(name, schema_.label_column())) {
+      return make_column_error(
+          header, fmt::format("--weight-column names {}, which is the label", quote_text(name)));
+    }
+    if (NameSet(header.layout.column_names()).contains(name)) return {};
+    return make_header_error(header,
+                             fmt::format("the weight column {} is missing", quote_text(name)));
+  }
+
+  Status resolve_criteo_header(const TableHeader& header) {
+    const NameList& names = header.layout.column_names();
+    if (names.empty()) return {};
+    if (!names_every_criteo_field(names, schema_)) RETURN_IF_ERROR(name_criteo_fields(header));
+    if (find_label_candidates(names, schema_).size() > 1) {
+      RETURN_IF_ERROR(resolve_label_column(header));
+    }
+    return check_label_column(header);
+  }
+
+  // The first header with other names than I1-I13 and C1-C26 names the fields by position. Later
+  // headers, also at prediction, are matched to it by name.
+  Status name_criteo_fields(const TableHeader& header) {
+    const NameSet header_names(header.layout.column_names());
+    for (const std::string& name : schema_.feature_columns()) {
+      if (header_names.contains(name)) continue;
+      return make_header_error(header,
+                               fmt::format("the feature column {} is missing", quote_text(name)));
+    }
+    std::vector<std::string> names(header.layout.column_names().begin(),
+                                   header.layout.column_names().end());
+    std::erase(names, "");
+    const bool has_label = names.size() > kCriteoFieldCount;
+    const std::span field_names = std::span(names).subspan(has_label);
+    if (field_names.size() != kCriteoFieldCount ||
+        absl::c_any_of(field_names, is_customary_label_name)) {
+      return make_header_error(
+          header, fmt::format("expected the label column first and then {} Criteo columns, or the "
+                              "names I1-I13 and C1-C26; found {} columns in all",
+                              kCriteoFieldCount, names.size()));
+    }
+    RETURN_IF_ERROR(check_ascending_names(header));
+    schema_.mutable_feature_columns()->Assign(field_names.begin(), field_names.end());
+    return {};
+  }
+
+  Status resolve_csv_columns() {
+    RETURN_IF_ERROR(resolve_label_column(headers_.front()));
+    for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_label_column(header));
+    RETURN_IF_ERROR(check_feature_columns(headers_.front()));
+    RETURN_IF_ERROR(report_respelled_columns());
+    if (!options_.is_scoring || schema_.feature_columns().empty()) {
+      RETURN_IF_ERROR(check_column_options());
+      RETURN_IF_ERROR(add_new_columns());
+      RETURN_IF_ERROR(resolve_list_separator());
+    }
+    for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_feature_columns(header));
+    if (!schema_.feature_columns().empty()) return {};
+    return make_header_error(headers_.front(), "found no feature column (is --separator needed?)");
+  }
+
+  // Each column that an option names must exist, and must have one type or role.
+  Status check_column_options() const {
+    NameSet known_names(schema_.optional_columns());
+    for (const TableHeader& header : headers_) known_names.insert_all(header.layout.column_names());
+    if (const auto& model_schema = options_.model_schema) {
+      known_names.insert_all(model_schema->feature_columns());
+      known_names.insert_all(model_schema->ignored_columns());
+      known_names.insert(model_schema->weight_column());
+    }
+    NameSet assigned_names;
+    assigned_names.insert(schema_.label_column());
+    assigned_names.insert(schema_.weight_column());
+    for (const auto& [option, names] :
+         {std::pair("--ignore-columns", &schema_.ignored_columns()),
+          std::pair("--list-columns", &schema_.list_columns()),
+          std::pair("--categorical-columns", &schema_.categorical_columns()),
+          std::pair("--numeric-columns", &schema_.numeric_columns()),
+          std::pair("--real-columns", &schema_.real_columns())}) {
+      for (const std::string& name : *names) {
+        const std::string subject = fmt::format("{} names {}, which is", option, quote_text(name));
+        if (!known_names.contains(name)) {
+          return make_header_error(headers_.front(), subject + " not a column");
+        }
+        if (!assigned_names.contains(name)) continue;
+        return make_column_error(headers_.front(),
+                                 subject + " the label or is named by another option");
+      }
+      // The elements of a list may have any type.
+      if (names != &schema_.list_columns()) assigned_names.insert_all(*names);
+    }
+    return {};
+  }
+
+  Status add_new_columns() {
+    NameSet known_names(schema_.ignored_columns());
+    known_names.insert_all(schema_.feature_columns());
+    known_names.insert_all(schema_.optional_columns());
+    for (const std::string& name : {schema_.label_column(), schema_.weight_column(), {}}) {
+      known_names.insert(name);
+    }
+    const NameSet assigned_names = get_assigned_names();
+    // A model that lacks its list of columns read them all as categories.
+    const bool infers_types = schema_.reading_version() > 0 || !schema_.feature_columns().empty();
+    for (const TableHeader& header : headers_) {
+      for (const std::string& name : header.layout.column_names()) {
+        if (!known_names.insert(name)) continue;
+        *(&header == headers_.data() ? schema_.add_feature_columns()
+                                     : schema_.add_optional_columns()) = name;
+        if (infers_types && !assigned_names.contains(name)) {
+          RETURN_IF_ERROR(infer_type(header, name));
+        }
+      }
+    }
+    return {};
+  }
+
+  Status infer_type(const TableHeader& header, const std::string& name) {
+    ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
+    if (sample->is_list) {
+      schema_.add_list_columns(name);
+      return {};
+    }
+    // As a feature, the weight of a down-sampled log would reveal the label.
+    if (absl::c_linear_search(kWeightNames, convert_to_lowercase(name)) &&
+        are_labels(sample->cells, pb::LABEL_REAL)) {
+      return make_column_error(
+          header, fmt::format("column {0} could be row weights or a feature; pass --weight-column "
+                              "{1}, --numeric-columns {1}, --categorical-columns {1} or "
+                              "--ignore-columns {1}",
+                              quote_text(name), name));
+    }
+    auto column = infer_column_type(sample->cells, schema_.decimal_separator() == ",");
+    if (!column || (column->mantissa_bit_count() == 0 && column->true_text().empty())) {
+      pb::ColumnAlphabet alphabet = make_alphabet(sample->cells);
+      alphabet.set_name(name);
+      if (!alphabet.in_any_cell().empty()) *schema_.add_alphabets() = std::move(alphabet);
+    }
+    if (!column) return {};
+    if (column->mantissa_bit_count() > 0) {
+      spdlog::info("column {} has fractions and is read as numeric", quote_text(name));
+    }
+    column->set_name(name);
+    *schema_.add_inferred_columns() = *std::move(column);
+    return {};
+  }
+
+  // New categories are legitimate, so this is no error.
+  Status report_respelled_columns() {
+    for (const pb::ColumnAlphabet& alphabet : schema_.alphabets()) {
+      ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(alphabet.name()));
+      if (const auto cell = find_respelled_cell(alphabet, sample->cells)) {
+        spdlog::warn(
+            "{}: column {} has values such as {}, whose form differs from the training input's; "
+            "another spelling of a value is another feature",
+            headers_.front().location, quote_text(alphabet.name()), quote_text(*cell));
+      }
+    }
+    return {};
+  }
+
+  Status resolve_list_separator() {
+    if (!schema_.list_separator().empty()) return {};
+    const NameSet model_lists =
+        options_.model_schema ? NameSet(options_.model_schema->list_columns()) : NameSet();
+    std::vector<std::string> cells;
+    for (const std::string& name : schema_.list_columns()) {
+      if (model_lists.contains(name)) return {};
+      ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
+      if (!sample->is_list) cells.insert(cells.end(), sample->cells.begin(), sample->cells.end());
+    }
+    const Result<std::string> separator = detect_list_separator(cells);
+    if (!separator.ok()) return make_column_error(headers_.front(), separator.status().message());
+    schema_.set_list_separator(*separator);
+    return {};
+  }
+
+  Status check_feature_columns(const TableHeader& header) const {
+    NameSet names(header.layout.column_names());
+    names.insert_all(schema_.ignored_columns());
+    for (const std::string& name : schema_.feature_columns()) {
+      if (names.contains(name)) continue;
+      return make_header_error(
+          header, fmt::format("the feature column {} is missing (--ignore-columns drops a column)",
+                              quote_text(name)));
+    }
+    return {};
+  }
+
+  Status check_crosses() const {
+    const FeatureEncoder encoder(schema_);
+    for (const pb::ColumnCross& cross : schema_.crosses()) {
+      for (const std::string& name : cross.columns()) {
+        if (encoder.find_column(name)) continue;
+        return make_column_error(
+            headers_.front(),
+            fmt::format("--cross names {}, which is not a feature column", quote_text(name)));
+      }
+    }
+    return {};
+  }
+
+  std::span<const TableHeader> headers_;
+  absl::FunctionRef<Result<TableSample>()> read_sample_;
+  const InputOptions& options_;
+  pb::InputSchema& schema_;
+  std::optional<TableSample> sample_;
+};
+
+}  // namespace
+
+Status resolve_columns(std::span<const TableHeader> headers,
+                       absl::FunctionRef<Result<TableSample>()> read_sample,
+                       InputOptions& options) {
+  if (headers.empty()) return {};
+  return ColumnResolver(headers, read_sample, options).resolve_schema();
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,175 @@
+#include "data/features/columns.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+
+namespace spotps::data {
+namespace {
+
+constexpr std::string_view kLabelNames[] = {"label", "click", "clicked", "target", "rating"};
+
+const NameList& get_criteo_field_names() {
+  static const NameList kNames = [] {
+    NameList names;
+    for (int field = 1; field <= kCriteoFieldCount; ++field) {
+      names.Add(get_criteo_field_name(field));
+    }
+    return names;
+  }();
+  return kNames;
+}
+
+// Finds a file's columns by name.
+class ColumnTable {
+ public:
+  ColumnTable(const NameList& names, ColumnType initial_type) {
+    for (const std::string& name : names) {
+      const std::string lowercase_name = convert_to_lowercase(name);
+      if (!name.empty()) indexes_.emplace(lowercase_name, columns_.size());
+      columns_.push_back({name.empty() ? ColumnType::kIgnored : initial_type,
+                          base::hash_bytes(lowercase_name), name});
+    }
+  }
+
+  // Returns a placeholder if the file has no such column.
+  Column& get_column(std::string_view name) {
+    const auto entry = indexes_.find(convert_to_lowercase(name));
+    return entry == indexes_.end() ? placeholder_ : columns_[entry->second];
+  }
+
+  void set_types(const NameList& names, ColumnType type) {
+    for (const std::string& name : names) get_column(name).type = type;
+  }
+
+  std::vector<Column> take_columns() { return std::move(columns_); }
+
+ private:
+  std::vector<Column> columns_;
+  absl::flat_hash_map<std::string, size_t> indexes_;
+  Column placeholder_;
+};
+
+void assign_criteo_field(int field, Column& column) {
+  column.type =
+      field <= kCriteoIntegerCount ? ColumnType::kCriteoInteger : ColumnType::kCriteoCategorical;
+  column.seed = field;
+  column.name = get_criteo_field_name(field);
+  column.field_index = field - 1;
+}
+
+std::vector<Column> make_criteo_columns(const pb::InputSchema& schema,
+                                        const pb::TextLayout& layout) {
+  NameList names = layout.column_names();
+  if (!names_every_criteo_field(names, schema)) {
+    names.Clear();
+    if (layout.has_label()) names.Add("label");
+    names.MergeFrom(get_criteo_field_names());
+  }
+  ColumnTable table(names, ColumnType::kIgnored);
+  const std::vector<std::string> label_names = find_label_candidates(names, schema);
+  // pandas writes its index as an unnamed first column.
+  table.get_column(label_names.empty() ? names[names[0].empty()] : label_names[0]).type =
+      ColumnType::kLabel;
+  const NameList& field_names =
+      has_criteo_field_names(names) ? get_criteo_field_names() : schema.feature_columns();
+  for (int field = 1; field <= kCriteoFieldCount; ++field) {
+    assign_criteo_field(field, table.get_column(field_names[field - 1]));
+  }
+  table.get_column(schema.weight_column()).type = ColumnType::kWeight;
+  return table.take_columns();
+}
+
+void apply_inferred_type(const pb::InferredColumn& inferred, Column& column) {
+  column.boolean_spelling = find_boolean_spelling(inferred.true_text());
+  if (inferred.mantissa_bit_count() == 0) return;
+  column.type = ColumnType::kNumeric;
+  column.is_inferred = true;
+  column.bucket_shift =
+      kMantissaBitCount - std::min<uint32_t>(inferred.mantissa_bit_count(), kMantissaBitCount);
+}
+
+std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameList& names) {
+  // Version 0 does not record the columns that only later files have.
+  ColumnTable table(
+      names, schema.reading_version() == 0 ? ColumnType::kCategorical : ColumnType::kIgnored);
+  uint32_t field_index = 0;
+  for (const NameList* features : {&schema.feature_columns(), &schema.optional_columns()}) {
+    table.set_types(*features, ColumnType::kCategorical);
+    for (const std::string& name : *features) table.get_column(name).field_index = field_index++;
+  }
+  table.set_types(schema.real_columns(), ColumnType::kReal);
+  table.set_types(schema.numeric_columns(), ColumnType::kNumeric);
+  for (const pb::InferredColumn& inferred : schema.inferred_columns()) {
+    apply_inferred_type(inferred, table.get_column(inferred.name()));
+  }
+  for (const std::string& name : schema.list_columns()) table.get_column(name).is_list = true;
+  table.get_column(schema.weight_column()).type = ColumnType::kWeight;
+  table.set_types(schema.ignored_columns(), ColumnType::kIgnored);
+  // Before the schema is resolved, the preferred candidate stands for the label.
+  const std::vector<std::string> label_names = find_label_candidates(names, schema);
+  if (!label_names.empty() &&
+      (!schema.label_column().empty() || schema.feature_columns().empty())) {
+    table.get_column(label_names[0]).type = ColumnType::kLabel;
+  }
+  return table.take_columns();
+}
+
+}  // namespace
+
+std::vector<Column> make_columns(const pb::InputSchema& schema, const pb::TextLayout& layout) {
+  return schema.format() == pb::FORMAT_CSV ? make_csv_columns(schema, layout.column_names())
+                                           : make_criteo_columns(schema, layout);
+}
+
+std::vector<Column> make_feature_columns(const pb::InputSchema& schema) {
+  if (schema.format() == pb::FORMAT_LIBSVM) return {};
+  pb::TextLayout layout;
+  *layout.mutable_column_names() = schema.feature_columns();
+  layout.mutable_column_names()->MergeFrom(schema.optional_columns());
+  return make_columns(schema, layout);
+}
+
+bool is_published_criteo_order(const std::vector<Column>& columns) {
+  if (columns.size() != kCriteoFieldCount + 1 || columns[0].type != ColumnType::kLabel)
+    return false;
+  for (uint64_t field = 1; field <= kCriteoFieldCount; ++field) {
+    if (columns[field].seed != field || !columns[field].is_feature()) return false;
+  }
+  return true;
+}
+
+std::string get_criteo_field_name(int field) {
+  return field <= kCriteoIntegerCount ? fmt::format("I{}", field)
+                                      : fmt::format("C{}", field - kCriteoIntegerCount);
+}
+
+bool has_criteo_field_names(const NameList& names) {
+  return NameSet(names).contains_all(get_criteo_field_names());
+}
+
+bool names_every_criteo_field(const NameList& names, const pb::InputSchema& schema) {
+  return has_criteo_field_names(names) || (schema.feature_columns_size() == kCriteoFieldCount &&
+                                           NameSet(names).contains_all(schema.feature_columns()));
+}
+
+std::vector<std::string> find_label_candidates(const NameList& names,
+                                               const pb::InputSchema& schema) {
+  std::vector<std::string> candidates;
+  const auto add_matches = [&](std::string_view label_name) {
+    for (const std::string& name : names) {
+      if (equals_ignoring_case(name, label_name)) candidates.push_back(name);
+    }
+  };
+  if (schema.label_column().empty()) {
+    absl::c_for_each(kLabelNames, add_matches);
+  } else {
+    add_matches(schema.label_column());
+  }
+  return candidates;
+}
+
+bool is_customary_label_name(std::string_view name) {
+  return absl::c_linear_search(kLabelNames, convert_to_lowercase(name));
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,310 @@
+#include "data/features/feature_encoder.h"
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+// Crosses of lists multiply their lengths.
+constexpr size_t kMaxCrossFeatureCount = 1 << 16;
+
+using NumberBuffer = std::array<char, 32>;
+
+// Returns a typed value as an exporter writes it to CSV.
+template <typename Value>
+std::string_view format_value(Value value, NumberBuffer& buffer) {
+  if constexpr (std::is_same_v<Value, std::monostate>) {
+    return {};
+  } else if constexpr (std::is_same_v<Value, std::string_view>) {
+    return trim_blanks(value);
+  } else if constexpr (std::is_same_v<Value, bool>) {
+    return value ? "true" : "false";
+  } else {
+    if constexpr (std::is_floating_point_v<Value>) {
+      if (std::isnan(value)) return {};
+      if (std::abs(value) < 0x1p63 && value == std::trunc(value)) {
+        return format_value(static_cast<int64_t>(value), buffer);
+      }
+    }
+    return {buffer.data(), std::to_chars(buffer.begin(), buffer.end(), value).ptr};
+  }
+}
+
+// Returns nullopt unless cell is a typed number.
+std::optional<float> get_number(const Cell& cell) {
+  return std::visit(
+      []<typename Value>(Value value) -> std::optional<float> {
+        if constexpr (std::is_arithmetic_v<Value> && !std::is_same_v<Value, bool>) {
+          if (!std::isnan(static_cast<float>(value))) return static_cast<float>(value);
+        }
+        return std::nullopt;
+      },
+      cell);
+}
+
+uint64_t make_criteo_categorical_key(uint64_t field, std::string_view cell) {
+  if (cell.size() != 8) return make_text_key(field, cell);
+  uint32_t value = 0;
+  for (const char digit : cell) {
+    const bool is_decimal = digit >= '0' && digit <= '9';
+    if (!is_decimal && (digit < 'a' || digit > 'f')) return make_text_key(field, cell);
+    value = value << 4 | (is_decimal ? digit - '0' : digit - 'a' + 10);
+  }
+  return make_field_key(field, value);
+}
+
+std::string_view respell_boolean(std::string_view text, const BooleanSpelling& target) {
+  if (text == target.true_text || text == target.false_text) return text;
+  const BooleanSpelling* spelling = find_boolean_spelling(text);
+  if (spelling == nullptr) return text;
+  return equals_ignoring_case(text, spelling->true_text) ? target.true_text : target.false_text;
+}
+
+Status make_number_error(const Column& column, std::string_view text, bool has_decimal_comma) {
+  std::string expectation = fmt::format("a finite number such as 1234{}5, or an empty cell",
+                                        has_decimal_comma ? ',' : '.');
+  if (column.type == ColumnType::kWeight) {
+    expectation = fmt::format("a row weight from 0 to {}", kMaxFeatureValue);
+  } else if (column.type == ColumnType::kReal) {
+    expectation += fmt::format("; the largest magnitude is {}", kMaxFeatureValue);
+  } else if (column.is_inferred) {
+    expectation +=
+        " (the column's other cells are numbers; --categorical-columns or "
+        "--list-columns at training reads it as text)";
+  }
+  if (text.find(has_decimal_comma ? '.' : ',') != std::string_view::npos) {
+    expectation += " (--decimal-separator selects a point or a comma)";
+  }
+  return make_error(ErrorCode::kInvalidArgument, "column {} is {}; expected {}",
+                    quote_text(column.name), quote_text(text), expectation);
+}
+
+}  // namespace
+
+FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column> columns,
+                               pb::LabelType label_type)
+    : columns_(std::move(columns)),
+      is_crossed_(columns_.size()),
+      label_type_(label_type),
+      reading_version_(schema.reading_version()),
+      list_separator_(schema.list_separator().empty() ? '|' : schema.list_separator().front()),
+      has_decimal_comma_(schema.decimal_separator() == ","),
+      crossed_features_(columns_.size()) {
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    Column& column = columns_[index];
+    if (label_type == pb::LABEL_IGNORED && !column.is_feature()) column.type = ColumnType::kIgnored;
+    has_weight_column_ |= column.type == ColumnType::kWeight;
+    column_indexes_.emplace(convert_to_lowercase(column.name), index);
+    if (schema.format() == pb::FORMAT_CRITEO && column.is_feature() &&
+        schema.feature_columns_size() == kCriteoFieldCount) {
+      column_indexes_.emplace(convert_to_lowercase(schema.feature_columns(column.field_index)),
+                              index);
+    }
+  }
+  if (schema.crosses().empty()) return;
+  uint32_t field_index = make_feature_columns(schema).size();
+  for (const pb::ColumnCross& names : schema.crosses()) {
+    Cross cross = {{}, field_index++};
+    for (const std::string& name : names.columns()) {
+      if (const auto index = find_column(name)) cross.column_indexes.push_back(*index);
+    }
+    if (std::ssize(cross.column_indexes) < names.columns_size()) continue;
+    for (const size_t index : cross.column_indexes) is_crossed_[index] = true;
+    crosses_.push_back(std::move(cross));
+  }
+}
+
+std::optional<size_t> FeatureEncoder::find_column(std::string_view name) const {
+  const auto entry = column_indexes_.find(convert_to_lowercase(name));
+  return entry == column_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void FeatureEncoder::start_row() {
+  label_.reset();
+  weight_.reset();
+  for (const Cross& cross : crosses_) {
+    for (const size_t index : cross.column_indexes) crossed_features_[index].clear();
+  }
+}
+
+Status FeatureEncoder::add_cell(size_t column_index, const Cell& cell, BatchBuilder& builder) {
+  features_.clear();
+  RETURN_IF_ERROR(encode_cell(column_index, cell, features_));
+  add_features(column_index, features_, builder);
+  return {};
+}
+
+Status FeatureEncoder::add_element(size_t column_index, const Cell& element,
+                                   BatchBuilder& builder) {
+  features_.clear();
+  RETURN_IF_ERROR(encode_element(column_index, element, features_));
+  add_features(column_index, features_, builder);
+  return {};
+}
+
+Status FeatureEncoder::finish_row(BatchBuilder& builder) {
+  if (!label_ && label_type_ != pb::LABEL_IGNORED) return make_label_error("", label_type_);
+  if (!weight_ && has_weight_column_) {
+    return make_number_error(*std::ranges::find(columns_, ColumnType::kWeight, &Column::type), "",
+                             has_decimal_comma_);
+  }
+  for (const Cross& cross : crosses_) RETURN_IF_ERROR(add_cross(cross, builder));
+  builder.finish_row(label_.value_or(0), weight_.value_or(1));
+  return {};
+}
+
+Status FeatureEncoder::add_text_row(std::span<const std::string_view> cells,
+                                    BatchBuilder& builder) {
+  start_row();
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const Column& column = columns_[index];
+    if (cells[index].empty() || column.type == ColumnType::kIgnored) continue;
+    if (column.type != ColumnType::kCategorical || column.is_list || is_crossed_[index] ||
+        column.boolean_spelling != nullptr) {
+      RETURN_IF_ERROR(add_cell(index, cells[index], builder));
+    } else if (const auto text = normalize_category(cells[index], reading_version_);
+               !text.empty()) {
+      builder.add_feature(make_text_key(column.seed, text));
+      builder.assign_field(column.field_index);
+    }
+  }
+  return finish_row(builder);
+}
+
+Status FeatureEncoder::encode_cell(size_t column_index, const Cell& cell,
+                                   std::vector<Feature>& features) const {
+  const Column& column = columns_[column_index];
+  const auto* text = std::get_if<std::string_view>(&cell);
+  if (text == nullptr) return encode_element(column_index, cell, features);
+  if (!column.is_list) return encode_text(column, trim_blanks(*text), features);
+  return split_list(trim_blanks(*text), list_separator_, [&](std::string_view element) {
+    return encode_text(column, trim_blanks(element), features);
+  });
+}
+
+Status FeatureEncoder::encode_element(size_t column_index, const Cell& element,
+                                      std::vector<Feature>& features) const {
+  const Column& column = columns_[column_index];
+  const std::optional<float> number = get_number(element);
+  if (number && encode_number(column, *number, features)) return {};
+  NumberBuffer buffer;
+  return encode_text(column,
+                     std::visit([&](auto value) { return format_value(value, buffer); }, element),
+                     features);
+}
+
+void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> features,
+                                  BatchBuilder& builder) {
+  const Column& column = columns_[column_index];
+  if (column.is_feature()) {
+    for (const Feature& feature : features) builder.add_feature(feature.key, feature.value);
+    builder.assign_field(column.field_index);
+    if (!is_crossed_[column_index]) return;
+    std::vector<Feature>& crossed_features = crossed_features_[column_index];
+    crossed_features.insert(crossed_features.end(), features.begin(), features.end());
+  } else if (!features.empty()) {
+    (column.type == ColumnType::kLabel ? label_ : weight_) = features.front().value;
+  }
+}
+
+Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
+                                   std::vector<Feature>& features) const {
+  if (text.empty()) return {};
+  switch (column.type) {
+    case ColumnType::kIgnored:
+      return {};
+    case ColumnType::kCategorical:
+      text = normalize_category(text, reading_version_);
+      if (column.boolean_spelling) text = respell_boolean(text, *column.boolean_spelling);
+      if (!text.empty()) features.push_back({make_text_key(column.seed, text), 1});
+      return {};
+    case ColumnType::kCriteoCategorical:
+      features.push_back({make_criteo_categorical_key(column.seed, text), 1});
+      return {};
+    default:
+      return encode_number_text(column, text, features);
+  }
+}
+
+Status FeatureEncoder::encode_number_text(const Column& column, std::string_view text,
+                                          std::vector<Feature>& features) const {
+  const std::optional<float> number = parse_cell_number(text, has_decimal_comma_);
+  if (number && encode_number(column, *number, features)) return {};
+  if (column.type == ColumnType::kLabel) {
+    ASSIGN_OR_RETURN(const float label, parse_label(text, label_type_));
+    features.push_back({0, label});
+    return {};
+  }
+  if (column.type != ColumnType::kWeight && is_missing_number(text)) return {};
+  if (!column.is_inferred || !is_placeholder(text)) {
+    return make_number_error(column, text, has_decimal_comma_);
+  }
+  features.push_back({make_text_key(column.seed, text), 1});
+  return {};
+}
+
+// Returns false if column does not take number.
+bool FeatureEncoder::encode_number(const Column& column, float number,
+                                   std::vector<Feature>& features) const {
+  const float max_value =
+      reading_version_ == 0 ? std::numeric_limits<float>::max() : kMaxFeatureValue;
+  std::optional<Feature> feature;
+  if (column.type == ColumnType::kCriteoInteger) {
+    feature = {make_field_key(column.seed, get_number_bucket(number)), 1};
+  } else if (column.type == ColumnType::kNumeric) {
+    feature = {make_bucket_key(column.seed, number, column.bucket_shift), 1};
+  } else if (column.type == ColumnType::kReal && std::abs(number) <= max_value) {
+    feature = {make_hashed_key(column.seed), number};
+  } else if (column.type == ColumnType::kWeight && number >= 0 && number <= kMaxFeatureValue) {
+    feature = {0, number};
+  } else if (column.type == ColumnType::kLabel) {
+    if (const auto label = convert_label(number, label_type_)) feature = {0, *label};
+  }
+  if (feature) features.push_back(*feature);
+  return feature.has_value();
+}
+
+// The key is symmetric in the columns, so their order in the option does not matter.
+Status FeatureEncoder::add_cross(const Cross& cross, BatchBuilder& builder) {
+  combinations_.assign(1, {0, 1});
+  for (const size_t index : cross.column_indexes) {
+    const std::vector<Feature>& factors = crossed_features_[index];
+    if (combinations_.size() * factors.size() > kMaxCrossFeatureCount) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the cross with column {} has {} combinations; expected at most {}",
+                        quote_text(columns_[index].name), combinations_.size() * factors.size(),
+                        kMaxCrossFeatureCount);
+    }
+    features_.clear();
+    for (const Feature& combination : combinations_) {
+      for (const Feature& factor : factors) {
+        const float value = combination.value * factor.value;
+        if (std::abs(value) > kMaxFeatureValue) {
+          return make_error(
+              ErrorCode::kInvalidArgument,
+              "the cross with column {} has the value {}; the largest magnitude is {}",
+              quote_text(columns_[index].name), value, kMaxFeatureValue);
+        }
+        features_.push_back({combination.key + base::mix64(factor.key), value});
+      }
+    }
+    combinations_.swap(features_);
+  }
+  for (const Feature& combination : combinations_) {
+    builder.add_feature(make_hashed_key(base::mix64(combination.key)), combination.value);
+  }
+  builder.assign_field(cross.field_index);
+  return {};
+}
+
+std::string format_cell(const Cell& cell) {
+  NumberBuffer buffer;
+  return std::string(std::visit([&](auto value) { return format_value(value, buffer); }, cell));
+}
+
+}  // namespace spotps::data

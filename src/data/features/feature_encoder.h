@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "data/batch_builder.h"
+#include "data/features/columns.h"
+
+namespace spotps::data {
+
+// A cell or a list element; std::monostate is null. A typed value has the key of its text.
+using Cell = std::variant<std::monostate, std::string_view, bool, int64_t, uint64_t, float, double>;
+
+// Returns the text of cell; empty for null.
+std::string format_cell(const Cell& cell);
+
+// For the label and weight columns, only value is used.
+struct Feature {
+  uint64_t key;
+  float value;
+};
+
+// Turns the cells of a table's rows into labels, weights and features. It is the one definition of
+// keys for Criteo, CSV, Parquet and serving. Not thread-safe; copy it for each thread.
+//
+//   FeatureEncoder encoder(model_schema);
+//   encoder.start_row();
+//   RETURN_IF_ERROR(encoder.add_cell(*encoder.find_column("site"), "example.org"sv, builder));
+//   RETURN_IF_ERROR(encoder.finish_row(builder));
+//
+// A column without a cell is null. Errors are kInvalidArgument and name the column and the value;
+// the caller then calls builder.discard_row().
+class FeatureEncoder {
+ public:
+  // For rows whose cells correspond to columns. schema must be resolved.
+  FeatureEncoder(const pb::InputSchema& schema, std::vector<Column> columns,
+                 pb::LabelType label_type);
+
+  // For unlabeled rows with the columns of make_feature_columns.
+  explicit FeatureEncoder(const pb::InputSchema& schema)
+      : FeatureEncoder(schema, make_feature_columns(schema), pb::LABEL_IGNORED) {}
+
+  const std::vector<Column>& get_columns() const { return columns_; }
+
+  // Returns the index of the column with this name, in any letter case.
+  std::optional<size_t> find_column(std::string_view name) const;
+
+  void start_row();
+
+  // Text in a list column is split into elements.
+  Status add_cell(size_t column_index, const Cell& cell, BatchBuilder& builder);
+
+  // Adds one element of a list that the caller has split.
+  Status add_element(size_t column_index, const Cell& element, BatchBuilder& builder);
+
+  // Adds the crosses and ends the row.
+  Status finish_row(BatchBuilder& builder);
+
+  // Adds a whole row, with one cell for each column. The cells have no surrounding blanks.
+  Status add_text_row(std::span<const std::string_view> cells, BatchBuilder& builder);
+
+  // add_cell and add_element in two steps, for columnar input whose values repeat. The first two
+  // append to features.
+  Status encode_cell(size_t column_index, const Cell& cell, std::vector<Feature>& features) const;
+  Status encode_element(size_t column_index, const Cell& element,
+                        std::vector<Feature>& features) const;
+  void add_features(size_t column_index, std::span<const Feature> features, BatchBuilder& builder);
+
+ private:
+  struct Cross {
+    std::vector<size_t> column_indexes;
+    uint32_t field_index;
+  };
+
+  Status encode_text(const Column& column, std::string_view text,
+                     std::vector<Feature>& features) const;
+  Status encode_number_text(const Column& column, std::string_view text,
+                            std::vector<Feature>& features) const;
+  bool encode_number(const Column& column, float number, std::vector<Feature>& features) const;
+  Status add_cross(const Cross& cross, BatchBuilder& builder);
+
+  std::vector<Column> columns_;
+  absl::flat_hash_map<std::string, size_t> column_indexes_;
+  std::vector<Cross> crosses_;
+  std::vector<uint8_t> is_crossed_;  // By column index.
+  pb::LabelType label_type_;
+  uint32_t reading_version_;
+  char list_separator_;
+  bool has_decimal_comma_;
+  bool has_weight_column_ = false;
+
+  // The current row.
+  std::optional<float> label_;
+  std::optional<float> weight_;
+  std::vector<std::vector<Feature>> crossed_features_;  // By column index.
+  std::vector<Feature> features_;
+  std::vector<Feature> combinations_;
+};
+
+}  // namespace spotps::data

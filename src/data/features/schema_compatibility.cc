@@ -1,0 +1,349 @@
+#include "data/features/schema_compatibility.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
+
+#include <map>
+#include <set>
+
+#include "data/features/feature_encoder.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+std::string get_format_name(pb::InputFormat format) {
+  return absl::AsciiStrToLower(absl::StripPrefix(pb::InputFormat_Name(format), "FORMAT_"));
+}
+
+// Whether format determines keys. Binary and Parquet files hold the keys of a text format.
+bool is_text_format(pb::InputFormat format) {
+  return format == pb::FORMAT_CRITEO || format == pb::FORMAT_LIBSVM || format == pb::FORMAT_CSV;
+}
+
+std::set<std::string> get_lowercase_names(const NameList& names) {
+  std::set<std::string> lowercase_names;
+  for (const std::string& name : names) lowercase_names.insert(convert_to_lowercase(name));
+  return lowercase_names;
+}
+
+std::string describe_cross(const pb::ColumnCross& cross) {
+  return absl::StrJoin(get_lowercase_names(cross.columns()), ",");
+}
+
+std::set<std::string> describe_crosses(const pb::InputSchema& schema) {
+  std::set<std::string> crosses;
+  for (const pb::ColumnCross& cross : schema.crosses()) crosses.insert(describe_cross(cross));
+  return crosses;
+}
+
+// Equal descriptions mean equal keys, except for the spelling of booleans.
+std::string describe_type(const Column& column) {
+  std::string text = column.is_feature() ? "categorical" : "not a feature";
+  if (column.type == ColumnType::kReal) text = "real";
+  if (column.type == ColumnType::kNumeric) text = "numeric";
+  if (column.bucket_shift != kBucketShift) {
+    text += fmt::format(" with {} mantissa bits", kMantissaBitCount - column.bucket_shift);
+  }
+  return column.is_list ? text + " list" : text;
+}
+
+// Returns each option's values; none if it is unset.
+std::map<std::string, std::set<std::string>> describe_options(const pb::InputSchema& schema) {
+  const auto describe_rate = [](double rate) { return rate == 0 ? "" : fmt::to_string(rate); };
+  std::map<std::string, std::set<std::string>> options = {
+      {"--format", {is_text_format(schema.format()) ? get_format_name(schema.format()) : ""}},
+      {"--columns", {convert_to_lowercase(absl::StrJoin(schema.headerless_columns(), ","))}},
+      {"--label-column", {convert_to_lowercase(schema.label_column())}},
+      {"--weight-column", {convert_to_lowercase(schema.weight_column())}},
+      {"--negative-sampling-rate", {describe_rate(schema.negative_sampling_rate())}},
+      {"--validation-negative-sampling-rate",
+       {describe_rate(schema.validation_negative_sampling_rate())}},
+      {"--ignore-columns", get_lowercase_names(schema.ignored_columns())},
+      {"--categorical-columns", get_lowercase_names(schema.categorical_columns())},
+      {"--numeric-columns", get_lowercase_names(schema.numeric_columns())},
+      {"--real-columns", get_lowercase_names(schema.real_columns())},
+      {"--list-columns", get_lowercase_names(schema.list_columns())},
+      {"--list-separator", {schema.list_separator()}},
+      {"--cross", describe_crosses(schema)},
+      {"--separator", {schema.separator()}},
+      {"--decimal-separator", {schema.decimal_separator()}},
+      {"--quoting", {schema.quoting() ? pb::Quoting_Name(schema.quoting()) : ""}},
+      {"--multiline-rows", {schema.multiline_rows() ? "true" : ""}}};
+  for (auto& [option, values] : options) values.erase("");
+  return options;
+}
+
+Status make_option_error(std::string_view option, const std::set<std::string>& old_values,
+                         const std::set<std::string>& new_values) {
+  const auto describe = [](const std::set<std::string>& values) {
+    return values.empty() ? "unset" : quote_text(absl::StrJoin(values, " "));
+  };
+  return make_error(ErrorCode::kInvalidArgument, "{} was {} and is now {}", option,
+                    describe(old_values), describe(new_values));
+}
+
+// Removes the options that do not affect the contents of a converted file's rows.
+pb::InputSchema remove_syntax_options(pb::InputSchema schema) {
+  schema.clear_separator();
+  schema.clear_quoting();
+  schema.clear_multiline_rows();
+  schema.clear_headerless_columns();
+  schema.clear_validation_negative_sampling_rate();
+  return schema;
+}
+
+Status validate_options(const pb::InputSchema& schema) {
+  for (const auto& [option, text] : {std::pair("--separator", schema.separator()),
+                                     std::pair("--list-separator", schema.list_separator())}) {
+    if (text.size() <= 1 && text.find_first_of("\"\r\n") == std::string::npos) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is {}; expected one character other than a quote or a line end", option,
+                      quote_text(text));
+  }
+  for (const pb::ColumnCross& cross : schema.crosses()) {
+    const int name_count = get_lowercase_names(cross.columns()).size();
+    if (name_count >= 2 && name_count == cross.columns_size()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--cross is {}; expected two or more different columns",
+                      quote_text(absl::StrJoin(cross.columns(), ",")));
+  }
+  return {};
+}
+
+template <typename Elements, typename Predicate>
+void remove_elements(Elements& elements, Predicate is_removed) {
+  elements.erase(std::remove_if(elements.begin(), elements.end(), is_removed), elements.end());
+}
+
+// Returns the part of a model's schema that determines the keys of the columns that given_schema
+// keeps as features.
+pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
+                                      const pb::InputSchema& given_schema) {
+  NameSet dropped_names(given_schema.ignored_columns());
+  dropped_names.insert(given_schema.label_column());
+  dropped_names.insert(given_schema.weight_column());
+  const auto is_dropped = [&](const std::string& name) { return dropped_names.contains(name); };
+  pb::InputSchema schema = model_schema;
+  for (NameList* names : {schema.mutable_feature_columns(), schema.mutable_optional_columns(),
+                          schema.mutable_categorical_columns(), schema.mutable_numeric_columns(),
+                          schema.mutable_real_columns(), schema.mutable_list_columns()}) {
+    remove_elements(*names, is_dropped);
+  }
+  remove_elements(*schema.mutable_inferred_columns(),
+                  [&](const pb::InferredColumn& column) { return is_dropped(column.name()); });
+  remove_elements(*schema.mutable_crosses(), [&](const pb::ColumnCross& cross) {
+    return absl::c_any_of(cross.columns(), is_dropped);
+  });
+  if (is_dropped(schema.weight_column())) schema.clear_weight_column();
+  schema.clear_label_column();
+  schema.clear_ignored_columns();
+  schema.clear_multiline_rows();
+  schema.clear_negative_sampling_rate();
+  schema.clear_validation_negative_sampling_rate();
+  return schema;
+}
+
+Status check_given_types(const pb::InputSchema& model_schema, const pb::InputSchema& given_schema) {
+  const FeatureEncoder model(model_schema);
+  for (const auto& [option, names, type] :
+       {std::tuple("--categorical-columns", &given_schema.categorical_columns(),
+                   ColumnType::kCategorical),
+        std::tuple("--numeric-columns", &given_schema.numeric_columns(), ColumnType::kNumeric),
+        std::tuple("--real-columns", &given_schema.real_columns(), ColumnType::kReal)}) {
+    for (const std::string& name : *names) {
+      const std::optional<size_t> index = model.find_column(name);
+      if (!index || model.get_columns()[*index].type == type) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is {}, but the model was trained with {} as {}", option,
+                        quote_text(absl::StrJoin(*names, ",")), quote_text(name),
+                        describe_type(model.get_columns()[*index]));
+    }
+  }
+  return {};
+}
+
+void remove_duplicates(pb::InputSchema& schema) {
+  for (NameList* names : {schema.mutable_ignored_columns(), schema.mutable_categorical_columns(),
+                          schema.mutable_numeric_columns(), schema.mutable_real_columns(),
+                          schema.mutable_list_columns()}) {
+    NameSet distinct_names;
+    remove_elements(*names, [&](const std::string& name) { return !distinct_names.insert(name); });
+  }
+  NameSet distinct_crosses;
+  remove_elements(*schema.mutable_crosses(), [&](const pb::ColumnCross& cross) {
+    return !distinct_crosses.insert(describe_cross(cross));
+  });
+}
+
+Status check_same_column_types(const pb::InputSchema& model_schema,
+                               const pb::InputSchema& input_schema) {
+  const FeatureEncoder input(input_schema);
+  NameSet optional_names(model_schema.optional_columns());
+  optional_names.insert_all(input_schema.ignored_columns());
+  optional_names.insert(input_schema.label_column());
+  optional_names.insert(input_schema.weight_column());
+  for (const Column& expected : make_feature_columns(model_schema)) {
+    const std::optional<size_t> index = input.find_column(expected.name);
+    if (!index || !input.get_columns()[*index].is_feature()) {
+      if (optional_names.contains(expected.name)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the feature column {} is missing",
+                        quote_text(expected.name));
+    }
+    const Column& actual = input.get_columns()[*index];
+    std::string actual_type = describe_type(actual);
+    std::string expected_type = describe_type(expected);
+    if (actual.boolean_spelling && expected.boolean_spelling) {
+      actual_type += " with true written " + quote_text(actual.boolean_spelling->true_text);
+      expected_type += " with true written " + quote_text(expected.boolean_spelling->true_text);
+    }
+    if (actual_type == expected_type) continue;
+    return make_error(ErrorCode::kInvalidArgument, "column {} is read as {}; the model expects {}",
+                      quote_text(expected.name), actual_type, expected_type);
+  }
+  return {};
+}
+
+Status check_same_normalization(const pb::InputSchema& model_schema,
+                                const pb::InputSchema& input_schema) {
+  if (model_schema.reading_version() == input_schema.reading_version()) return {};
+  for (const pb::InputSchema* schema : {&model_schema, &input_schema}) {
+    for (const pb::InferredColumn& column : schema->inferred_columns()) {
+      if (!column.depends_on_reading_version()) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "column {} has the keys of reading version {}; the model expects version {}",
+          quote_text(column.name()), input_schema.reading_version(),
+          model_schema.reading_version());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status apply_model_schema(InputOptions& options) {
+  pb::InputSchema& schema = options.schema;
+  RETURN_IF_ERROR(validate_options(schema));
+  // Synthetic rows have the same keys in every format that `generate` writes.
+  if (options.model_schema && !is_text_format(options.model_schema->format())) {
+    options.model_schema.reset();
+  }
+  if (!options.model_schema) {
+    schema.set_reading_version(kReadingVersion);
+    remove_duplicates(schema);
+    return {};
+  }
+  const pb::InputSchema& model_schema = *options.model_schema;
+  RETURN_IF_ERROR(check_reading_version(model_schema));
+  RETURN_IF_ERROR(check_given_types(model_schema, schema));
+  const pb::InputSchema given_schema = schema;
+  if (options.is_scoring) {
+    schema = model_schema;
+    schema.set_negative_sampling_rate(model_schema.validation_negative_sampling_rate());
+  } else {
+    schema = get_warm_start_schema(model_schema, given_schema);
+  }
+  if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
+  schema.MergeFrom(given_schema);
+  if (!is_text_format(schema.format())) schema.set_format(model_schema.format());
+  remove_duplicates(schema);
+  return check_same_keys(model_schema, schema);
+}
+
+Status apply_binary_schema(const pb::InputSchema& binary_schema,
+                           const pb::InputSchema& given_schema, InputOptions& options) {
+  RETURN_IF_ERROR(check_reading_version(binary_schema));
+  pb::InputSchema key_options = remove_syntax_options(given_schema);
+  key_options.set_format(options.schema.format());
+  // `generate` writes Criteo keys as LIBSVM too, and converted synthetic data has no format.
+  if (binary_schema.format() != pb::FORMAT_CSV && key_options.format() != pb::FORMAT_CSV) {
+    key_options.clear_format();
+  }
+  // The rate is applied when rows are read, so it may be given at training.
+  const double rate = binary_schema.negative_sampling_rate();
+  if (rate == 0) key_options.clear_negative_sampling_rate();
+  RETURN_IF_ERROR(check_same_options(key_options, binary_schema));
+  pb::InputSchema& schema = options.schema;
+  if (options.model_schema) RETURN_IF_ERROR(check_same_keys(*options.model_schema, binary_schema));
+  if (!options.is_scoring && is_text_format(binary_schema.format())) {
+    const pb::InputFormat format = schema.format();
+    schema = binary_schema;
+    schema.MergeFrom(given_schema);
+    schema.set_format(format);
+    if (options.model_schema) schema.set_reading_version(options.model_schema->reading_version());
+    remove_duplicates(schema);
+  }
+  if (rate != 0) schema.set_negative_sampling_rate(rate);
+  return {};
+}
+
+Status check_same_conversion(const pb::InputSchema& first_schema, const pb::InputSchema& schema) {
+  RETURN_IF_ERROR(check_reading_version(schema));
+  auto options = describe_options(schema);
+  auto first_options = describe_options(first_schema);
+  for (const char* option : {"--label-column", "--ignore-columns", "--cross", "--weight-column",
+                             "--negative-sampling-rate"}) {
+    if (options[option] == first_options[option]) continue;
+    return make_option_error(option, first_options[option], options[option]);
+  }
+  return check_same_keys(first_schema, schema);
+}
+
+Status check_reading_version(const pb::InputSchema& schema) {
+  if (schema.reading_version() <= kReadingVersion) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the input schema has reading version {}; expected at most {}; upgrade spotps",
+                    schema.reading_version(), kReadingVersion);
+}
+
+Status check_sampling_rate_is_given(const InputOptions& options) {
+  if (!options.model_schema || options.is_scoring) return {};
+  const double rate = options.model_schema->negative_sampling_rate();
+  if (rate == 0 || rate == 1 || options.schema.negative_sampling_rate() != 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the model was trained with --negative-sampling-rate {}; pass this input's "
+                    "rate, which is 1 if it has all non-clicks",
+                    rate);
+}
+
+Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchema& input_schema) {
+  if (!is_text_format(model_schema.format()) || !is_text_format(input_schema.format())) return {};
+  if (model_schema.format() != input_schema.format()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input has format {}, but the model was trained on {}, whose keys differ",
+                      get_format_name(input_schema.format()),
+                      get_format_name(model_schema.format()));
+  }
+  const NameSet ignored_names(input_schema.ignored_columns());
+  const std::set<std::string> input_crosses = describe_crosses(input_schema);
+  for (const pb::ColumnCross& cross : model_schema.crosses()) {
+    const auto is_ignored = [&](const std::string& name) { return ignored_names.contains(name); };
+    if (input_crosses.contains(describe_cross(cross)) ||
+        absl::c_any_of(cross.columns(), is_ignored)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument, "the model's --cross {} is missing",
+                      describe_cross(cross));
+  }
+  RETURN_IF_ERROR(check_same_column_types(model_schema, input_schema));
+  return check_same_normalization(model_schema, input_schema);
+}
+
+Status check_same_options(const pb::InputSchema& given_schema,
+                          const pb::InputSchema& stored_schema) {
+  const auto stored_options = describe_options(stored_schema);
+  for (const auto& [option, values] : describe_options(given_schema)) {
+    // A warm start also stores the columns and crosses of its model.
+    const std::set<std::string>& stored_values = stored_options.at(option);
+    if (values.empty() || values == stored_values ||
+        (option != "--ignore-columns" && std::ranges::includes(stored_values, values))) {
+      continue;
+    }
+    return make_option_error(option, stored_values, values);
+  }
+  return {};
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,81 @@
+#include "data/text/row_splitter.h"
+
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+}  // namespace
+
+RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
+    : separator_(layout.separator()),
+      splitter_(separator_.front()),
+      syntax_(get_quote_syntax(schema.quoting())),
+      detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
+      has_trailing_separator_(layout.has_trailing_separator()) {
+  const std::vector<Column> columns = make_columns(schema, layout);
+  column_count_ = min_cell_count_ = columns.size();
+  const auto label = std::ranges::find(columns, ColumnType::kLabel, &Column::type);
+  if (label != columns.end()) label_index_ = label - columns.begin();
+  accepts_unclosed_quotes_ = detects_syntax_ && separator_ == "\t" && column_count_ > 1;
+  // In CSV, an extra empty cell may also result from an unquoted separator in an earlier cell.
+  accepts_trailing_separator_ = has_trailing_separator_ || (layout.version() > 0 && label_index_ &&
+                                                            schema.format() == pb::FORMAT_CRITEO);
+  while (layout.version() > 0 && min_cell_count_ > 0 && columns[min_cell_count_ - 1].name.empty()) {
+    --min_cell_count_;
+  }
+}
+
+Status RowSplitter::split_row(std::string_view row) {
+  Status status = splitter_.split_row(row, syntax_);
+  if (fit_cells() && status.ok()) return {};
+  if (detects_syntax_ && row.find('"') != kNotFound) {
+    if (row.find("\\\"") != kNotFound && try_syntax(row, QuoteSyntax::kBackslash)) return {};
+    const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
+    if ((!is_unclosed || accepts_unclosed_quotes_) && row.find('\n') == kNotFound &&
+        try_literal_quotes(row)) {
+      return {};
+    }
+    try_syntax(row, syntax_);  // Restores the cells.
+  }
+  RETURN_IF_ERROR(status);
+  return make_error(ErrorCode::kInvalidArgument, "found {} columns separated by {}; expected {}{}",
+                    cells_.size(), quote_text(separator_), column_count_,
+                    has_trailing_separator_ ? " and a trailing separator" : "");
+}
+
+std::optional<std::string_view> RowSplitter::get_label_cell() const {
+  return label_index_ ? std::optional(cells_[*label_index_]) : std::nullopt;
+}
+
+bool RowSplitter::is_complete_row(std::string_view line) {
+  if (!try_literal_quotes(trim_line(line))) return false;
+  const std::string_view label = get_label_cell().value_or("");
+  return label.empty() || parse_label(label, pb::LABEL_REAL).ok();
+}
+
+bool RowSplitter::try_syntax(std::string_view row, QuoteSyntax syntax) {
+  const bool is_valid = splitter_.split_row(row, syntax).ok();
+  return fit_cells() && is_valid;
+}
+
+bool RowSplitter::try_literal_quotes(std::string_view line) {
+  return try_syntax(line, QuoteSyntax::kLenient) ||
+         (accepts_unclosed_quotes_ && try_syntax(line, QuoteSyntax::kNone));
+}
+
+// Sets cells_, and returns whether they match the columns.
+bool RowSplitter::fit_cells() {
+  cells_ = splitter_.get_cells();
+  if (cells_.empty()) return false;
+  if (accepts_trailing_separator_ && cells_.size() == column_count_ + 1 && cells_.back().empty()) {
+    cells_ = cells_.first(column_count_);
+    return true;
+  }
+  return cells_.size() >= min_cell_count_ && cells_.size() <= column_count_ &&
+         !(has_trailing_separator_ && cells_.back().empty());
+}
+
+}  // namespace spotps::data

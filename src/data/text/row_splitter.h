@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "data/features/columns.h"
+#include "data/text/cell_splitter.h"
+
+namespace spotps::data {
+
+// Splits the rows of a Criteo or CSV file into one cell for each column.
+//
+// Without --quoting, a row that is not valid RFC 4180 is tried with Spark's escapes and then with
+// literal quotes. The choice depends on the row alone, so a row has the same cells in every file.
+class RowSplitter {
+ public:
+  RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout);
+
+  // Returns kFailedPrecondition if the row may continue on the next line.
+  Status split_row(std::string_view row);
+
+  // After an error, the cells that were found.
+  std::span<const std::string_view> get_cells() const { return cells_; }
+
+  // Requires a successful split_row. Returns nullopt if there is no label column.
+  std::optional<std::string_view> get_label_cell() const;
+
+  // Whether line has every column and a valid label, if its stray quotes are literal text.
+  bool is_complete_row(std::string_view line);
+
+  // Whether an unclosed quote is literal text. Most tab-separated files are never quoted.
+  bool accepts_unclosed_quotes() const { return accepts_unclosed_quotes_; }
+
+ private:
+  bool try_syntax(std::string_view row, QuoteSyntax syntax);
+  bool try_literal_quotes(std::string_view line);
+  bool fit_cells();
+
+  std::string separator_;
+  CellSplitter splitter_;
+  QuoteSyntax syntax_;
+  bool detects_syntax_;
+  bool accepts_unclosed_quotes_;
+  bool has_trailing_separator_;
+  bool accepts_trailing_separator_;
+  size_t column_count_;
+  size_t min_cell_count_;  // Without the header's trailing unnamed columns.
+  std::optional<size_t> label_index_;
+  std::span<const std::string_view> cells_;
+};
+
+}  // namespace spotps::data

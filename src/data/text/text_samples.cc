@@ -1,0 +1,99 @@
+#include "data/text/text_samples.h"
+
+#include "data/byte_stream.h"
+#include "data/text/row_splitter.h"
+#include "data/text/text_decoder.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+constexpr uint64_t kMaxWindowCount = 8;
+
+// Returns runs of whole lines.
+Result<std::vector<std::string>> read_windows(const pb::InputFile& file, const TextHeader& header,
+                                              uint64_t sample_size) {
+  if (header.is_compressed) {
+    ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file));
+    std::string text;
+    RETURN_IF_ERROR(stream->append_to(text, header.data_offset + sample_size).status());
+    text.erase(0, header.data_offset);
+    if (text.size() == sample_size) text.resize(text.rfind('\n') + 1);
+    return std::vector{std::move(text)};
+  }
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+  const uint64_t data_size = file.byte_count() - header.data_offset;
+  const bool is_whole_file = data_size <= sample_size;
+  std::vector<std::string> windows(is_whole_file ? data_size > 0 : kMaxWindowCount);
+  for (uint64_t index = 0; index < windows.size(); ++index) {
+    std::string& text = windows[index];
+    text.resize(std::min(data_size, sample_size / windows.size()));
+    RETURN_IF_ERROR(source->read_at(header.data_offset + data_size / windows.size() * index, text));
+    if (!is_whole_file) text.resize(text.rfind('\n') + 1);
+    if (index > 0) text.erase(0, text.find('\n') + 1);
+  }
+  return windows;
+}
+
+// Removes the lines before the first one with a quote. Returns false if there is none.
+bool skip_to_quoted_line(std::string_view& text) {
+  const size_t quote_index = text.find('"');
+  if (quote_index == kNotFound) return false;
+  text.remove_prefix(text.rfind('\n', quote_index) + 1);
+  return true;
+}
+
+}  // namespace
+
+Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
+                                   const pb::InputSchema& schema, uint64_t sample_size) {
+  if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return false;
+  if (schema.multiline_rows()) return true;
+  RowSplitter splitter(schema, header.layout);
+  if (header.is_compressed && !splitter.accepts_unclosed_quotes()) return true;
+  ASSIGN_OR_RETURN(const std::vector<std::string> windows, read_windows(file, header, sample_size));
+  const char separator = header.layout.separator().front();
+  bool has_stray_quote = false;
+  for (std::string_view text : windows) {
+    while (skip_to_quoted_line(text)) {
+      const std::string_view terminated_line = text.substr(0, text.find('\n') + 1);
+      const std::string_view line = take_line(text);
+      if (text.empty() || find_row_end(terminated_line, separator, schema.quoting()) != kNotFound) {
+        continue;
+      }
+      // The quote is stray if its line and the line of the next quote are rows by themselves.
+      if (!splitter.accepts_unclosed_quotes() || !splitter.is_complete_row(line)) return true;
+      std::string_view rest = text;
+      if (skip_to_quoted_line(rest) && !splitter.is_complete_row(take_line(rest))) return true;
+      has_stray_quote = true;
+    }
+  }
+  return header.is_compressed && !has_stray_quote;
+}
+
+Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
+                                      const pb::InputSchema& schema, uint64_t sample_size) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> windows, read_windows(file, header, sample_size));
+  const NameList& names = header.layout.column_names();
+  TableSample sample;
+  std::vector<ColumnSample*> columns;
+  for (const std::string& name : names) columns.push_back(&sample[convert_to_lowercase(name)]);
+  const RowDelimiter delimiter = make_row_delimiter(schema, header);
+  RowSplitter splitter(schema, header.layout);
+  for (std::string_view text : windows) {
+    while (!text.empty()) {
+      const std::string_view row = text.substr(0, delimiter.find_first_end(text));
+      text.remove_prefix(std::min(row.size() + 1, text.size()));
+      if (!splitter.split_row(trim_line(row)).ok()) continue;
+      const std::span<const std::string_view> cells = splitter.get_cells();
+      if (std::ranges::equal(cells, names, equals_ignoring_case)) continue;
+      for (size_t index = 0; index < std::min(cells.size(), columns.size()); ++index) {
+        if (!cells[index].empty()) columns[index]->cells.emplace_back(cells[index]);
+      }
+    }
+  }
+  return sample;
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,29 @@
+#include "submit/job_input.h"
+
+#include "models/store/stored_model.h"
+#include "models/workload.h"
+#include "submit/planning/job_settings.h"
+#include "submit/prepare_job.h"
+
+namespace spotps::submit {
+
+Result<JobOptions> add_model_input_options(JobOptions options,
+                                           const std::string& init_model_directory) {
+  ASSIGN_OR_RETURN(const pb::ModelKind kind, validate_job_options(options));
+  pb::InputSchema& schema = options.input.schema;
+  if (kind == pb::MODEL_MF && schema.negative_sampling_rate() != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--negative-sampling-rate requires click labels, and --model is mf");
+  }
+  schema.set_reserves_intercept_key(models::is_predictive(kind));
+  if (init_model_directory.empty() || options.input.locations.empty()) return options;
+  const Result<models::StoredModel> model = models::StoredModel::open(init_model_directory);
+  RETURN_IF_ERROR(name_option("--init-model " + init_model_directory, model.status()));
+  // prepare_job refuses a model of another type.
+  if (model->get_metadata().model() == options.model) {
+    options.input.model_schema = model->get_metadata().input_schema();
+  }
+  return options;
+}
+
+}  // namespace spotps::submit
