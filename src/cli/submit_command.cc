@@ -4,12 +4,14 @@
 #include "cli/connection_options.h"
 #include "cli/job_options.h"
 #include "cli/run_options.h"
-#include "submit/job_input.h"
+#include "protocol/job_state.h"
+#include "submit/job_resume.h"
 
 namespace spotps::cli {
 namespace {
 
 constexpr base::Duration kLockTimeout = std::chrono::milliseconds(500);
+constexpr base::Duration kFirstContactTimeout = std::chrono::seconds(2);
 
 struct SubmitOptions {
   ConnectionOptions connection;
@@ -17,6 +19,22 @@ struct SubmitOptions {
   submit::RunOptions run;
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
+
+// A new job is planned, and its errors are reported, without waiting long for the cluster.
+Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
+  submit::RunOptions first_contact = command.run;
+  first_contact.outage_timeout = std::min(first_contact.outage_timeout, kFirstContactTimeout);
+  Result<pb::JobReply> job = submit::fetch_latest_job(first_contact);
+  std::optional<pb::JobSpec> new_spec;
+  if (!job.ok()) {
+    ASSIGN_OR_RETURN(new_spec, submit::make_new_spec(command));
+    job = submit::fetch_latest_job(command.run);
+    RETURN_IF_ERROR(job.status());
+  }
+  if (protocol::is_unfinished(job->phase())) return submit::make_resumed_spec(command, job->spec());
+  if (new_spec) return *std::move(new_spec);
+  return submit::make_new_spec(command);
+}
 
 Status submit_job(const SubmitOptions& options) {
   submit::RunOptions run = options.run;
@@ -28,12 +46,16 @@ Status submit_job(const SubmitOptions& options) {
   // A finished job needs no plan: run_job only completes or refuses it.
   if (submit::has_exported_model(run.output_directory)) return submit::run_job(run, {});
   const std::string scratch_directory = run.output_directory + "/converted-input";
-  ASSIGN_OR_RETURN(const submit::JobOptions job,
-                   submit::add_model_input_options(options.job, run.init_model_directory));
-  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job, scratch_directory));
-  ASSIGN_OR_RETURN(spec, submit::prepare_job(run, std::move(spec)));
-  RETURN_IF_ERROR(submit::run_job(run, spec));
-  return base::get_posix_file_system().remove_path(scratch_directory);
+  ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
+  bool has_ended = false;
+  run.on_status = [&](const pb::JobStatus& status) {
+    has_ended = !protocol::is_unfinished(status.phase());
+  };
+  Status status = submit::run_job(run, spec);
+  if (status.ok() || has_ended) {
+    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(scratch_directory));
+  }
+  return status;
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "cli/run_options.h"
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
+#include "protocol/job_state.h"
 #include "submit/planning/job_settings.h"
 
 namespace spotps::cli {
@@ -66,8 +67,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   JobProgress& progress = cluster->get_progress();
   state.is_resumable = true;
   run.on_status = [&](const pb::JobStatus& status) {
-    state.is_resumable =
-        status.phase() != pb::PHASE_FAILED && status.phase() != pb::PHASE_CANCELLED;
+    state.is_resumable = protocol::is_unfinished(status.phase());
     progress.committed_unit_count = status.committed_unit_count();
     progress.has_started = status.shard_count() > 0;
     progress.is_sealed = status.phase() == pb::PHASE_SEALED;
@@ -94,6 +94,7 @@ Status run_train(TrainArguments& arguments) {
   run.output_directory = std::filesystem::weakly_canonical(
       std::filesystem::absolute(run.output_directory, error), error);
   if (error) return make_errno_error("resolve", "--output");
+  run.discard_instruction = "delete " + get_state_directory(run.output_directory);
   LaunchOptions& launch = arguments.launch;
   ASSIGN_OR_RETURN(TrainState state,
                    open_train_state(arguments.job, run, launch.layout.coordinator_count));

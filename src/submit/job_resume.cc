@@ -9,9 +9,11 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "data/features/schema_compatibility.h"
 #include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "models/workload.h"
+#include "submit/job_input.h"
 #include "submit/planning/job_settings.h"
 
 namespace spotps::submit {
@@ -59,7 +61,8 @@ bool matches_unmarked_job(const JobCommand& command, const pb::Manifest& manifes
     return file.is_converted() || listed_locations.contains(normalize_location(file.location()));
   };
   return !listed_locations.empty() && std::ssize(listed_locations) == manifest.files_size() &&
-         std::ranges::all_of(manifest.files(), is_listed);
+         std::ranges::all_of(manifest.files(), is_listed) &&
+         data::check_same_options(command.job.input.schema, manifest.schema()).ok();
 }
 
 Result<Settings> describe_requested_settings(const JobCommand& command,
@@ -101,15 +104,7 @@ void renew_urls(const std::vector<std::string>& locations, pb::Manifest& manifes
   }
 }
 
-}  // namespace
-
-Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
-  ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(command.job, command.scratch_directory));
-  spec.set_command_fingerprint(compute_command_fingerprint(command));
-  return prepare_job(command.run, std::move(spec));
-}
-
-Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec) {
+Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec) {
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(stored_spec.workload()));
   pb::JobSpec requested_spec;
   ASSIGN_OR_RETURN(*requested_spec.mutable_settings(),
@@ -131,6 +126,25 @@ Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSp
   }
   spec.set_workload(workload.SerializeAsString());
   return spec;
+}
+
+}  // namespace
+
+Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
+  ASSIGN_OR_RETURN(const JobOptions job,
+                   add_model_input_options(command.job, command.run.init_model_directory));
+  ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
+  spec.set_command_fingerprint(compute_command_fingerprint(command));
+  return prepare_job(command.run, std::move(spec));
+}
+
+Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec) {
+  Result<pb::JobSpec> spec = revise_spec(command, stored_spec);
+  if (spec.ok()) return spec;
+  return make_error(
+      spec.status().code(),
+      "{}\nJob {} is unfinished. Repeat its command to resume it, or {} to discard it.",
+      spec.status().message(), stored_spec.job_id(), command.run.discard_instruction);
 }
 
 Status check_input_is_unchanged(const pb::JobSpec& spec) {

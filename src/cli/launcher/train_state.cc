@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
-#include "submit/job_input.h"
+#include "submit/job_resume.h"
 
 namespace spotps::cli {
 namespace {
@@ -79,13 +79,14 @@ Status check_same_cluster(const ClusterLayout& layout, uint32_t coordinator_coun
                     layout.server_count, layout.coordinator_count, server_count, coordinator_count);
 }
 
-Status check_same_job(const std::string& spec_path, const pb::JobSpec& requested_spec) {
+Result<pb::JobSpec> resume_stored_job(const submit::JobCommand& command,
+                                      const std::string& spec_path) {
   ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(spec_path));
   pb::JobSpec stored_spec;
   if (!stored_spec.ParseFromString(bytes)) {
     return make_error(ErrorCode::kDataLoss, "cannot parse {}", spec_path);
   }
-  return submit::check_same_settings(stored_spec, requested_spec);
+  return submit::make_resumed_spec(command, stored_spec);
 }
 
 Status plan_or_resume_job(const submit::JobOptions& job_options,
@@ -102,17 +103,12 @@ Status plan_or_resume_job(const submit::JobOptions& job_options,
     ASSIGN_OR_RETURN(state.layout, allocate_layout(coordinator_count, job_options.server_count));
   }
   DirectoryRollback rollback(directory + kScratchDirectory);
-  ASSIGN_OR_RETURN(const submit::JobOptions job,
-                   submit::add_model_input_options(job_options, run_options.init_model_directory));
-  ASSIGN_OR_RETURN(pb::JobSpec spec, submit::plan_job(job, directory + kScratchDirectory));
-  ASSIGN_OR_RETURN(state.spec, submit::prepare_job(run_options, std::move(spec)));
-  if (is_resumed) {
-    RETURN_IF_ERROR(check_same_job(directory + kSpecFile, state.spec));
-  } else {
-    RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(
-        directory + kSpecFile, state.spec.SerializeAsString()));
-    RETURN_IF_ERROR(write_layout(directory + kLayoutFile, state.layout));
-  }
+  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};
+  ASSIGN_OR_RETURN(state.spec, is_resumed ? resume_stored_job(command, directory + kSpecFile)
+                                          : submit::make_new_spec(command));
+  RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(
+      directory + kSpecFile, state.spec.SerializeAsString()));
+  if (!is_resumed) RETURN_IF_ERROR(write_layout(directory + kLayoutFile, state.layout));
   rollback.dismiss();
   return {};
 }

@@ -1,0 +1,44 @@
+# The cluster outlives its jobs, and a job that cannot go on pauses
+
+## Problem
+
+In 0.1.0 every process exited at the end of a job. A restart of all coordinators needs all three
+machines, so one machine down meant no next job. Any error ended a job for good, nothing could cancel
+one, and a resume planned the job again, so one late file made a sealed job impossible to export.
+
+## Decisions
+
+The alternatives below were rejected by reasoning, not built.
+
+**A pause starts a new term.** Open attempts must be decided, and the scheduler after a resume must
+not reuse their IDs. Logging each abort and passing the next ID on would add two mechanisms; a term
+does both, and servers already drop losers at one. The cost: `term` no longer counts only failovers.
+
+**Workers exit at a pause.** A job may stay paused all night, and spot machines cost money. Workers
+that start during a pause wait, so a supervisor's restart does not loop.
+
+**Servers register anew for each job,** on their open session. A shard map that outlived jobs would
+need a way to remove dead servers. The cluster keeps only names and ended job IDs.
+
+A wrong guess: the first version kept no names. But a coordinator's machine also runs a server, so
+with it down `--servers 3` would wait forever for the third. A job now starts with a majority when
+the cluster has known enough servers and none has connected recently.
+
+**The server ends a job in the same process.** Each job has its own task context, and its files are
+deleted once its background work has finished. Replacing the process with `exec` would free memory
+more surely, but the simulation could not run it.
+
+**The same command is recognized by a fingerprint** of its paths and input options, without listing
+anything. It includes `--output`: otherwise tonight's `--data 'clicks/*'` would resume last night's
+paused job and report its model as tonight's. Any other command is planned, and must give the same
+settings. A changed file refuses the resume even if all of its units are committed, because the
+submitter does not work out which files the remaining units read.
+
+**A revised spec reconnects the workers.** Swapping a manifest under running readers needs locks on
+the hot path, for an event that happens once in many nights.
+
+**A new worker waits for one conditional write.** A coordinator that wakes from a long pause still
+believes in the old job. The write costs one etcd transaction, shared by all workers that join together.
+
+**The protocol version is a message field,** not the frame's magic number. A 0.1.0 peer drops a
+connection with another magic number, but prints a refusal that it can parse.

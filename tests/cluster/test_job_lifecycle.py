@@ -1,0 +1,187 @@
+"""Consecutive jobs on one cluster, and pausing, resuming and cancelling them."""
+
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import read_export, run_spotps, wait_until
+from input_files import check_feature_counts, count_features, generate_criteo_text
+from integer_job import check_job_result, make_job_arguments
+from standing_cluster import StandingCluster
+from storage_server import StorageServer
+
+DATA_ARGUMENTS = ["--model", "integer", "--format", "criteo", "--workers", 2, "--partitions", 2,
+                  "--unit-size", 500]
+
+
+@pytest.fixture
+def cluster(start_spotps, tmp_path):
+    return StandingCluster(start_spotps, tmp_path)
+
+
+@pytest.fixture(scope="module")
+def criteo_text():
+    return generate_criteo_text(20_000)
+
+
+@pytest.fixture(scope="module")
+def expected_counts(criteo_text):
+    return count_features(criteo_text)
+
+
+def write_input(tmp_path, text):
+    """Returns the arguments of a job on a directory that holds text."""
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input" / "day.tsv").write_text(text)
+    return [*DATA_ARGUMENTS, "--data", tmp_path / "input"]
+
+
+def read_counts(output_directory):
+    (counts,) = read_export(output_directory / "model").values()
+    return counts
+
+
+def read_resumed_unit_count(submitter):
+    return int(submitter.read_log().split("resuming job")[1].split()[2])
+
+
+def list_connections(address):
+    return subprocess.check_output(["ss", "-tnp", "dst", address], text=True)
+
+
+def cancel_job(cluster, output_name):
+    submitter, workers = cluster.start_job(output_name, make_job_arguments(100_000))
+    job_id = cluster.wait_for_first_commit()["job_id"]
+    assert cluster.run_command("cancel", "--job-id", int(job_id) ^ 2, check=False).returncode == 1
+    assert cluster.wait_for_status()["phase"] == "running"
+    cluster.run_command("cancel")
+    for process in [submitter, *workers]:
+        assert process.wait_for_exit() == 1 and "cancelled" in process.read_log()
+    assert cluster.wait_for_status()["phase"] == "cancelled"
+
+
+def pause_and_resume_job(cluster, output_name, arguments):
+    submitter, workers = cluster.start_job(output_name, arguments)
+    for process in [submitter, *workers]:
+        assert process.wait_for_exit() == 1 and "is paused" in process.read_log()
+    status = cluster.wait_for_status()
+    assert status["phase"] == "paused" and "day.tsv" in status["failure_reason"]
+    submitter, workers = cluster.start_job(output_name, [*arguments, "--max-bad-rows", 1])
+    for process in [submitter, *workers]:
+        process.wait_for_success()
+    assert read_resumed_unit_count(submitter) >= status["committed_unit_count"] > 0
+
+
+def seal_without_submitter(cluster, output_name, arguments):
+    submitter, _ = cluster.start_job(output_name, arguments, worker_count=0)
+    cluster.wait_for_status(lambda status: status["phase"] == "running")
+    submitter.kill()
+    cluster.start_command("worker").wait_for_success()
+    assert cluster.wait_for_status()["phase"] == "sealed"
+
+
+def test_paused_machine_admits_no_worker_into_the_previous_job(cluster, start_spotps, tmp_path):
+    submitter, workers = cluster.start_job("first", make_job_arguments(20))
+    cluster.wait_for_first_commit()
+    index = cluster.find_active_index()
+    cluster.signal_machine(index, signal.SIGSTOP)
+    for process in [submitter, *workers]:
+        process.wait_for_success()
+    # These workers know only the paused coordinator, and their hellos wait in its sockets.
+    address = cluster.coordinators.addresses[index]
+    workers = [start_spotps("worker", "--coordinators", address) for _ in range(2)]
+    wait_until(lambda: all(f"pid={worker.pid}," in list_connections(address) for worker in workers))
+    cluster.signal_machine(index, signal.SIGCONT)
+    cluster.wait_for_status(lambda status: status["worker_count"] == 2
+                            and status["phase"] == "exported")
+    submitter, _ = cluster.start_job("second", make_job_arguments(20), worker_count=0)
+    for process in [*workers, submitter]:
+        process.wait_for_success()
+    check_job_result(tmp_path / "second", 20)
+    assert cluster.servers[index].is_running()
+    wait_until(lambda: not cluster.list_job_directories(), "the files are deleted")
+
+
+@pytest.mark.parametrize("change", ["late file", "deleted input"])
+def test_sealed_job_is_exported_from_its_stored_manifest(cluster, tmp_path, criteo_text,
+                                                         expected_counts, change):
+    arguments = write_input(tmp_path, criteo_text)
+    seal_without_submitter(cluster, "out", arguments)
+    if change == "late file":
+        (tmp_path / "input" / "late.tsv").write_text(criteo_text)
+        # The next night's command must not get this night's model.
+        refusal = cluster.run_command("submit", *arguments, "--output", tmp_path / "next",
+                                      check=False)
+        assert refusal.returncode == 1 and "spotps cancel" in refusal.stderr
+    else:
+        shutil.rmtree(tmp_path / "input")
+    cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
+    assert read_counts(tmp_path / "out") == expected_counts
+
+
+def test_renewed_url_reaches_the_running_workers(cluster, tmp_path, criteo_text, expected_counts):
+    with StorageServer() as storage:
+        storage.objects["/day.tsv"] = (criteo_text.encode(), '"tag"')
+        arguments = [*DATA_ARGUMENTS, "--compute-time-ms", 100, "--data"]
+        submitter, workers = cluster.start_job(
+            "out", [*arguments, f"{storage.url}/day.tsv?signature=old"])
+        cluster.wait_for_first_commit()
+        storage.select_request_fault = lambda request: "deny" if "=old" in request.path else None
+        submitter.kill()
+        assert cluster.wait_for_status()["phase"] != "sealed"
+        cluster.run_command("submit", *arguments, f"{storage.url}/day.tsv?signature=new",
+                            "--output", tmp_path / "out")
+        for worker in workers:
+            worker.wait_for_success()
+    assert read_counts(tmp_path / "out") == expected_counts
+
+
+def test_export_error_keeps_the_job(cluster, tmp_path):
+    (tmp_path / "out" / "report.json" / "obstacle").mkdir(parents=True)
+    submitter, _ = cluster.start_job("out", make_job_arguments(5))
+    assert submitter.wait_for_exit() == 1 and "report.json" in submitter.read_log()
+    assert cluster.wait_for_status()["phase"] == "sealed"
+    cluster.run_command("submit", *make_job_arguments(5), "--output", tmp_path / "other")
+    check_job_result(tmp_path / "other", 5)
+
+
+def test_train_resumes_with_a_higher_bad_row_limit(start_train, tmp_path, criteo_text,
+                                                   expected_counts):
+    arguments = write_input(tmp_path, criteo_text + "bad\n")
+    train = start_train(*arguments)
+    assert train.wait_for_exit() == 1 and "is paused" in train.read_log()
+
+    input_path = tmp_path / "input" / "day.tsv"
+    input_path.rename(tmp_path / "original.tsv")
+    input_path.write_text(criteo_text)
+    refusal = run_spotps("train", *arguments, "--output", train.output_directory, check=False)
+    assert refusal.returncode == 1 and "day.tsv changed" in refusal.stderr
+    assert f"delete {train.output_directory}/cluster" in refusal.stderr
+    (tmp_path / "original.tsv").rename(input_path)
+
+    (tmp_path / "input" / "late.tsv").write_text(criteo_text)
+    train = start_train(*arguments, "--max-bad-rows", 1)
+    check_feature_counts(train, expected_counts)
+    assert train.read_report()["resumed_example_count"] > 10_000
+
+
+def test_cancelled_train_deletes_its_state(start_train):
+    train = start_train(*make_job_arguments(100_000))
+    train.wait_for_commits()
+    run_spotps("cancel", "--coordinators", train.get_coordinators())
+    assert train.wait_for_exit() == 1 and "cancelled" in train.read_log()
+    assert not (train.output_directory / "cluster").exists()
+
+
+def test_job_left_by_release_0_1_0_finishes(start_train, tmp_path):
+    """The archive is what `train` of 0.1.0 left when it was killed after 45 or more commits."""
+    (tmp_path / "out").mkdir()
+    subprocess.run(["tar", "-xf", Path(__file__).with_name("unfinished-job-0.1.0.tar.gz"),
+                    "--no-same-owner", "-C", tmp_path / "out"], check=True)
+    train = start_train(*make_job_arguments(30, 50), "--shards", 3)
+    train.wait_for_success()
+    assert read_resumed_unit_count(train) >= 45
+    check_job_result(train.output_directory, 30)
