@@ -1,7 +1,8 @@
 // A library for LD_PRELOAD that gives one process a failing disk. While the directory
 // $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; while it has one named "full",
 // pwrite fails with ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a
-// file system of that size.
+// file system of that size. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per
+// second that the server with that data directory can write.
 
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -11,6 +12,8 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
+#include <mutex>
 #include <string>
 
 namespace {
@@ -34,10 +37,17 @@ uint64_t get_free_bytes(const std::filesystem::path& directory) {
   return free_bytes;
 }
 
-bool exceeds_free_space(int descriptor, uint64_t end_offset) {
+void delay_write(const std::filesystem::path& path, size_t size) {
+  static std::mutex disk_mutex;
+  double megabytes_per_second = 0;
+  if (std::ifstream(path.parent_path().parent_path().concat(".speed")) >> megabytes_per_second) {
+    const std::scoped_lock lock(disk_mutex);
+    usleep(static_cast<useconds_t>(size / megabytes_per_second));
+  }
+}
+
+bool exceeds_free_space(const std::filesystem::path& path, uint64_t end_offset) {
   std::error_code error;
-  const auto path =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
   const uint64_t size = file_size(path, error);
   return !error && end_offset > size + get_free_bytes(path.parent_path());
 }
@@ -57,7 +67,11 @@ extern "C" int fdatasync(int descriptor) {
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
-  if (!is_fault_active("full") && !exceeds_free_space(descriptor, offset + size)) {
+  std::error_code error;
+  const auto path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  delay_write(path, size);
+  if (!is_fault_active("full") && !exceeds_free_space(path, offset + size)) {
     return syscall(SYS_pwrite64, descriptor, data, size, offset);
   }
   errno = ENOSPC;

@@ -12,7 +12,7 @@ from .cluster import LocalCluster, Process, request_kill_on_parent_exit
 from .network import Cut, PacketFilter
 from .plan import Step
 from .records import AppliedFault, RecordsDirectory
-from .scenario import FaultSpec
+from .scenario import LINK_KINDS, FaultSpec
 
 START_SIGNALS = {"warn": SIGTERM, "kill": SIGKILL, "silence": SIGSTOP, "pause": SIGSTOP}
 END_SIGNALS = {"silence": SIGKILL, "pause": SIGCONT}
@@ -50,6 +50,7 @@ class Injector:
         self._packet_filter = packet_filter
         self._environment = environment
         self._occurrences: dict[int, Occurrence] = {}
+        self._kept_indexes: dict[int, list[int]] = {}  # By the id of the FaultSpec.
         self._joined_workers: list[subprocess.Popen[bytes]] = []
 
     def start_fault(self, step: Step) -> list[str]:
@@ -57,10 +58,14 @@ class Injector:
         fault = step.fault
         if fault.kind == "join":
             return [self._start_worker() for _ in range(fault.count)]
-        indexes = self._cluster.find_active_indexes() if fault.active else step.indexes
+        indexes = self._kept_indexes.get(id(fault)) or (
+            self._cluster.find_active_indexes() if fault.active else step.indexes)
+        if fault.keeps_targets:
+            self._kept_indexes[id(fault)] = indexes
         # A slowdown or a cut belongs to the machine, so it also affects a later replacement.
         processes = [process for process in self._list_targets(fault.role, indexes)
-                     if fault.kind in ("slow", "cut") or self._cluster.is_running(process)]
+                     if fault.kind in ("slow", "slow_disk", *LINK_KINDS) or
+                     self._cluster.is_running(process)]
         start_time = time.monotonic()
         records = [AppliedFault(fault.kind, process.get_name(), process.pid, start_time,
                                 speed=fault.speed) for process in processes]
@@ -73,7 +78,10 @@ class Injector:
         elif fault.kind in ("slow", "hang"):
             for record in records:
                 record.start_time = self._write_speed(record.name)
-        elif fault.kind == "cut":
+        elif fault.kind == "slow_disk":
+            for directory in list_data_directories(processes):
+                add_suffix(directory, ".speed").write_text(f"{fault.megabytes_per_second}\n")
+        elif fault.kind in LINK_KINDS:
             self._start_cut(step, processes)
         elif fault.kind == "old_disk":
             self._copy_disks(processes)
@@ -89,9 +97,13 @@ class Injector:
         fault, processes = occurrence.fault, occurrence.processes
         if fault.kind in END_SIGNALS:
             self._cluster.send_signal(processes, END_SIGNALS[fault.kind])
-        elif fault.kind == "cut" and self._packet_filter:
+        elif fault.kind == "slow_disk":
+            for directory in list_data_directories(processes):
+                add_suffix(directory, ".speed").unlink(missing_ok=True)
+        elif fault.kind in LINK_KINDS and self._packet_filter:
             self._packet_filter.remove_cut(occurrence_id)
-            self._cluster.send_signal(select_etcd(processes), SIGCONT)
+            if fault.kind == "cut":
+                self._cluster.send_signal(select_etcd(processes), SIGCONT)
         elif fault.kind == "old_disk":
             indexes = [process.index for process in processes]
             self._replace_disks(self._list_targets(fault.role, indexes), use_old_copy=True)
@@ -134,7 +146,10 @@ class Injector:
         hosts = frozenset(process.host for process in processes)
         peers = [peer for role in fault.peers or [] for peer in self._cluster.list_processes(role)]
         peer_hosts = frozenset(peer.host for peer in peers) - hosts if fault.peers else None
-        self._packet_filter.add_cut(step.occurrence_id, Cut(hosts, peer_hosts, fault.direction))
+        self._packet_filter.add_cut(step.occurrence_id, Cut(
+            hosts, peer_hosts, fault.direction, fault.loss, fault.megabytes_per_second))
+        if fault.kind != "cut":
+            return
         # etcd does not bind its outbound connections to its address, so no rule can match them.
         if fault.peers is None or {"coordinator", "machine"}.intersection(fault.peers):
             self._cluster.send_signal(select_etcd(processes), SIGSTOP)

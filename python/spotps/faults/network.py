@@ -14,12 +14,21 @@ class Cut:
     hosts: frozenset[str]
     peer_hosts: frozenset[str] | None  # None stands for every address outside hosts.
     direction: str
+    loss: float | None = None  # Drops only this fraction of the packets.
+    megabytes_per_second: float | None = None  # Drops only the excess, in each direction.
 
     def format_rules(self) -> list[str]:
         hosts = format_set(self.hosts)
         peers = f"!= {hosts}" if self.peer_hosts is None else format_set(self.peer_hosts)
-        rules = {"outbound": f"ip saddr {hosts} ip daddr {peers} drop",
-                 "inbound": f"ip saddr {peers} ip daddr {hosts} drop"}
+        action = "drop"
+        if self.loss:
+            action = f"numgen random mod 10001 <= {round(self.loss * 10000)} drop"
+        elif self.megabytes_per_second:
+            # The burst admits loopback's largest packet at any rate.
+            action = (f"limit rate over {round(self.megabytes_per_second * 1e6)} bytes/second "
+                      "burst 64 kbytes drop")
+        rules = {"outbound": f"ip saddr {hosts} ip daddr {peers} {action}",
+                 "inbound": f"ip saddr {peers} ip daddr {hosts} {action}"}
         return [rule for direction, rule in rules.items() if self.direction in (direction, "both")]
 
 

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import math
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -44,6 +45,13 @@ class TrainCommand:
         self.unit_seconds: float = options.compute_time_ms / 1000
 
 
+def find_disk_fault_library(binary: str) -> Path:
+    path = Path(shutil.which(binary) or binary).resolve().parent / "libdisk_faults.so"
+    if not path.exists():
+        raise FaultToolError(f"kind 'slow_disk' needs {path}, which `make build-tests` builds")
+    return path
+
+
 class ScenarioRunner:
     def __init__(self, scenario: Scenario, command: TrainCommand, records: RecordsDirectory,
                  packet_filter: PacketFilter | None) -> None:
@@ -56,6 +64,8 @@ class ScenarioRunner:
                        "SPOTPS_COMPUTE_TIME_SIGMA": str(scenario.compute_time_sigma),
                        "SPOTPS_TRACE_DIRECTORY": str(records.get_trace_directory().resolve()),
                        "SPOTPS_SPEED_DIRECTORY": str(records.get_speed_directory().resolve())}
+        if "slow_disk" in kinds:
+            environment["LD_PRELOAD"] = str(find_disk_fault_library(command.words[0]))
         delay_ms = max(-1, round(scenario.restart_delay_seconds * 1000))
         self._scenario = scenario
         self._model_directory = command.output_directory / "model"

@@ -17,6 +17,9 @@ ROLES_BY_KIND = {
     "silence": ROLES,
     "pause": ROLES,
     "cut": ROLES,
+    "lossy_link": ROLES,
+    "slow_link": ROLES,
+    "slow_disk": ("server",),
     "slow": ("worker",),
     "hang": ("worker",),
     "join": ("worker",),
@@ -24,6 +27,7 @@ ROLES_BY_KIND = {
     "old_disk": DISK_ROLES,
 }
 INSTANT_KINDS = ("warn", "kill", "join", "empty_disk")
+LINK_KINDS = ("cut", "lossy_link", "slow_link")
 DIRECTIONS = ("both", "inbound", "outbound")
 
 
@@ -43,6 +47,9 @@ class FaultSpec:
     indexes: list[int] | None = None
     active: bool = False
     speed: float | None = None
+    loss: float | None = None
+    megabytes_per_second: float | None = None
+    keeps_targets: bool = False
     direction: str = "both"
     peers: list[str] | None = None
 
@@ -60,7 +67,7 @@ class Scenario:
     compute_time_sigma: float = 0
 
     def needs_network_namespace(self) -> bool:
-        return any(fault.kind == "cut" for fault in self.faults)
+        return any(fault.kind in LINK_KINDS for fault in self.faults)
 
 
 # A description of the valid values, and their predicate.
@@ -109,6 +116,9 @@ FAULT_RULES: dict[str, Rule] = {
     "indexes": make_list_rule(INDEX),
     "active": ("true", lambda value: value is True),
     "speed": FRACTION,
+    "loss": FRACTION,
+    "megabytes_per_second": POSITIVE,
+    "keeps_targets": ("true", lambda value: value is True),
     "direction": make_choice_rule(DIRECTIONS),
     "peers": make_list_rule(make_choice_rule(ROLES)),
 }
@@ -138,8 +148,12 @@ def find_conflict(fault: FaultSpec, keys: set[str]) -> str | None:
          "active requires role 'coordinator' or 'machine'"),
         ((fault.kind == "slow") != ("speed" in keys),
          "kind 'slow' requires speed, and no other kind takes it"),
-        (fault.kind != "cut" and keys & {"direction", "peers"},
-         "direction and peers require kind 'cut'"),
+        ((fault.kind == "lossy_link") != ("loss" in keys),
+         "kind 'lossy_link' requires loss, and no other kind takes it"),
+        ((fault.kind in ("slow_link", "slow_disk")) != ("megabytes_per_second" in keys),
+         "kinds 'slow_link' and 'slow_disk' require megabytes_per_second, and no other takes it"),
+        (fault.kind not in LINK_KINDS and keys & {"direction", "peers"},
+         "direction and peers require kind 'cut', 'lossy_link' or 'slow_link'"),
         (not fault.has_end() and "duration_seconds" in keys,
          f"kind {fault.kind!r} takes no duration_seconds"),
         (fault.kind == "old_disk" and "duration_seconds" not in keys,
