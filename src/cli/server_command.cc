@@ -6,6 +6,7 @@
 
 #include "base/background_threads.h"
 #include "base/directory_lock.h"
+#include "base/free_memory.h"
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
@@ -27,12 +28,24 @@ struct ServerArguments {
   server::ServerOptions server;
 };
 
+uint64_t measure_free_memory(bool trims_heap) {
+  if (trims_heap) malloc_trim(0);
+  return base::measure_free_memory();
+}
+
+// Each arena of malloc reserves 64 MiB of address space when a new thread first allocates.
+void limit_heap_arenas() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) mallopt(M_ARENA_MAX, 1);
+}
+
 // Fills in the options that default to other values.
 Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
   options.release_free_memory = [] { ::malloc_trim(0); };
+  options.measure_free_memory = measure_free_memory;
   options.coordinator_addresses = arguments.connection.coordinator_addresses;
   ASSIGN_OR_RETURN(
       net::Address address,
@@ -50,6 +63,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
 }
 
 Status run_server(const ServerArguments& arguments) {
+  limit_heap_arenas();
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& data_directory = arguments.server.data_directory;
   RETURN_IF_ERROR(file_system.create_directories(data_directory));

@@ -117,14 +117,33 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
   }
 }
 
+void add_resource_rows(const pb::JobStatus& status, Table& table) {
+  if (!status.worker_limit_reason().empty())
+    table.push_back({"Limit", status.worker_limit_reason()});
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (!server.exhausted_resource().empty()) {
+      table.push_back({"Limit", fmt::format("server {} is out of {}", server.name(),
+                                            server.exhausted_resource())});
+    }
+  }
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (!server.last_error().empty()) {
+      table.push_back(
+          {"Last error", fmt::format("server {}: {}", server.name(), server.last_error())});
+    }
+  }
+}
+
 Table make_server_table(const pb::JobStatus& status) {
-  Table table = {
-      {"SERVER", "ADDRESS", "MACHINE", "STATE", "SYNCED", "APPLIED", "ROWS", "MEMORY", "STAGED"}};
+  Table table = {{"SERVER", "ADDRESS", "MACHINE", "STATE", "SYNCED", "APPLIED", "ROWS", "MEMORY",
+                  "STAGED", "FREE MEMORY", "FREE DISK"}};
   for (const pb::ServerStatus& server : status.servers()) {
     table.push_back({server.name(), server.address(), server.machine(), server.state(),
                      fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
                      std::to_string(server.applied_index()), base::format_count(server.row_count()),
-                     format_bytes(server.table_bytes()), format_bytes(server.staged_bytes())});
+                     format_bytes(server.table_bytes()), format_bytes(server.staged_bytes()),
+                     format_bytes(server.free_memory_bytes()),
+                     format_bytes(server.free_disk_bytes())});
   }
   // Shorter names first, so that server-9 precedes server-10.
   std::ranges::sort(table.begin() + 1, table.end(), {},
@@ -155,6 +174,7 @@ std::string format_status_text(const pb::JobStatus& status, bool lists_all_worke
   } else {
     add_job_rows(status, summary);
   }
+  add_resource_rows(status, summary);
   summary.push_back(
       {"Coordinator", fmt::format("{}, term {}, log index {}", status.active_coordinator(),
                                   status.term(), status.log_index())});

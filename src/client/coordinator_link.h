@@ -32,6 +32,7 @@ class CoordinatorLink final : private rpc::LeaderLink::Listener {
   // Returns the time since an active coordinator last sent a message.
   base::Duration get_silence_duration() const { return link_.get_silence_duration(); }
 
+  bool is_awaiting_admission() const { return admission_retry_time_.has_value(); }
   bool is_coordinator_suspected() const { return link_.is_leader_suspected(); }
   bool has_session_timed_out() const { return link_.has_leader_failed(); }
 

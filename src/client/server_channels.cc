@@ -179,6 +179,12 @@ void ServerChannels::check_timeouts() {
   probe_spare_servers();
 }
 
+void ServerChannels::close_idle_connections() {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    if (list_requests(server_id).empty()) disconnect_server(server_id);
+  }
+}
+
 void ServerChannels::stop() {
   is_stopped_ = true;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {

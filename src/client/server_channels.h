@@ -64,6 +64,9 @@ class ServerChannels {
   void handle_close(net::ConnectionId connection, const Status& reason);
   void check_timeouts();
 
+  // Frees the servers' file descriptors. The next request connects again.
+  void close_idle_connections();
+
   // Closes every connection and cancels every request.
   void stop();
 

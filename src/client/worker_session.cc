@@ -366,6 +366,7 @@ void WorkerSession::run_tick() {
     channels_.probe_idle_servers();
   update_activity(gap);
   channels_.check_timeouts();
+  if (link_.is_awaiting_admission()) channels_.close_idle_connections();
   push_tracker_.repeat_commits(rpc::kNodeTimeout);
   // The next tick would be late, so a heartbeat that is due before it is sent now.
   if (now - last_report_time_ + kTickInterval > rpc::kWorkerHeartbeatInterval) send_report();

@@ -6,8 +6,6 @@
 namespace spotps::coordinator {
 namespace {
 
-constexpr uint32_t kMaxAssumedWorkerCount = 1000;
-
 // Such a server learns of its job's end from the log.
 bool is_from_outdated_server(const protocol::JobState& state, const pb::Message& message) {
   return (message.has_server_hello() || message.has_server_report()) &&
@@ -27,7 +25,6 @@ ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log
                   .drain_server =
                       [this](const std::string& name) { return replicas_->drain_server(name); }}),
       standbys_(context, log.get_durable_state().get_term().term()),
-      start_time_(context.get_running_time()),
       connected_time_(context.get_running_time()) {}
 
 void ActiveCoordinator::handle_message(net::ConnectionId connection, const pb::Message& message) {
@@ -54,7 +51,7 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
                                              const pb::Message& message) {
   switch (message.body_case()) {
     case pb::Message::kWorkerHello:
-      return workers_.handle_hello(connection, message);
+      return admit_worker(connection, message);
     case pb::Message::kWorkerReport:
       return workers_.handle_report(connection, message.worker_report());
     case pb::Message::kCommitRequest:
@@ -86,6 +83,15 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
   }
 }
 
+void ActiveCoordinator::admit_worker(net::ConnectionId connection, const pb::Message& message) {
+  const pb::WorkerHello& hello = message.worker_hello();
+  const Status error = replicas_->check_worker_limit();
+  if (error.ok() || hello.is_loader() || workers_.has_session(hello.process_nonce())) {
+    return workers_.handle_hello(connection, message);
+  }
+  protocol::send_message(context_.transport, connection, protocol::make_refusal(message, error));
+}
+
 void ActiveCoordinator::handle_close(net::ConnectionId connection) {
   workers_.handle_close(connection);
   servers_.handle_close(connection);
@@ -107,15 +113,7 @@ void ActiveCoordinator::handle_durable_state() {
 }
 
 void ActiveCoordinator::tick() {
-  // After a restart of all coordinators the workers reach the servers before they have sessions.
-  // The default is two partitions for each worker.
-  const size_t worker_count = std::max<size_t>(
-      workers_.get_session_count(),
-      std::min(log_.get_durable_state().get_spec().partition_count() / 2, kMaxAssumedWorkerCount));
-  servers_.tick({.worker_count = worker_count,
-                 .new_worker_count = std::min(worker_count, workers_.get_new_worker_count()),
-                 .is_new_term = context_.get_time_since(start_time_) <
-                                context_.options.placement.connection_period});
+  servers_.tick();
   manage_replicas();
   workers_.tick();
   commits_.seal_complete_job();
@@ -166,6 +164,7 @@ void ActiveCoordinator::close_sessions() {
 
 void ActiveCoordinator::manage_replicas() {
   replicas_->tick();
+  workers_.close_newest_sessions(replicas_->get_max_worker_count());
   if (Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->set_pause_reason(replicas_->get_pause_reason());
   }

@@ -36,6 +36,7 @@ class ActiveCoordinator {
   // instead.
   bool has_lost_workers_to_standby() const;
 
+  bool is_late_for_standbys() const { return standbys_.is_leader_late(); }
   bool may_standby_reach_store() const { return standbys_.may_standby_reach_store(); }
 
   // Sends workers and servers to the next coordinator. No other call may follow.
@@ -43,6 +44,7 @@ class ActiveCoordinator {
 
  private:
   void dispatch_job_message(net::ConnectionId connection, const pb::Message& message);
+  void admit_worker(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
   bool is_isolated() const;
 
@@ -56,7 +58,6 @@ class ActiveCoordinator {
   std::unique_ptr<ReplicaManager> replicas_;  // Replaced for each job.
   RateMeter rate_meter_;
   protocol::LogIndex created_index_ = 0;
-  base::TimePoint start_time_;
   base::TimePoint connected_time_;
   size_t connected_worker_count_ = 0;  // At connected_time_.
   size_t max_worker_count_ = 0;

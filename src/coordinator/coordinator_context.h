@@ -1,11 +1,10 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/executor.h"
 #include "coordinator/coordinator_options.h"
 #include "etcd/key_value_store.h"
 #include "net/transport.h"
+#include "rpc/running_clock.h"
 
 namespace spotps::coordinator {
 
@@ -18,25 +17,14 @@ class CoordinatorContext {
         executor(executor),
         transport(transport),
         store(store),
-        last_tick_time_(executor.now()) {}
+        clock_(executor, this->options.scheduler.tick_interval) {}
 
-  // The clock of all timeouts. It stands still while this process is paused or overloaded, so that
-  // such a gap is not taken for the silence of a peer.
-  base::TimePoint get_running_time() const {
-    constexpr int kMaxMissedTickCount = 3;
-    return running_time_ + std::min(executor.now() - last_tick_time_,
-                                    kMaxMissedTickCount * options.scheduler.tick_interval);
-  }
-
-  base::Duration get_time_since(base::TimePoint running_time) const {
-    return get_running_time() - running_time;
-  }
+  // The times of all timeouts; see RunningClock.
+  base::TimePoint get_running_time() const { return clock_.now(); }
+  base::Duration get_time_since(base::TimePoint time) const { return clock_.get_time_since(time); }
 
   // Call every SchedulerOptions::tick_interval.
-  void tick() {
-    running_time_ = get_running_time();
-    last_tick_time_ = executor.now();
-  }
+  void tick() { clock_.tick(); }
 
   const CoordinatorOptions options;
   base::Executor& executor;
@@ -44,8 +32,7 @@ class CoordinatorContext {
   etcd::KeyValueStore& store;
 
  private:
-  base::TimePoint last_tick_time_;
-  base::TimePoint running_time_;
+  rpc::RunningClock clock_;
 };
 
 }  // namespace spotps::coordinator

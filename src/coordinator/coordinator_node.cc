@@ -56,6 +56,7 @@ class CoordinatorNode::Implementation final : public net::TransportHandler {
   std::unique_ptr<ActiveCoordinator> active_;
 
   base::TimePoint earliest_takeover_time_;
+  base::TimePoint earliest_slow_resignation_time_;
   uint64_t isolated_term_ = 0;  // The last term that ended because of isolation.
   bool has_exited_ = false;
 };
@@ -153,21 +154,24 @@ void CoordinatorNode::Implementation::resign_if_store_fails() {
 }
 
 void CoordinatorNode::Implementation::resign_if_isolated() {
-  // If no other coordinator took over after the last such resignation, there is probably none.
-  constexpr int kRepeatedResignationFactor = 10;
-  const ElectionOptions& options = context_.options.election;
   const uint64_t term = cache_.get_state().get_term().term();
+  // Unlike workers that have yet to join, those that have left cannot be waiting in a queue.
+  base::Duration timeout = active_->has_lost_workers_to_standby()
+                               ? rpc::get_suspicion_timeout(rpc::kWorkerHeartbeatInterval)
+                               : rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval);
+  // If no other coordinator took over after the last such resignation, there is probably none.
   const bool is_repeated = isolated_term_ != 0 && term == isolated_term_ + 1;
-  const base::Duration timeout = active_->has_lost_workers_to_standby()
-                                     ? options.worker_loss_timeout
-                                     : options.isolation_timeout;
-  if (active_->get_isolation_duration() <
-      timeout * (is_repeated ? kRepeatedResignationFactor : 1)) {
-    return;
-  }
+  if (is_repeated) timeout = 3 * rpc::kReassignmentDeadline;
+  const bool is_isolated = active_->get_isolation_duration() >= timeout;
+  // If all coordinators are slow, passing the role around only adds to the load.
+  const bool is_slow = active_->is_late_for_standbys() &&
+                       context_.get_running_time() >= earliest_slow_resignation_time_;
+  if (!is_isolated && !is_slow) return;
   isolated_term_ = term;
-  earliest_takeover_time_ = context_.get_running_time() + 2 * options.takeover_timeout;
-  resign("most servers or workers cannot reach this coordinator");
+  earliest_takeover_time_ = context_.get_running_time() + 2 * rpc::kNodeTimeout;
+  earliest_slow_resignation_time_ = context_.get_running_time() + 6 * rpc::kReassignmentDeadline;
+  resign(is_isolated ? "most servers or workers cannot reach this coordinator"
+                     : "this coordinator's machine or link is slow");
 }
 
 void CoordinatorNode::Implementation::resign(std::string_view reason) {

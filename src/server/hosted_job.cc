@@ -78,6 +78,7 @@ pb::ServerReport HostedJob::run_maintenance() {
   catch_up_.fill_report(report);
   const WriteAheadLog& wal = storage_.get_wal();
   report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes());
+  storage_.fill_report(report);
   report.set_overloaded(report.staged_bytes() > context_.get_options().staged_bytes_budget ||
                         storage_.is_overloaded());
   report.set_sync_stall_ms(wal.get_stall_duration() / std::chrono::milliseconds(1));

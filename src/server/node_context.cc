@@ -52,10 +52,10 @@ void NodeContext::run_in_parallel(size_t task_count, uint64_t total_bytes,
   executor_.run_in_parallel(task_count, thread_count, run_task);
 }
 
-void NodeContext::stop_with_error(Status error, base::Duration exit_delay) {
+void NodeContext::stop_with_error(Status error) {
   if (std::exchange(*is_stopped_, true)) return;
-  if (node_context_ != nullptr) return node_context_->stop_with_error(std::move(error), exit_delay);
-  executor_.post_after(exit_delay, [this, error = std::move(error)] { on_exit_(error); });
+  if (node_context_ != nullptr) return node_context_->stop_with_error(std::move(error));
+  executor_.post([this, error = std::move(error)] { on_exit_(error); });
 }
 
 void NodeContext::end_job(base::Task on_idle) {

@@ -40,8 +40,8 @@ class NodeContext {
   void run_in_parallel(size_t task_count, uint64_t total_bytes,
                        absl::FunctionRef<void(size_t)> run_task);
 
-  // Stops the node at once, and reports error after exit_delay.
-  void stop_with_error(Status error, base::Duration exit_delay = {});
+  // Stops the node at once, and reports error in a later task.
+  void stop_with_error(Status error);
 
   // Ends a job's tasks, and posts on_idle once its background work has finished. on_idle may
   // destroy this context.

@@ -6,21 +6,28 @@
 #include <list>
 #include <utility>
 
-#include "server/coordinator_link.h"
+#include "protocol/messaging.h"
+#include "rpc/leader_link.h"
 #include "server/hosted_job.h"
 #include "server/job_directories.h"
 
 namespace spotps::server {
 
 // Follows the coordinator's log, and hosts each job once this process's start is in it.
-class ServerNode::Implementation final : public net::TransportHandler {
+class ServerNode::Implementation final : public net::TransportHandler,
+                                         private rpc::LeaderLink::Listener {
  public:
   Implementation(ServerOptions options, base::Executor& executor, net::Transport& transport,
                  base::FileSystem& file_system, std::function<void(Status)> on_exit)
-      : context_(std::move(options), executor, file_system, std::move(on_exit)),
+      : context_(std::move(options), executor, file_system,
+                 [this](Status error) { report_exit(std::move(error)); }),
+        executor_(executor),
+        on_exit_(std::move(on_exit)),
         transport_(transport),
         process_nonce_(executor.generate_random()),
-        link_(context_, transport, [this] { return make_hello(); }),
+        clock_(executor, rpc::kHeartbeatInterval),
+        link_(get_options().coordinator_addresses, rpc::kHeartbeatInterval, executor, clock_,
+              transport, *this),
         directories_(context_) {}
 
   void start() {
@@ -37,7 +44,12 @@ class ServerNode::Implementation final : public net::TransportHandler {
       transport_.close(connection);
       handle_close(connection, message.status());
     } else if (link_.owns_connection(connection)) {
-      stop_on_error(handle_coordinator_message(*message));
+      if (link_.handle_message(connection, *message))
+        stop_on_error(handle_coordinator_message(*message));
+    } else if (message->has_coordinator_ping()) {
+      pb::Message reply;
+      reply.mutable_server_report();
+      protocol::send_message(transport_, connection, reply);
     } else {
       route_request({connection, *std::move(message), std::move(frame.payload), context_.now()});
     }
@@ -49,10 +61,8 @@ class ServerNode::Implementation final : public net::TransportHandler {
       std::erase_if(deferred_requests_,
                     [&](const Request& request) { return request.connection == connection; });
       if (job_) job_->handle_close(connection);
-    } else if (reason.code() == ErrorCode::kPermissionDenied) {
-      context_.stop_with_error(reason);
     } else {
-      link_.try_next_coordinator({});
+      link_.handle_close(connection, reason);
     }
   }
 
@@ -64,7 +74,21 @@ class ServerNode::Implementation final : public net::TransportHandler {
     if (!status.ok()) context_.stop_with_error(status);
   }
 
-  pb::Message make_hello() const {
+  void handle_link_failure(Status error) override { context_.stop_with_error(std::move(error)); }
+  void handle_session_loss() override { is_report_due_ = true; }
+
+  // The delay lets the transport send the report.
+  void report_exit(Status error) {
+    pb::Message message;
+    message.mutable_server_report()->set_exit_error(
+        protocol::sanitize_failure_reason(error.message()));
+    link_.send(message);
+    link_.suspend();
+    executor_.post_after(rpc::kHeartbeatInterval,
+                         [this, error = std::move(error)] { on_exit_(error); });
+  }
+
+  pb::Message make_hello(bool /*has_silent_session*/) const override {
     pb::Message message;
     if (job_) message.set_job_id(job_->get_job_id());
     pb::ServerHello& hello = *message.mutable_server_hello();
@@ -72,6 +96,7 @@ class ServerNode::Implementation final : public net::TransportHandler {
     hello.set_address(get_options().address);
     hello.set_machine(get_options().machine);
     hello.set_process_nonce(process_nonce_);
+    hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
     return message;
@@ -88,19 +113,25 @@ class ServerNode::Implementation final : public net::TransportHandler {
   }
 
   void run_maintenance() {
-    context_.post_after(get_options().report_interval, [this] { run_maintenance(); });
-    link_.check_timeout();
+    context_.post_after(rpc::kHeartbeatInterval, [this] { run_maintenance(); });
+    clock_.tick();
+    link_.check_timeouts();
     std::erase_if(deferred_requests_, [&](const Request& request) {
-      return context_.now() - request.arrival_time > get_options().request_timeout;
+      return context_.now() - request.arrival_time > kRequestTimeout;
     });
+    send_report();
+    remove_ended_jobs();
+  }
+
+  void send_report() {
     pb::Message message;
     message.mutable_server_report()->set_received_index(log_.get_last_index());
     if (job_) {
       message.set_job_id(job_->get_job_id());
       *message.mutable_server_report() = job_->run_maintenance();
     }
-    link_.send_message(message);
-    remove_ended_jobs();
+    // A server that receives nothing cannot follow the log, and lets itself be declared lost.
+    if (!link_.has_leader_failed()) link_.send(message);
   }
 
   // A sender can know the job and a shard map before this server does.
@@ -123,7 +154,6 @@ class ServerNode::Implementation final : public net::TransportHandler {
   }
 
   Status handle_coordinator_message(const pb::Message& message) {
-    if (message.has_not_leader()) link_.try_next_coordinator(message.not_leader());
     if (message.has_refusal()) {
       const Status refusal = protocol::convert_refusal(message.refusal());
       if (!job_ && refusal.code() == ErrorCode::kDataLoss) {
@@ -139,13 +169,11 @@ class ServerNode::Implementation final : public net::TransportHandler {
     if (!message.has_log_update()) return {};
 
     const pb::LogUpdate& update = message.log_update();
-    const protocol::LogIndex previous_index = log_.get_last_index();
     const uint64_t previous_map_version = get_state().get_shard_map().version();
     const bool had_job = job_ != nullptr;
     RETURN_IF_ERROR(apply_log_update(update));
     if (context_.is_stopped()) return {};
     const bool is_at_tail = update.tail_index() == log_.get_last_index();
-    if (is_at_tail || log_.get_last_index() > previous_index) link_.record_heartbeat();
     // A new job has started, or a delayed hello of the previous process was logged after this
     // one's.
     if (is_at_tail && has_unfinished_job(get_state()) && !find_own_server_id()) {
@@ -153,6 +181,8 @@ class ServerNode::Implementation final : public net::TransportHandler {
     }
     if (!job_) return {};
     job_->get_replicas().apply_batches();
+    // A new coordinator places no replica here before it knows the free resources.
+    if (std::exchange(is_report_due_, false)) send_report();
     if (!had_job || get_state().get_shard_map().version() != previous_map_version) {
       for (Request& request : std::exchange(deferred_requests_, {}))
         route_request(std::move(request));
@@ -232,8 +262,8 @@ class ServerNode::Implementation final : public net::TransportHandler {
     pb::Message message;
     message.set_job_id(job_->get_job_id());
     message.mutable_server_report()->set_log_conflict(error.message());
-    link_.send_message(message);
-    context_.stop_with_error(std::move(error), /*exit_delay=*/get_options().report_interval);
+    link_.send(message);
+    context_.stop_with_error(std::move(error));
   }
 
   Status check_identity() const {
@@ -259,10 +289,14 @@ class ServerNode::Implementation final : public net::TransportHandler {
   }
 
   NodeContext context_;
+  base::Executor& executor_;
+  const std::function<void(Status)> on_exit_;
   net::Transport& transport_;
   uint64_t process_nonce_;
   RetainedLog log_;
-  CoordinatorLink link_;
+  rpc::RunningClock clock_;
+  rpc::LeaderLink link_;
+  bool is_report_due_ = false;
   JobDirectories directories_;
   std::unique_ptr<HostedJob> job_;
   std::list<std::unique_ptr<HostedJob>> ending_jobs_;  // Their background work is unfinished.

@@ -7,8 +7,13 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "net/connection_limits.h"
+#include "rpc/timing.h"
 
 namespace spotps::server {
+
+// A pull that has waited this long is answered NOT_READY, and a deferred request is dropped.
+constexpr base::Duration kRequestTimeout = 3 * rpc::kReassignmentDeadline;
 
 struct ServerOptions {
   std::string name;     // Identifies the server across restarts.
@@ -17,18 +22,10 @@ struct ServerOptions {
   std::vector<std::string> coordinator_addresses;
   std::string data_directory;
 
-  base::Duration report_interval = std::chrono::milliseconds(100);
-  base::Duration reconnect_delay = std::chrono::milliseconds(20);
-  // Silence after which the server tries the next coordinator.
-  base::Duration coordinator_timeout = std::chrono::seconds(1);
-  // Silence after which a snapshot transfer moves to another holder.
-  base::Duration transfer_timeout = std::chrono::seconds(2);
-  // Delay between queries to the holders of a shard whose replica is catching up.
-  base::Duration transfer_retry_delay = std::chrono::milliseconds(50);
-  // A snapshot that no request has read for this long is released.
-  base::Duration snapshot_idle_timeout = std::chrono::seconds(10);
-  // A pull that has waited this long is answered NOT_READY, and a deferred request is dropped.
-  base::Duration request_timeout = std::chrono::seconds(30);
+  uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;
+  // Returns how many more bytes the process may use. It is called on a background thread. With
+  // trims_heap, it first returns the heap's free pages to the system.
+  std::function<uint64_t(bool trims_heap)> measure_free_memory = [](bool) { return INT64_MAX / 2; };
 
   // A replica is checkpointed when its checkpoint is this many batches or this much time behind, or
   // when the WAL exceeds max(checkpoint_wal_bytes, 2 x the size of the server's rows), or less on a

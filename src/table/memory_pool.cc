@@ -27,6 +27,16 @@ MemoryPool::MemoryPool(size_t extent_bytes) : extent_bytes_(extent_bytes) {
                extent_bytes <= base::kHugePageBytes);
 }
 
+size_t MemoryPool::get_used_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return used_bytes_;
+}
+
+size_t MemoryPool::get_total_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return used_bytes_ + free_extents_.size() * extent_bytes_;
+}
+
 MemoryPool::Extent MemoryPool::allocate_extent() {
   std::unique_lock lock(mutex_);
   if (free_extents_.empty()) {

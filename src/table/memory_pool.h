@@ -25,6 +25,10 @@ class MemoryPool {
 
   size_t get_extent_bytes() const { return extent_bytes_; }
 
+  size_t get_used_bytes() const;
+  // The unused extents are included.
+  size_t get_total_bytes() const;
+
   // Returns zeroed memory, aligned to a cache line.
   Extent allocate_extent();
 

@@ -16,3 +16,7 @@ add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_pr
                commit_group_test.cc)
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 add_test(NAME coordinator_faults_test COMMAND coordinator_faults_test)
+
+add_executable(degraded_machine_test degraded_machine_test.cc)
+target_link_libraries(degraded_machine_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
+add_test(NAME degraded_machine_test COMMAND degraded_machine_test)

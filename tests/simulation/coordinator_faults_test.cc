@@ -110,7 +110,7 @@ TEST_F(CoordinatorFaultsTest, AWorkerThatReceivesNothingFromTheLeaderIsRemoved) 
 TEST_F(CoordinatorFaultsTest, AStallShorterThanTheTakeoverTimeoutLosesNoServer) {
   const uint64_t map_version = get_map_version();
   leader.process->set_paused(true);
-  simulator.run_for(1300ms);
+  simulator.run_for(rpc::kNodeTimeout - 2 * rpc::kHeartbeatInterval);
   leader.process->set_paused(false);
   EXPECT_LT(measure_recovery(), 1500ms);
   EXPECT_EQ(get_map_version(), map_version);
@@ -131,7 +131,6 @@ TEST_F(CoordinatorFaultsTest, AServerThatOnlyWorkersCannotReachIsEvicted) {
   EXPECT_EQ(get_server_status(server).state(), "evicted");
   cluster.network.heal_all_links();
   for (Host& worker : cluster.workers) cluster.crash_host(worker, /*is_power_loss=*/false);
-  simulator.run_for(cluster.shape.coordinator_options.placement.eviction_duration);
   scenario.wait_until([&] { return get_server_status(server).synced_replica_count() == 6; });
 }
 
@@ -240,18 +239,9 @@ TEST_F(CoordinatorFaultsTest, StatusNamesTheDisksThatShardsWithoutACopyNeed) {
   EXPECT_THAT(get_status().wait_reason(), testing::Not(testing::HasSubstr("no intact copy")));
 }
 
-// Four workers cause as much connection grace as 800 do by default.
+// A large fleet that connects at once can delay a server's hello.
 class LargeFleetFaultsTest : public CoordinatorFaultsTest {
  protected:
-  LargeFleetFaultsTest() : CoordinatorFaultsTest(make_shape()) {}
-
-  static ClusterShape make_shape() {
-    ClusterShape shape = make_long_job_shape();
-    shape.partition_count = 2 * shape.worker_count;
-    shape.coordinator_options.placement.connection_grace = 1s;
-    return shape;
-  }
-
   void hold_server_hellos() {
     scenario.set_action(PacketAction::kHold, [&](const Packet& packet) {
       return packet.sender == server.name && packet.message.has_server_hello();
@@ -276,14 +266,6 @@ TEST_F(LargeFleetFaultsTest, ASilentMachineGetsNoGraceAfterAFailover) {
   EXPECT_LT(measure_recovery(), 5s);
 }
 
-TEST_F(LargeFleetFaultsTest, ANewTermDoesNotDelayTheEvictionOfAServerThatWorkersCannotReach) {
-  simulator.run_for(coordinator::PlacementOptions().connection_period);
-  cut_links(leader, cluster.workers);
-  cut_links(server, cluster.workers);
-  EXPECT_LT(measure_recovery(), 6500ms);
-  EXPECT_EQ(get_server_status(server).state(), "evicted");
-}
-
 TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAFailoverKeepsItsReplicas) {
   const uint64_t map_version = get_map_version();
   hold_server_hellos();
@@ -292,15 +274,15 @@ TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAFailoverKeepsItsRepl
   EXPECT_EQ(get_map_version(), map_version);
 }
 
-TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAPowerLossKeepsItsReplicas) {
-  const uint64_t map_version = get_map_version();
+TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAPowerLossIsNotLost) {
   hold_server_hellos();
   for (auto* hosts : {&cluster.servers, &cluster.coordinators}) {
     for (Host& host : *hosts) cluster.crash_host(host, /*is_power_loss=*/true);
     for (Host& host : *hosts) cluster.start_host(host);
   }
   release_hellos_late_in_next_term();
-  EXPECT_EQ(get_map_version(), map_version + cluster.servers.size());
+  // Until its start is logged it serves nothing, so the job goes on without it.
+  EXPECT_THAT(get_server_status(server).last_error(), testing::HasSubstr("too slow"));
 }
 
 }  // namespace

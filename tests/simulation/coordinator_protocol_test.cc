@@ -299,14 +299,14 @@ TEST_F(CoordinatorProtocolTest, ASecondProcessWithALiveServersNameWaits) {
   wait_until([&] { return duplicate.find_incarnation() != 0; });
 }
 
-TEST_F(CoordinatorProtocolTest, ANewServerOfALargeFleetMayBeSilentForLonger) {
+TEST_F(CoordinatorProtocolTest, TheServerTimeoutDoesNotGrowWithTheFleet) {
   spec.set_partition_count(1600);
   start_job();
   simulator.run_for(200ms);
   server.stop();
-  simulator.run_for(3500ms);
+  simulator.run_for(700ms);
   EXPECT_EQ(get_status().under_replicated_shard_count(), 0);
-  simulator.run_for(1s);
+  simulator.run_for(500ms);
   EXPECT_EQ(get_status().under_replicated_shard_count(), 2);
 }
 

@@ -45,7 +45,7 @@ void RandomFaults::draw_background_faults() {
         &RandomFaults::crash_all_machines, &RandomFaults::crash_during_disk_operation,
         &RandomFaults::pause_process, &RandomFaults::isolate_process, &RandomFaults::cut_link,
         &RandomFaults::lose_disk, &RandomFaults::lose_disk, &RandomFaults::hang_disk,
-        &RandomFaults::cut_store}) {
+        &RandomFaults::cut_store, &RandomFaults::degrade_machine}) {
     if (simulator_.draw_boolean(0.5)) injections_.push_back(injection);
   }
   NetworkFaults& faults = cluster_.network.faults;
@@ -60,6 +60,7 @@ void RandomFaults::schedule_next_fault() {
   if (remaining_fault_count_ == 0) {
     return simulator_.schedule(simulator_.draw_duration(10ms, max_fault_duration_), [this] {
       has_stopped_ = true;
+      for (DegradedMachine& machine : degraded_machines_) machine.repair();
       cluster_.heal_all_faults();
     });
   }
@@ -171,6 +172,16 @@ void RandomFaults::cut_store() {
   };
   schedule_undo(
       [this] { cluster_.store.is_unreachable = [](const std::string&) { return false; }; });
+}
+
+void RandomFaults::degrade_machine() {
+  const size_t index = simulator_.draw_integer(0, cluster_.servers.size() - 1);
+  const Degradation degradation{
+      .kind = kDegradationKinds[simulator_.draw_integer(0, kDegradationKinds.size() - 1)],
+      .bytes_per_second = static_cast<double>(1 << simulator_.draw_integer(12, 17)),
+      .period = simulator_.draw_duration(200ms, 3s)};
+  DegradedMachine& machine = degraded_machines_.emplace_back(cluster_, index, degradation);
+  schedule_undo([&machine] { machine.repair(); });
 }
 
 void RandomFaults::inject_worker_fault() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/simulated_cluster.h"
+#include "simulation/degraded_machine.h"
 
 namespace spotps::simulation {
 
@@ -37,6 +37,7 @@ class RandomFaults {
   void lose_disk();
   void hang_disk();
   void cut_store();
+  void degrade_machine();
   void inject_worker_fault();
 
   void crash_and_restart(Host& host, bool is_power_loss);
@@ -57,6 +58,7 @@ class RandomFaults {
   std::map<protocol::AttemptId, std::pair<Host*, protocol::UnitId>> held_attempts_;
   std::map<protocol::UnitId, protocol::AttemptId> last_grants_;
   const Host* last_lost_server_ = nullptr;  // Null once redundancy is restored.
+  std::deque<DegradedMachine> degraded_machines_;
   bool has_stopped_ = false;
   uint64_t fault_count_ = 0;
   uint64_t disk_loss_count_ = 0;

@@ -35,6 +35,7 @@ class SimulatedFile final : public base::File {
   Status write_at(uint64_t offset, std::span<const std::byte> bytes) override {
     RETURN_IF_ERROR(disk_.begin_modification());
     if (bytes.empty()) return {};
+    disk_.account_write(bytes.size());
     inode_->contents.resize(std::max(inode_->contents.size(), offset + bytes.size()));
     std::memcpy(inode_->contents.data() + offset, bytes.data(), bytes.size());
     return {};
@@ -164,6 +165,14 @@ void SimulatedDisk::schedule_crash(uint64_t operation_count, base::Task crash) {
 }
 
 void SimulatedDisk::cancel_crash() { operations_until_crash_.reset(); }
+
+void SimulatedDisk::account_write(uint64_t byte_count) {
+  written_bytes += byte_count;
+  if (std::isinf(write_bytes_per_second)) return;
+  idle_time_ = std::max(idle_time_, simulator_.now()) +
+               base::from_seconds(byte_count / write_bytes_per_second);
+  simulator_.blocked_duration = idle_time_ - simulator_.now();
+}
 
 Status SimulatedDisk::begin_modification() {
   if (!operations_until_crash_) return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 
@@ -46,6 +47,12 @@ class SimulatedDisk final : public base::FileSystem {
   // Fails if a scheduled crash is due.
   Status begin_modification();
 
+  // Makes the calling background task wait for this write, and for those before it.
+  void account_write(uint64_t byte_count);
+
+  double write_bytes_per_second = INFINITY;
+  uint64_t written_bytes = 0;
+
  private:
   // One atomic change; an entry without a value is removed.
   struct DirectoryChange {
@@ -65,6 +72,7 @@ class SimulatedDisk final : public base::FileSystem {
   std::vector<DirectoryChange> unsynced_changes_;
   std::optional<uint64_t> operations_until_crash_;
   base::Task crash_;
+  base::TimePoint idle_time_;
 };
 
 }  // namespace spotps::simulation

@@ -83,6 +83,12 @@ void SimulatedNetwork::disconnect_process(const std::string& name, bool is_silen
   }
 }
 
+std::set<std::string> SimulatedNetwork::list_names() const {
+  std::set<std::string> names;
+  for (const Endpoint& endpoint : endpoints_) names.insert(endpoint.process.get_name());
+  return names;
+}
+
 void SimulatedNetwork::cut_link(const std::string& sender, const std::string& receiver) {
   cut_links_.emplace(sender, receiver);
 }
@@ -108,11 +114,35 @@ void SimulatedNetwork::close_socket(net::ConnectionId id) {
   socket.owner->open_connections.erase(id);
 }
 
+base::Duration SimulatedNetwork::draw_link_delay(const std::string& name, bool is_inbound,
+                                                 size_t payload_bytes) {
+  constexpr base::Duration kMaxRouterQueueDelay = 50ms;
+  const auto entry = links.find(name);
+  if (entry == links.end()) return 0s;
+  Link& link = entry->second;
+  if (is_inbound) link.received_bytes += payload_bytes;
+  base::TimePoint& idle_time = is_inbound ? link.inbound_idle_time : link.outbound_idle_time;
+  if (std::isinf(link.bytes_per_second)) idle_time = {};
+  idle_time = std::max(idle_time, simulator_.now()) +
+              base::from_seconds(payload_bytes / link.bytes_per_second);
+  // The rest of the backlog is in the buffers of other connections.
+  base::Duration delay = idle_time - simulator_.now();
+  if (payload_bytes == 0) delay = std::min(delay, kMaxRouterQueueDelay);
+  for (base::Duration timeout = 200ms; timeout < 10s && simulator_.draw_boolean(link.packet_loss);
+       timeout *= 2) {
+    delay += timeout;
+  }
+  return delay;
+}
+
 void SimulatedNetwork::transmit(net::ConnectionId receiver_id, Segment segment) {
   Socket& socket = get_socket(receiver_id);
   base::Duration delay = simulator_.draw_boolean(faults.long_delay)
                              ? simulator_.draw_duration(5ms, 3s)
                              : simulator_.draw_duration(50us, 1ms);
+  delay += draw_link_delay(get_socket(receiver_id ^ 1).address, /*is_inbound=*/false,
+                           segment.payload.size());
+  delay += draw_link_delay(socket.address, /*is_inbound=*/true, segment.payload.size());
   if (!segment.is_close && simulator_.draw_boolean(faults.reordering)) {
     delay += simulator_.draw_duration(1ms, 1s);
   } else {

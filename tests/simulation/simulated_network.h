@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -27,6 +28,15 @@ struct NetworkFaults {
   double connection_reset = 0;
 };
 
+// The link of one process, as TCP presents it: a lost packet delays its connection.
+struct Link {
+  double bytes_per_second = INFINITY;  // Of payloads, in each direction.
+  double packet_loss = 0;
+  uint64_t received_bytes = 0;
+  base::TimePoint inbound_idle_time;
+  base::TimePoint outbound_idle_time;
+};
+
 class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
@@ -37,6 +47,9 @@ class SimulatedNetwork {
   // Closes the connections of a dead process. If is_silent, its peers learn that only from the
   // keepalive timeout, or when they send to a successor at the same address.
   void disconnect_process(const std::string& name, bool is_silent);
+
+  // Of every process that has ever been added.
+  std::set<std::string> list_names() const;
 
   // Holds what sender sends to receiver, until heal_link or heal_all_links.
   void cut_link(const std::string& sender, const std::string& receiver);
@@ -49,6 +62,7 @@ class SimulatedNetwork {
   // Sees every frame as it is sent.
   std::function<void(const Packet&)> observer;
   NetworkFaults faults;
+  std::map<std::string, Link> links;  // By process name. The others have no limits.
 
  private:
   struct Endpoint;
@@ -87,6 +101,7 @@ class SimulatedNetwork {
 
   Socket& get_socket(net::ConnectionId id) { return sockets_[id - 2]; }
   void close_socket(net::ConnectionId id);
+  base::Duration draw_link_delay(const std::string& name, bool is_inbound, size_t payload_bytes);
   void transmit(net::ConnectionId receiver_id, Segment segment);
   void deliver_arrived(net::ConnectionId id);
   void deliver_segment(net::ConnectionId id, const Segment& segment);

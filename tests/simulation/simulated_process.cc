@@ -16,8 +16,10 @@ void SimulatedProcess::run_in_background(base::Task work, base::Task completion)
                  blocked_work_.emplace_back(std::move(work), std::move(completion));
                  return;
                }
+               simulator_.blocked_duration = {};
                work();
-               post_after(simulator_.draw_duration(10us, 1ms), std::move(completion));
+               post_after(simulator_.blocked_duration + simulator_.draw_duration(10us, 1ms),
+                          std::move(completion));
              });
 }
 

@@ -17,7 +17,8 @@ void SimulatedStore::Client::execute(absl::AnyInvocable<Value()> operation,
                                      absl::AnyInvocable<void(Result<Value>)> done) {
   if (!process.is_alive()) return;
   Simulator& simulator = store.simulator_;
-  const bool is_unreachable = store.is_unreachable(process.get_name());
+  const bool is_unreachable = store.is_unreachable(process.get_name()) ||
+                              simulator.draw_boolean(store.loss_probabilities[process.get_name()]);
   if (!is_unreachable && forced_delay == 0s && !simulator.draw_boolean(store.timeout_probability)) {
     simulator.schedule(simulator.draw_duration(200us, 5ms), [this, operation = std::move(operation),
                                                              done = std::move(done)]() mutable {

@@ -26,6 +26,9 @@ class SimulatedStore {
   // Returns whether the named process cannot reach the store.
   std::function<bool(const std::string&)> is_unreachable = [](const std::string&) { return false; };
 
+  // The probability, by process name, that a request does not reach the store.
+  std::map<std::string, double> loss_probabilities;
+
   // Returns a delay for a transaction that is to time out and then apply, or zero.
   std::function<base::Duration(const etcd::Transaction&)> get_forced_delay;
 

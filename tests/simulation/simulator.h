@@ -41,6 +41,9 @@ class Simulator {
   void report_violation(const std::string& description);
   const std::string& get_violation() const { return violation_; }
 
+  // A slow disk adds the time for which a call would have blocked; SimulatedProcess consumes it.
+  base::Duration blocked_duration{};
+
   // Prints a line with the virtual time, if tracing is enabled.
   void trace(std::string_view text) const;
   bool is_tracing = false;

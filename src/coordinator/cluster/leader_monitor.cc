@@ -10,42 +10,44 @@ constexpr size_t kMaxRedirectCount = 65536;
 }  // namespace
 
 LeaderMonitor::LeaderMonitor(CoordinatorContext& context, const LogCache& cache)
-    : context_(context), cache_(cache) {}
+    : context_(context),
+      cache_(cache),
+      detector_(rpc::kHeartbeatInterval, context.get_running_time()) {}
 
 std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
   const pb::TermStarted& term = cache_.get_state().get_term();
   if (term.term() != term_.term()) watch_term(term);
   if (!has_recent_read()) first_read_time_ = read_time;
   last_read_time_ = read_time;
-  if (cache_.get_tail().write_count() != write_count_) {
-    write_count_ = cache_.get_tail().write_count();
-    last_write_time_ = context_.get_running_time();
-  }
+  const uint64_t write_count = cache_.get_tail().write_count();
+  const bool has_written = std::exchange(write_count_, write_count) != write_count;
+  if (has_written) detector_.record_heartbeat(context_.get_running_time());
   const std::string& leader = term_.coordinator_address();
   if (term_.term() == 0) return "the log is empty";
-  if (leader == context_.options.address) return "the last term was this coordinator's";
+  if (leader == context_.options.address) {
+    // This coordinator may be in a crash loop, so the others go first.
+    const bool is_alone =
+        context_.options.coordinator_addresses.size() == 1 || detector_.has_failed(read_time);
+    return is_alone ? "the last term was this coordinator's" : "";
+  }
   if (has_resigned_) return fmt::format("{} is no longer active", leader);
   // Only a leader that has answered in this term is deposed without a silence in the store.
   // Otherwise two coordinators that cannot reach each other would depose each other in turn.
-  if (is_unreachable_ && has_leader_replied_) return fmt::format("{} has gone", leader);
-  const ElectionOptions& options = context_.options.election;
-  const base::Duration silence = read_time - std::max(last_write_time_, last_reply_time_);
-  if (silence <
-      (is_unreachable_ ? options.unreachable_takeover_timeout : options.takeover_timeout)) {
-    return {};
-  }
-  return fmt::format("{} has been silent for {:.1f} s", leader, base::to_seconds(silence));
+  const bool has_just_refused =
+      refusal_time_ && context_.get_time_since(*refusal_time_) < rpc::kLateHeartbeatDelay;
+  if (has_just_refused && has_leader_replied_ && !has_written)
+    return fmt::format("{} has gone", leader);
+  const bool is_doubted = has_just_refused || late_duration_ >= rpc::kNodeTimeout;
+  if (is_doubted ? !detector_.is_suspected(read_time) : !detector_.has_failed(read_time)) return {};
+  return fmt::format("{} has been silent for {:.1f} s", leader,
+                     base::to_seconds(detector_.get_silence_duration(read_time)));
 }
 
 pb::NotLeader LeaderMonitor::make_redirect() const {
   pb::NotLeader redirect;
-  if (term_.coordinator_address() == context_.options.address || has_resigned_ || is_unreachable_) {
-    return redirect;
+  if (term_.coordinator_address() != context_.options.address && !has_resigned_ && !refusal_time_) {
+    redirect.set_leader_address(term_.coordinator_address());
   }
-  redirect.set_leader_address(term_.coordinator_address());
-  redirect.set_is_leader_responsive(has_leader_replied_ &&
-                                    context_.get_time_since(last_reply_time_) <
-                                        3 * context_.options.election.ping_interval);
   return redirect;
 }
 
@@ -63,10 +65,11 @@ void LeaderMonitor::record_redirect(const pb::Message& hello) {
 
 void LeaderMonitor::handle_ping_reply(const pb::CoordinatorPing& reply) {
   has_connection_replied_ = true;
-  is_unreachable_ = false;
+  refusal_time_.reset();
   if (reply.is_active()) {
     has_leader_replied_ = true;
     last_reply_time_ = context_.get_running_time();
+    detector_.record_heartbeat(last_reply_time_);
   } else if (reply.term() == term_.term()) {
     // A lower term would mean that the leader has not yet learned that its first batch is durable.
     has_resigned_ = true;
@@ -78,26 +81,30 @@ void LeaderMonitor::handle_close() {
   if (has_connection_replied_) {
     connect();
   } else {
-    is_unreachable_ = true;
+    refusal_time_ = connect_time_;
   }
 }
 
 void LeaderMonitor::tick() {
-  const ElectionOptions& options = context_.options.election;
+  const base::Duration interval = context_.get_time_since(ping_time_);
   if (term_.term() == 0 || term_.coordinator_address() == context_.options.address ||
-      context_.get_time_since(ping_time_) < options.ping_interval) {
+      interval < rpc::kHeartbeatInterval) {
     return;
   }
-  if (connection_ == 0 || context_.get_time_since(std::max(connect_time_, last_reply_time_)) >=
-                              options.takeover_timeout) {
+  if (connection_ == 0 ||
+      context_.get_time_since(std::max(connect_time_, last_reply_time_)) >= net::kConnectTimeout) {
     connect();
   }
+  const bool is_late = has_leader_replied_ && last_reply_time_ < ping_time_;
+  late_duration_ = std::clamp<base::Duration>(late_duration_ + (is_late ? interval : -interval / 4),
+                                              {}, 2 * rpc::kNodeTimeout);
   ping_time_ = context_.get_running_time();
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
   ping.set_term(term_.term());
   ping.set_can_read_store(has_recent_read() &&
-                          last_read_time_ - first_read_time_ >= options.takeover_timeout);
+                          last_read_time_ - first_read_time_ >= rpc::kNodeTimeout);
+  ping.set_is_leader_late(late_duration_ >= rpc::kNodeTimeout);
   count_redirects(ping);
   protocol::send_message(context_.transport, connection_, message);
 }
@@ -105,13 +112,16 @@ void LeaderMonitor::tick() {
 void LeaderMonitor::watch_term(const pb::TermStarted& term) {
   disconnect();
   term_ = term;
-  has_leader_replied_ = is_unreachable_ = has_resigned_ = false;
-  ping_time_ = context_.get_running_time() - context_.options.election.ping_interval;
+  has_leader_replied_ = has_resigned_ = false;
+  refusal_time_.reset();
+  late_duration_ = {};
+  detector_ = {rpc::kHeartbeatInterval, context_.get_running_time()};
+  ping_time_ = context_.get_running_time() - rpc::kHeartbeatInterval;
   redirects_by_nonce_.clear();
 }
 
 bool LeaderMonitor::has_recent_read() const {
-  return context_.get_time_since(last_read_time_) < context_.options.election.takeover_timeout;
+  return context_.get_time_since(last_read_time_) < rpc::kNodeTimeout;
 }
 
 void LeaderMonitor::connect() {
@@ -128,15 +138,14 @@ void LeaderMonitor::disconnect() {
 
 // A peer that reaches the leader comes here once; one that cannot keeps returning.
 void LeaderMonitor::count_redirects(pb::CoordinatorPing& ping) {
-  const ElectionOptions& options = context_.options.election;
   std::erase_if(redirects_by_nonce_, [&](const auto& entry) {
-    return context_.get_time_since(entry.second.last_time) > 3 * options.isolation_timeout;
+    return context_.get_time_since(entry.second.last_time) > rpc::kReassignmentDeadline;
   });
   for (const auto& [nonce, redirect] : redirects_by_nonce_) {
     if (redirect.worker_term == term_.term()) {
       ping.set_departed_worker_count(ping.departed_worker_count() + 1);
     }
-    if (redirect.last_time - redirect.first_time < options.takeover_timeout) continue;
+    if (redirect.last_time - redirect.first_time < rpc::kNodeTimeout) continue;
     if (redirect.is_server) {
       ping.set_redirected_server_count(ping.redirected_server_count() + 1);
     } else {

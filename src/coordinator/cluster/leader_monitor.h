@@ -5,6 +5,7 @@
 #include "coordinator/coordinator_context.h"
 #include "coordinator/log/log_cache.h"
 #include "protocol/messages.pb.h"
+#include "rpc/failure_detector.h"
 
 namespace spotps::coordinator {
 
@@ -48,19 +49,21 @@ class LeaderMonitor {
   CoordinatorContext& context_;
   const LogCache& cache_;
   pb::TermStarted term_;
+  rpc::FailureDetector detector_;   // Its heartbeats are ping replies and writes to the store.
+  base::Duration late_duration_{};  // The recent time for which ping replies were overdue.
 
   net::ConnectionId connection_ = 0;
   base::TimePoint connect_time_;
   base::TimePoint ping_time_;
   bool has_connection_replied_ = false;
   bool has_leader_replied_ = false;
-  bool is_unreachable_ = false;  // The last connection failed before any reply.
+  // The start of the last connection, if it failed before any reply.
+  std::optional<base::TimePoint> refusal_time_;
   bool has_resigned_ = false;
 
   uint64_t write_count_ = 0;
   base::TimePoint first_read_time_;  // Of the latest series of successful reads.
   base::TimePoint last_read_time_;
-  base::TimePoint last_write_time_;
   base::TimePoint last_reply_time_;
   std::map<uint64_t, Redirect> redirects_by_nonce_;
 };

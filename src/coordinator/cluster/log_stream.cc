@@ -6,7 +6,6 @@ namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxUpdateBytes = size_t{1} << 20;
-constexpr int kRewindHeartbeatCount = 5;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ LogStream::LogStream(CoordinatorContext& context, const LogCache& cache,
 
 void LogStream::send_updates() {
   while ((sent_index_ < cache_.get_tail_index() ||
-          context_.get_time_since(send_time_) >= context_.options.server_heartbeat_interval) &&
+          context_.get_time_since(send_time_) >= rpc::kHeartbeatInterval) &&
          context_.transport.get_queued_bytes(connection_) < context_.options.max_queued_bytes) {
     send_update();
   }
@@ -35,9 +34,7 @@ void LogStream::acknowledge(protocol::LogIndex received_index) {
                           context_.transport.get_queued_bytes(connection_) == 0;
   acknowledged_index_ = std::max(acknowledged_index_, received_index);
   if (is_stalled) {
-    const base::Duration timeout =
-        kRewindHeartbeatCount * context_.options.server_heartbeat_interval;
-    if (context_.get_time_since(progress_time_) < timeout) return;
+    if (context_.get_time_since(progress_time_) < rpc::kNodeTimeout) return;
     sent_index_ = std::min(sent_index_, acknowledged_index_);
   }
   progress_time_ = context_.get_running_time();

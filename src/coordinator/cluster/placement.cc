@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,18 +18,35 @@ namespace {
 using ServerPair = std::array<protocol::ServerId, protocol::kReplicaCount>;
 using ShardPredicate = std::function<bool(protocol::ShardId)>;
 
-bool is_live(Availability availability) { return availability <= Availability::kRecent; }
+bool is_live(const ServerCapacity& capacity) {
+  return capacity.availability == Availability::kLive;
+}
+
+std::vector<protocol::ServerId> list_targets(const pb::ShardMap& map,
+                                             std::span<const ServerCapacity> capacities) {
+  std::vector<protocol::ServerId> targets;
+  for (protocol::ServerId server = 0; server < capacities.size(); ++server) {
+    if (is_live(capacities[server]) && !map.servers(server).draining()) {
+      targets.push_back(server);
+    }
+  }
+  return targets;
+}
 
 // A shard map under modification, with the counts that placement decisions compare.
 class Layout {
  public:
-  Layout(const pb::ShardMap& map, std::span<const Availability> availability)
+  Layout(const pb::ShardMap& map, std::span<const ServerCapacity> capacities)
       : map_(map),
-        availability_(availability),
-        replica_counts_(availability.size()),
-        preferred_counts_(availability.size()) {
+        capacities_(capacities),
+        replica_counts_(capacities.size()),
+        preferred_counts_(capacities.size()),
+        retained_counts_(capacities.size()),
+        even_count_(static_cast<double>(protocol::kReplicaCount * map.shards_size()) /
+                    std::max<size_t>(1, list_targets(map, capacities).size())) {
     for (const auto& shard : map.shards()) {
       add_shard({shard.replicas(0).server_id(), shard.replicas(1).server_id()});
+      for (const protocol::ServerId server : shard.retired_server_ids()) ++retained_counts_[server];
     }
     original_pairs_ = pairs_;
   }
@@ -44,6 +62,18 @@ class Layout {
     return shard >= original_pairs_.size() || pairs_[shard] != original_pairs_[shard];
   }
 
+  bool has_room(protocol::ServerId server) const {
+    return count_stored_replicas(server) < capacities_[server].max_replica_count;
+  }
+  bool is_below_limit(protocol::ServerId server) const {
+    return replica_counts_[server] < get_share_limit(server) &&
+           count_stored_replicas(server) < capacities_[server].max_balanced_replica_count;
+  }
+  bool is_above_limit(protocol::ServerId server) const {
+    return replica_counts_[server] >
+           std::min(get_share_limit(server), capacities_[server].max_replica_count);
+  }
+
   int get_shared_count(protocol::ServerId left, protocol::ServerId right) const {
     const auto entry = shared_counts_.find(std::minmax(left, right));
     return entry == shared_counts_.end() ? 0 : entry->second;
@@ -55,6 +85,9 @@ class Layout {
   }
 
   void set_pair(protocol::ShardId shard, ServerPair pair) {
+    for (const protocol::ServerId server : pairs_[shard]) {
+      if (std::ranges::count(pair, server) == 0) ++retained_counts_[server];
+    }
     add_counts(pairs_[shard], -1);
     pairs_[shard] = pair;
     add_counts(pair, 1);
@@ -65,10 +98,9 @@ class Layout {
   std::optional<protocol::ServerId> select_partner(protocol::ServerId partner,
                                                    RankFunction get_rank) const {
     std::optional<protocol::ServerId> best;
-    for (size_t offset = 1; offset < availability_.size(); ++offset) {
-      const auto server =
-          static_cast<protocol::ServerId>((partner + offset) % availability_.size());
-      if (!is_live(availability_[server]) || are_colocated(server, partner)) continue;
+    for (size_t offset = 1; offset < capacities_.size(); ++offset) {
+      const auto server = static_cast<protocol::ServerId>((partner + offset) % capacities_.size());
+      if (!is_live(capacities_[server]) || are_colocated(server, partner)) continue;
       if (!best || get_rank(server) < get_rank(*best)) best = server;
     }
     return best;
@@ -76,8 +108,8 @@ class Layout {
 
   std::optional<protocol::ServerId> select_partner(protocol::ServerId partner) const {
     return select_partner(partner, [&](protocol::ServerId server) {
-      return std::tuple(is_draining(server), replica_counts_[server],
-                        get_shared_count(server, partner));
+      return std::tuple(!has_room(server), !is_below_limit(server), get_share_limit(server) == 0,
+                        replica_counts_[server], get_shared_count(server, partner));
     });
   }
 
@@ -104,15 +136,24 @@ class Layout {
   }
 
  private:
+  int count_stored_replicas(protocol::ServerId server) const {
+    return replica_counts_[server] + retained_counts_[server];
+  }
+
+  int get_share_limit(protocol::ServerId server) const {
+    const double share = is_draining(server) ? 0 : capacities_[server].share;
+    return share < 1 ? static_cast<int>(std::ceil(share * even_count_)) : INT_MAX;
+  }
+
   // Searches breadth-first for a chain of shards from a server that is preferred `level` times to
   // one that is preferred at least twice less, and swaps them all. Returns whether it found one.
   bool shift_read_preference(int level, const ShardPredicate& may_swap) {
-    std::vector<std::vector<protocol::ShardId>> preferred_shards(availability_.size());
+    std::vector<std::vector<protocol::ShardId>> preferred_shards(capacities_.size());
     for (protocol::ShardId shard = 0; shard < get_shard_count(); ++shard) {
       if (may_swap(shard)) preferred_shards[pairs_[shard][0]].push_back(shard);
     }
     std::vector<protocol::ServerId> queue;
-    for (protocol::ServerId server = 0; server < availability_.size(); ++server) {
+    for (protocol::ServerId server = 0; server < capacities_.size(); ++server) {
       if (preferred_counts_[server] == level) queue.push_back(server);
     }
     std::map<protocol::ServerId, protocol::ShardId> incoming_shards;
@@ -144,17 +185,20 @@ class Layout {
   }
 
   const pb::ShardMap& map_;
-  const std::span<const Availability> availability_;
+  const std::span<const ServerCapacity> capacities_;
   std::vector<ServerPair> original_pairs_;
   std::vector<ServerPair> pairs_;
   std::vector<int> replica_counts_;
   std::vector<int> preferred_counts_;
+  std::vector<int> retained_counts_;  // Of retired replicas.
+  const double even_count_;
   std::map<std::pair<protocol::ServerId, protocol::ServerId>, int> shared_counts_;
 };
 
-// Moves the most useful replica of a movable shard to target, if that drains a server or narrows
+// Moves the most useful replica of a movable shard to target, if that relieves a server or narrows
 // a difference in replica counts. Returns whether it moved one.
 bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable, Layout& layout) {
+  if (!layout.is_below_limit(target)) return false;
   std::optional<std::tuple<bool, int, int>> best_gain;
   protocol::ShardId best_shard = 0;
   protocol::ServerId best_partner = 0;
@@ -165,11 +209,12 @@ bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable
       const protocol::ServerId source = pair[index];
       const protocol::ServerId partner = pair[1 - index];
       const int surplus = layout.get_replica_count(source) - layout.get_replica_count(target);
-      if ((surplus < 2 && !layout.is_draining(source)) || layout.are_colocated(partner, target)) {
+      if ((surplus < 2 && !layout.is_above_limit(source)) ||
+          layout.are_colocated(partner, target)) {
         continue;
       }
       const std::tuple gain(
-          layout.is_draining(source), surplus,
+          layout.is_above_limit(source), surplus,
           layout.get_shared_count(source, partner) - layout.get_shared_count(target, partner));
       if (best_gain && gain <= *best_gain) continue;
       std::tie(best_gain, best_shard, best_partner) = std::tie(gain, shard, partner);
@@ -192,26 +237,13 @@ void move_replicas(std::vector<protocol::ServerId> targets, uint32_t max_move_co
   }
 }
 
-std::vector<protocol::ServerId> list_targets(const pb::ShardMap& map,
-                                             std::span<const Availability> availability,
-                                             Availability worst_availability) {
-  std::vector<protocol::ServerId> targets;
-  for (protocol::ServerId server = 0; server < availability.size(); ++server) {
-    if (availability[server] <= worst_availability && !map.servers(server).draining()) {
-      targets.push_back(server);
-    }
-  }
-  return targets;
-}
-
 }  // namespace
 
 pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count,
-                                   std::span<const Availability> availability) {
-  const std::vector<protocol::ServerId> servers =
-      list_targets(map, availability, Availability::kRecent);
+                                   std::span<const ServerCapacity> capacities) {
+  const std::vector<protocol::ServerId> servers = list_targets(map, capacities);
   if (servers.empty()) return {};
-  Layout layout(map, availability);
+  Layout layout(map, capacities);
   for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
     const protocol::ServerId first = servers[shard % servers.size()];
     const auto second = layout.select_partner(first, [&](protocol::ServerId server) {
@@ -226,34 +258,48 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
   return layout.make_change();
 }
 
-pb::ShardMapChanged plan_replacements(const pb::ShardMap& map,
-                                      std::span<const Availability> availability) {
-  Layout layout(map, availability);
+Replacements plan_replacements(const pb::ShardMap& map,
+                               std::span<const ServerCapacity> capacities) {
+  Layout layout(map, capacities);
+  const auto is_lost = [&](protocol::ServerId server) {
+    return capacities[server].availability == Availability::kLost;
+  };
+  std::vector<std::pair<protocol::ShardId, protocol::ServerId>> evictions;  // With the kept server.
   for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
     const auto get_rank = [&](protocol::ServerId server) {
-      return std::pair(std::max(availability[server], Availability::kRecent),
-                       !protocol::find_replica(map.shards(shard), server)->synced());
+      return std::tuple(is_lost(server),
+                        !protocol::find_replica(map.shards(shard), server)->synced(),
+                        capacities[server].share == 0);
     };
     auto [kept, replaced] = layout.get_pair(shard);
     if (get_rank(replaced) < get_rank(kept)) std::swap(kept, replaced);
-    if (availability[kept] == availability[replaced] && !is_live(availability[kept])) continue;
-    if (is_live(availability[replaced]) && !layout.are_colocated(kept, replaced)) continue;
-    if (const auto target = layout.select_partner(kept)) layout.set_pair(shard, {kept, *target});
+    if (is_lost(kept)) continue;
+    if (is_lost(replaced) || layout.are_colocated(kept, replaced)) {
+      const auto target = layout.select_partner(kept);
+      if (target && !layout.has_room(*target)) return {.lacks_capacity = true};
+      if (target) layout.set_pair(shard, {kept, *target});
+    } else if (capacities[replaced].share == 0) {
+      evictions.emplace_back(shard, kept);
+    }
   }
-  return layout.make_change();
+  for (const auto& [shard, kept] : evictions) {
+    const auto target = layout.select_partner(kept);
+    if (target && layout.is_below_limit(*target)) layout.set_pair(shard, {kept, *target});
+  }
+  return {.change = layout.make_change()};
 }
 
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
-                                     std::span<const Availability> availability,
+                                     std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count) {
-  Layout layout(map, availability);
+  Layout layout(map, capacities);
   const auto is_healthy = [&](protocol::ShardId shard) {
     const auto [first, second] = layout.get_pair(shard);
-    return protocol::is_fully_synced(map.shards(shard)) && is_live(availability[first]) &&
-           is_live(availability[second]);
+    return protocol::is_fully_synced(map.shards(shard)) && is_live(capacities[first]) &&
+           is_live(capacities[second]);
   };
   move_replicas(
-      list_targets(map, availability, Availability::kStable), max_move_count,
+      list_targets(map, capacities), max_move_count,
       [&](protocol::ShardId shard) { return !layout.is_changed(shard) && is_healthy(shard); },
       layout);
   pb::ShardMapChanged change = layout.make_change();
@@ -269,10 +315,10 @@ bool has_colocated_replicas(const pb::ShardMap& map) {
   });
 }
 
-size_t count_usable_machines(const pb::ShardMap& map, std::span<const Availability> availability,
+size_t count_usable_machines(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
                              protocol::ServerId excluded_server) {
   std::set<std::string_view> machines;
-  for (const protocol::ServerId server : list_targets(map, availability, Availability::kRecent)) {
+  for (const protocol::ServerId server : list_targets(map, capacities)) {
     if (server != excluded_server) machines.insert(map.servers(server).machine());
   }
   return machines.size();

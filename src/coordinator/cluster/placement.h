@@ -1,37 +1,53 @@
 #pragma once
 
+#include <climits>
 #include <span>
 
 #include "protocol/identifiers.h"
 #include "protocol/log.pb.h"
 
-// Pure functions that decide where replicas go. Each takes one Availability for each server of
+// Pure functions that decide where replicas go. Each takes one ServerCapacity for each server of
 // the map, and returns a change without placements if there is nothing that it can do.
 
 namespace spotps::coordinator {
 
 enum class Availability {
-  kStable,   // Live, and may receive replicas for balance.
-  kRecent,   // Live, but receives replicas only to replace others.
-  kEvicted,  // Sends heartbeats, but fails its workers.
+  kLive,
+  kSuspected,  // Keeps its replicas, and receives none.
   kLost,
+};
+
+struct ServerCapacity {
+  Availability availability = Availability::kLive;
+  // The fraction of an even number of replicas that it should hold. It receives more only to
+  // replace a lost replica that fits nowhere else.
+  double share = 1;
+  // The replicas, retired ones included, that fit into its memory and disk. It never receives more.
+  int max_replica_count = INT_MAX;
+  // The same with room to grow. It receives more only to replace a lost replica.
+  int max_balanced_replica_count = INT_MAX;
 };
 
 // Places every shard on two live servers of different machines, with even replica counts, even
 // read preferences, and each server's partners spread over the others.
 pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count,
-                                   std::span<const Availability> availability);
+                                   std::span<const ServerCapacity> capacities);
 
-// Replaces at most one replica of each shard: one that is lost, evicted, or on the same machine as
-// its partner. A shard whose replicas are both lost waits for one of them.
-pb::ShardMapChanged plan_replacements(const pb::ShardMap& map,
-                                      std::span<const Availability> availability);
+struct Replacements {
+  pb::ShardMapChanged change;
+  // If a lost replica fits on no server, nothing is replaced: the job could not go on anyway.
+  bool lacks_capacity = false;
+};
 
-// Moves one replica of some fully synced shards, off draining servers and from servers with many
-// replicas to those with few; at most max_move_count to each. With nothing to move, it evens out
-// the read preferences.
+// Replaces at most one replica of each shard: one that is lost, on the same machine as its partner,
+// or on a server with a share of 0. A shard whose replicas are both lost waits for one of them.
+Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
+
+// Moves one replica of some fully synced shards, off servers that are draining or above their
+// capacity, and from servers with many replicas to those with few; at most max_move_count to each.
+// With nothing to move, it evens out the read preferences.
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
-                                     std::span<const Availability> availability,
+                                     std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count);
 
 // Returns whether both replicas of some shard are on one machine, which happens when a server
@@ -39,7 +55,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
 bool has_colocated_replicas(const pb::ShardMap& map);
 
 // Returns the number of machines with a live server that is neither draining nor excluded_server.
-size_t count_usable_machines(const pb::ShardMap& map, std::span<const Availability> availability,
+size_t count_usable_machines(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
                              protocol::ServerId excluded_server);
 
 }  // namespace spotps::coordinator

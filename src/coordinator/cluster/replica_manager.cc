@@ -3,14 +3,25 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/cluster/server_resources.h"
 #include "coordinator/job/job_phase.h"
+#include "net/connection_limits.h"
 #include "protocol/shard_map.h"
 
 namespace spotps::coordinator {
 namespace {
 
-// The period of the checks that visit every worker, or every pair of a server and a shard.
-constexpr base::Duration kSlowCheckInterval = std::chrono::milliseconds(200);
+// The fractions of a server's memory and disk for rows that replicas may occupy.
+constexpr double kMaxUtilization = 0.95;
+constexpr double kMaxBalancedUtilization = 0.85;
+
+// The loss of both replicas of a shard usually means that all servers restart. Replicas then stay
+// in place until this long after every shard has a server again, or after the last change.
+constexpr base::Duration kMassFailureDelay = 3 * rpc::kNodeTimeout;
+
+double compute_average_rate(const protocol::JobState& state) {
+  return state.get_committed_unit_count() / std::max(state.get_counters().training_seconds(), 1.0);
+}
 
 }  // namespace
 
@@ -20,21 +31,25 @@ ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log,
       log_(log),
       servers_(servers),
       workers_(workers),
-      eviction_policy_(context.options.placement) {}
+      shares_(log.get_pending_state().get_committed_unit_count(),
+              compute_average_rate(log.get_pending_state()), context.get_running_time()),
+      sufficient_resources_time_(context.get_running_time()) {}
 
 void ReplicaManager::tick() {
   if (!log_.is_job_open()) return pause_reason_.clear();
   log_liveness_changes();
   if (!has_shard_map(log_.get_pending_state())) return make_first_map();
-  // A server of unknown liveness is live or lost within server_timeout. Until then a change would
-  // crowd the replicas onto the servers that happen to have reconnected first.
-  const bool may_change_map = !is_recovering_from_mass_failure() && !is_any_server_unknown();
-  if (may_change_map) append_change(plan_replacements(get_map(), list_availability()));
-  if (context_.get_time_since(slow_check_time_) >= kSlowCheckInterval) {
+  // These checks visit every worker, or every pair of a server and a shard.
+  if (update_lost_holders() ||
+      context_.get_time_since(slow_check_time_) >= rpc::kHeartbeatInterval) {
     slow_check_time_ = context_.get_running_time();
-    evict_failing_server();
-    if (may_change_map) rebalance_replicas();
+    update_shares();
+    replace_replicas();
+    rebalance_replicas();
     log_.allow_truncation(find_truncation_limit());
+    pause_if_model_cannot_fit();
+  } else if (!lost_holders_.empty()) {
+    replace_replicas();
   }
   pause_reason_ = find_pause_reason();
 }
@@ -57,6 +72,14 @@ std::string ReplicaManager::describe_lost_shards() const {
     }
   }
   if (lost_shard_count == 0) return {};
+  for (const protocol::ServerId server_id : lost_holders_) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    if (!server.has_reported_exit) continue;
+    return fmt::format(
+        "waiting for {} of {} shards, whose holders are {}; server {} has exited: {}",
+        lost_shard_count, get_map().shards_size(), fmt::join(names, ", "),
+        get_map().servers(server_id).name(), server.last_error);
+  }
   return fmt::format(
       "waiting for {} of {} shards that have no intact copy on a live server: start the lost "
       "servers, or those with an empty or old disk, on their latest disks; the holders are {}",
@@ -71,7 +94,7 @@ Status ReplicaManager::drain_server(const std::string& name) {
   }
   if (server->draining()) return {};
   const auto server_id = static_cast<protocol::ServerId>(server - servers.begin());
-  const size_t machine_count = count_usable_machines(get_map(), list_availability(), server_id);
+  const size_t machine_count = count_usable_machines(get_map(), list_liveness(), server_id);
   if (machine_count < protocol::kReplicaCount) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "without server \"{}\" live servers remain on {} machine; {} are required",
@@ -85,31 +108,60 @@ Status ReplicaManager::drain_server(const std::string& name) {
 
 bool ReplicaManager::are_most_servers_missing() const {
   if (!log_.is_job_open()) return false;
-  const std::vector<bool> is_holder = list_replica_holders();
+  const std::vector<int> replica_counts = count_replicas();
   int surplus = 0;
-  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
-    if (!is_holder[server_id]) continue;
+  for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
+    if (replica_counts[server_id] == 0) continue;
     surplus += servers_.get_servers()[server_id].liveness == Liveness::kLive ? -1 : 1;
   }
   return surplus > 0;
 }
 
+size_t ReplicaManager::get_max_worker_count() const {
+  const uint32_t server_limit = find_common_descriptor_limit(servers_.get_servers());
+  return net::compute_connection_limits(std::min(context_.options.descriptor_limit, server_limit))
+      .worker_count;
+}
+
+Status ReplicaManager::check_worker_limit() const {
+  const size_t max_worker_count = get_max_worker_count();
+  if (workers_.get_session_count() < max_worker_count) return {};
+  const uint32_t own_limit = context_.options.descriptor_limit;
+  const uint32_t limit = std::min(own_limit, find_common_descriptor_limit(servers_.get_servers()));
+  return make_error(
+      ErrorCode::kUnavailable,
+      "workers beyond {} wait, because the {} limit on file descriptors (ulimit -Hn) is {}",
+      max_worker_count, limit == own_limit ? "coordinator's" : "servers'", limit);
+}
+
 void ReplicaManager::fill_status(pb::JobStatus& status) const {
   const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
   const auto& servers = servers_.get_servers();
+  status.set_worker_limit_reason(check_worker_limit().message());
   if (std::ssize(servers) < map.servers_size()) return;
   for (int server_id = 0; server_id < map.servers_size(); ++server_id) {
     const ServerHealth& health = servers[server_id];
     pb::ServerStatus& server = *status.mutable_servers(server_id);
     if (health.liveness != Liveness::kLive && server.state() != "drained") {
       server.set_state("lost");
-    } else if (eviction_policy_.is_evicted(server_id, map, context_.get_running_time())) {
+    } else if (shares_.is_evicted(server_id)) {
       server.set_state("evicted");
     }
     server.set_applied_index(health.report.applied_index());
     server.set_row_count(health.report.row_count());
     server.set_staged_bytes(health.report.staged_bytes());
     server.set_table_bytes(health.report.table_bytes());
+    const pb::ServerResources& resources = health.report.resources();
+    server.set_free_memory_bytes(resources.free_memory_bytes());
+    server.set_free_disk_bytes(resources.free_disk_bytes());
+    server.set_exhausted_resource(resources.exhausted_resource());
+    if (server.exhausted_resource().empty() &&
+        !has_descriptors_for(health, workers_.get_session_count() + 1)) {
+      server.set_exhausted_resource("file descriptors");
+    }
+    if (const auto entry = last_errors_.find(server_id); entry != last_errors_.end()) {
+      server.set_last_error(entry->second);
+    }
   }
   if (!has_unfinished_job(log_.get_durable_state())) return;
   status.set_under_replicated_shard_count(
@@ -122,34 +174,46 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
       }));
 }
 
-std::vector<Availability> ReplicaManager::list_availability() const {
-  const base::TimePoint now = context_.get_running_time();
-  std::vector<Availability> availability;
+std::vector<ServerCapacity> ReplicaManager::list_liveness() const {
+  std::vector<ServerCapacity> capacities;
   for (const ServerHealth& server : servers_.get_servers()) {
-    if (server.liveness != Liveness::kLive) {
-      availability.push_back(Availability::kLost);
-    } else if (eviction_policy_.is_evicted(availability.size(), get_map(), now)) {
-      availability.push_back(Availability::kEvicted);
-    } else if (now - server.live_time < context_.options.placement.rebalance_delay + server.grace) {
-      availability.push_back(Availability::kRecent);
-    } else {
-      availability.push_back(Availability::kStable);
+    capacities.push_back({server.liveness == Liveness::kLive   ? Availability::kLive
+                          : server.liveness == Liveness::kLost ? Availability::kLost
+                                                               : Availability::kSuspected});
+  }
+  return capacities;
+}
+
+std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
+  std::vector<ServerCapacity> capacities = list_liveness();
+  const ReplicaSize size = estimate_replica_size(servers_.get_servers());
+  for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    ServerCapacity& capacity = capacities[server_id];
+    capacity.share = has_descriptors_for(server, workers_.get_session_count())
+                         ? shares_.get_share(server_id)
+                         : 0;
+    if (server.is_suspected || !server.report.has_resources()) {
+      capacity.availability = std::max(capacity.availability, Availability::kSuspected);
     }
+    const pb::ServerResources& resources = server.report.resources();
+    capacity.max_replica_count = count_fitting_replicas(resources, size, kMaxUtilization);
+    capacity.max_balanced_replica_count =
+        count_fitting_replicas(resources, size, kMaxBalancedUtilization);
   }
-  return availability;
+  return capacities;
 }
 
-std::vector<bool> ReplicaManager::list_replica_holders() const {
-  std::vector<bool> is_holder(get_map().servers_size());
+std::vector<int> ReplicaManager::count_replicas() const {
+  std::vector<int> replica_counts(get_map().servers_size());
   for (const auto& shard : get_map().shards()) {
-    for (const auto& replica : shard.replicas()) is_holder[replica.server_id()] = true;
+    for (const auto& replica : shard.replicas()) ++replica_counts[replica.server_id()];
   }
-  return is_holder;
+  return replica_counts;
 }
 
-bool ReplicaManager::is_any_server_unknown() const {
-  return std::ranges::count(servers_.get_servers(), Liveness::kUnknown, &ServerHealth::liveness) >
-         0;
+bool ReplicaManager::is_any_server_lost() const {
+  return std::ranges::count(servers_.get_servers(), Liveness::kLost, &ServerHealth::liveness) > 0;
 }
 
 void ReplicaManager::log_liveness_changes() {
@@ -157,12 +221,8 @@ void ReplicaManager::log_liveness_changes() {
     const ServerHealth& server = servers_.get_servers()[server_id];
     const std::string& name = get_map().servers(server_id).name();
     if (server.liveness == Liveness::kLost && logged_losses_.insert(server_id).second) {
-      spdlog::warn(
-          "server {} is lost: {}", name,
-          server.is_port_closed
-              ? "its session has closed and connections to it fail"
-              : fmt::format("no heartbeat for {:.1f} s",
-                            base::to_seconds(context_.get_time_since(server.contact_time))));
+      spdlog::warn("server {} is lost: {}", name, server.last_error);
+      last_errors_[server_id] = server.last_error;
     } else if (server.liveness == Liveness::kLive && logged_losses_.erase(server_id) > 0) {
       spdlog::info("server {} has returned", name);
     }
@@ -181,65 +241,98 @@ void ReplicaManager::make_first_map() {
   for (protocol::ServerId server_id = 0; server_id < server_count; ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
     if (server.liveness != Liveness::kLive && !server.is_port_closed &&
-        context_.get_time_since(server.contact_time) <
-            context_.options.placement.connection_period) {
+        server.silence_duration < rpc::kReassignmentDeadline) {
       pause_reason_ =
           fmt::format("waiting for server {}, which has started but sends no heartbeats",
                       get_map().servers(server_id).name());
       return;
     }
   }
-  const std::vector<Availability> availability = list_availability();
-  const size_t machine_count = count_usable_machines(get_map(), availability, server_count);
+  const std::vector<ServerCapacity> capacities = list_liveness();
+  const size_t machine_count = count_usable_machines(get_map(), capacities, server_count);
   if (machine_count < protocol::kReplicaCount) {
     pause_reason_ = fmt::format("waiting for servers on {} different machines: {} have a live one",
                                 protocol::kReplicaCount, machine_count);
     return;
   }
   pause_reason_.clear();
-  append_change(plan_first_map(get_map(), spec.shard_count(), availability));
+  append_change(plan_first_map(get_map(), spec.shard_count(), capacities));
 }
 
-void ReplicaManager::evict_failing_server() {
-  const auto server_id = eviction_policy_.update(
-      get_map(), servers_.get_servers(), list_availability(),
-      workers_.collect_server_failure_reports(), context_.get_running_time());
-  if (!server_id) return;
-  spdlog::warn("server {} is evicted: it sends heartbeats but does not serve its workers",
-               get_map().servers(*server_id).name());
+void ReplicaManager::update_shares() {
+  ServerFailureReports reports = workers_.collect_server_failure_reports();
+  const std::vector<std::string> overload_reasons = list_overload_reasons();
+  std::vector<ServerObservation> observations;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    const protocol::ServerId server_id = observations.size();
+    const base::Duration delay = std::max<base::Duration>(
+        server.silence_duration, std::chrono::milliseconds(server.report.sync_stall_ms()));
+    observations.push_back(
+        {.is_lost = server.liveness == Liveness::kLost,
+         .is_punctual = delay<rpc::kLateHeartbeatDelay,
+                              .is_blocking = 2 * reports.worker_counts_by_server[server_id]>
+                            reports.busy_worker_count ||
+                        !overload_reasons[server_id].empty()});
+  }
+  for (const auto& [server_id, description] :
+       shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
+                      context_.get_running_time())) {
+    spdlog::warn("server {} {}", get_map().servers(server_id).name(), description);
+    if (shares_.is_evicted(server_id))
+      last_errors_[server_id] = "it was too slow: the job waited for it";
+  }
 }
 
-bool ReplicaManager::is_recovering_from_mass_failure() {
-  const std::vector<bool> is_holder = list_replica_holders();
+// Returns whether they have changed.
+bool ReplicaManager::update_lost_holders() {
   std::set<protocol::ServerId> lost_holders;
-  std::set<std::string_view> machines;
-  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
-    if (!is_holder[server_id] || servers_.get_servers()[server_id].liveness != Liveness::kLost) {
-      continue;
+  bool has_lost_shard = false;
+  for (const auto& shard : get_map().shards()) {
+    int lost_count = 0;
+    for (const auto& replica : shard.replicas()) {
+      if (servers_.get_servers()[replica.server_id()].liveness != Liveness::kLost) continue;
+      lost_holders.insert(replica.server_id());
+      has_lost_shard |= ++lost_count == protocol::kReplicaCount;
     }
-    lost_holders.insert(server_id);
-    machines.insert(get_map().servers(server_id).machine());
   }
+  if (lost_holders == lost_holders_) return false;
   const base::TimePoint now = context_.get_running_time();
-  if (lost_holders.empty()) {
-    mass_failure_end_time_ = now;
-  } else if (lost_holders != lost_holders_ &&
-             (machines.size() > 1 || now < mass_failure_end_time_)) {
-    mass_failure_end_time_ = now + context_.options.placement.mass_failure_delay;
+  if (lost_holders_.empty()) loss_time_ = now;
+  if (std::exchange(has_lost_shard_, has_lost_shard) || has_lost_shard) {
+    mass_failure_end_time_ = now + kMassFailureDelay;
   }
+  if (lost_holders.empty()) mass_failure_end_time_ = now;
   lost_holders_ = std::move(lost_holders);
-  return now < mass_failure_end_time_;
+  return true;
+}
+
+void ReplicaManager::replace_replicas() {
+  if (context_.get_running_time() < mass_failure_end_time_) return;
+  const std::vector<ServerCapacity> capacities = list_capacities();
+  // A suspected server is soon live or lost. Until then a change would crowd the replicas onto the
+  // servers that happen to have reconnected first.
+  if (context_.get_time_since(loss_time_) < rpc::kNodeTimeout &&
+      std::ranges::any_of(capacities, [](const ServerCapacity& capacity) {
+        return capacity.availability == Availability::kSuspected && capacity.share > 0;
+      })) {
+    return;
+  }
+  Replacements replacements = plan_replacements(get_map(), capacities);
+  lacks_capacity_ = replacements.lacks_capacity;
+  append_change(std::move(replacements.change));
 }
 
 // One round at a time, and never while a shard has a single synced replica.
 void ReplicaManager::rebalance_replicas() {
   const protocol::JobState& state = log_.get_pending_state();
-  if (state.get_phase() != pb::PHASE_RUNNING || state.count_under_replicated_shards() > 0 ||
-      !lost_holders_.empty()) {
-    return;
+  if (state.get_phase() == pb::PHASE_SEALED || state.count_under_replicated_shards() > 0) return;
+  const std::vector<ServerCapacity> capacities = list_capacities();
+  const std::vector<int> replica_counts = count_replicas();
+  for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {
+    if (replica_counts[server_id] > 0 && capacities[server_id].availability != Availability::kLive)
+      return;
   }
-  append_change(
-      plan_rebalancing(get_map(), list_availability(), context_.options.placement.max_move_count));
+  append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count));
 }
 
 void ReplicaManager::append_change(pb::ShardMapChanged change) {
@@ -251,42 +344,99 @@ void ReplicaManager::append_change(pb::ShardMapChanged change) {
   log_.append(std::move(record));
 }
 
-// Catching up needs no grant, and a replica that does so is not synced, so it cannot stop them.
-std::string ReplicaManager::find_pause_reason() const {
-  if (has_colocated_replicas(get_map())) {
-    return "waiting for a server on another machine: both replicas of a shard are on one";
+// A move in progress, or the return of a lost server, may still make room.
+void ReplicaManager::pause_if_model_cannot_fit() {
+  const std::string description = describe_exhausted_server();
+  if (description.empty() || !log_.is_job_running()) {
+    sufficient_resources_time_ = unsettled_time_ = context_.get_running_time();
+    return;
   }
-  const std::vector<bool> is_holder = list_replica_holders();
-  std::vector<bool> is_synced(is_holder.size(), true);
+  if (is_any_server_lost() || log_.get_pending_state().count_under_replicated_shards() > 0) {
+    unsettled_time_ = context_.get_running_time();
+  }
+  if (context_.get_time_since(unsettled_time_) < rpc::kReassignmentDeadline / 2 &&
+      context_.get_time_since(sufficient_resources_time_) < 12 * rpc::kReassignmentDeadline) {
+    return;
+  }
+  sufficient_resources_time_ = unsettled_time_ = context_.get_running_time();
+  log_.pause_job(
+      fmt::format("the model does not fit: {}, and no other server has room for its replicas; "
+                  "add servers or restart them on larger machines",
+                  description));
+}
+
+std::string ReplicaManager::describe_exhausted_server() const {
+  const std::vector<int> replica_counts = count_replicas();
+  for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    const pb::ServerResources& resources = server.report.resources();
+    if (replica_counts[server_id] == 0 || server.liveness == Liveness::kLost ||
+        resources.exhausted_resource().empty())
+      continue;
+    return fmt::format(
+        "server {} is out of {} ({} MiB of rows; {} MiB of memory and {} MiB of disk space are "
+        "free)",
+        get_map().servers(server_id).name(), resources.exhausted_resource(),
+        server.report.table_bytes() >> 20, resources.free_memory_bytes() >> 20,
+        resources.free_disk_bytes() >> 20);
+  }
+  return {};
+}
+
+// Returns, for each server, why its backlog stops the grants. Catching up needs no grant, and a
+// replica that does so is not synced, so it cannot stop them.
+std::vector<std::string> ReplicaManager::list_overload_reasons() const {
+  const std::vector<int> replica_counts = count_replicas();
+  std::vector<bool> is_synced(replica_counts.size(), true);
   for (const auto& shard : get_map().shards()) {
     for (const auto& replica : shard.replicas()) {
       if (!replica.synced()) is_synced[replica.server_id()] = false;
     }
   }
   const protocol::LogIndex tail_index = log_.get_cache().get_tail_index();
-  for (protocol::ServerId server_id = 0; server_id < is_holder.size(); ++server_id) {
-    if (!is_holder[server_id]) continue;
-    const ServerHealth& server = servers_.get_servers()[server_id];
+  std::vector<std::string> reasons(replica_counts.size());
+  for (protocol::ServerId server_id = 0; server_id < reasons.size(); ++server_id) {
+    if (replica_counts[server_id] == 0) continue;
+    const pb::ServerReport& report = servers_.get_servers()[server_id].report;
     const std::string& name = get_map().servers(server_id).name();
-    if (server.liveness == Liveness::kLost) {
-      return fmt::format(
-          "waiting for lost server {}: {} of the servers with replicas are lost, and {} machines "
-          "have a live server",
-          name, lost_holders_.size(),
-          count_usable_machines(get_map(), list_availability(), is_holder.size()));
-    }
-    if (server.report.overloaded()) {
-      return fmt::format(
+    if (report.overloaded()) {
+      reasons[server_id] = fmt::format(
           "waiting for overloaded server {}, whose write-ahead log or staging memory ({} MiB used) "
           "is full",
-          name, server.report.staged_bytes() >> 20);
+          name, report.staged_bytes() >> 20);
+    } else if (is_synced[server_id] && report.applied_index() > 0 &&
+               report.applied_index() + context_.options.placement.max_apply_lag < tail_index) {
+      reasons[server_id] =
+          fmt::format("waiting for server {}, which has applied {} of {} log batches", name,
+                      report.applied_index(), tail_index);
     }
-    const protocol::LogIndex applied_index = server.report.applied_index();
-    if (is_synced[server_id] && applied_index > 0 &&
-        applied_index + context_.options.placement.max_apply_lag < tail_index) {
-      return fmt::format("waiting for server {}, which has applied {} of {} log batches", name,
-                         applied_index, tail_index);
-    }
+  }
+  return reasons;
+}
+
+std::string ReplicaManager::find_pause_reason() const {
+  if (has_colocated_replicas(get_map())) {
+    return "waiting for a server on another machine: both replicas of a shard are on one";
+  }
+  const std::vector<int> replica_counts = count_replicas();
+  for (const protocol::ServerId server_id : lost_holders_) {
+    if (replica_counts[server_id] == 0) continue;
+    const std::string cause =
+        lacks_capacity_
+            ? fmt::format(
+                  "its replicas need {}, which the other servers lack; restart it or add a server",
+                  describe_requirement(servers_.get_servers(), replica_counts[server_id]))
+            : fmt::format(
+                  "{} of the servers with replicas are lost, and {} machines have a live server",
+                  lost_holders_.size(),
+                  count_usable_machines(get_map(), list_liveness(), replica_counts.size()));
+    return fmt::format("waiting for lost server {} ({}): {}", get_map().servers(server_id).name(),
+                       servers_.get_servers()[server_id].last_error, cause);
+  }
+  if (std::string description = describe_exhausted_server(); !description.empty())
+    return description;
+  for (std::string& reason : list_overload_reasons()) {
+    if (!reason.empty()) return std::move(reason);
   }
   return {};
 }

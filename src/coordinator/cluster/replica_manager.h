@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "coordinator/cluster/eviction_policy.h"
 #include "coordinator/cluster/placement.h"
 #include "coordinator/cluster/server_sessions.h"
+#include "coordinator/cluster/share_controller.h"
 #include "coordinator/job/worker_sessions.h"
 #include "coordinator/log/log_writer.h"
 
@@ -32,21 +32,32 @@ class ReplicaManager {
   // Returns whether more than half of the servers that hold replicas have no session.
   bool are_most_servers_missing() const;
 
+  // The workers for which this coordinator and the servers have file descriptors.
+  size_t get_max_worker_count() const;
+  // Returns kUnavailable if there are that many.
+  Status check_worker_limit() const;
+
   // Adds what heartbeats tell to status.servers and status.under_replicated_shard_count.
   void fill_status(pb::JobStatus& status) const;
 
  private:
   const pb::ShardMap& get_map() const { return log_.get_pending_state().get_shard_map(); }
-  std::vector<Availability> list_availability() const;
-  std::vector<bool> list_replica_holders() const;
-  bool is_any_server_unknown() const;
+  // With Availability only.
+  std::vector<ServerCapacity> list_liveness() const;
+  std::vector<ServerCapacity> list_capacities() const;
+  std::vector<int> count_replicas() const;
+  bool is_any_server_lost() const;
 
   void log_liveness_changes();
   void make_first_map();
-  void evict_failing_server();
-  bool is_recovering_from_mass_failure();
+  void update_shares();
+  bool update_lost_holders();
+  void replace_replicas();
   void rebalance_replicas();
   void append_change(pb::ShardMapChanged change);
+  void pause_if_model_cannot_fit();
+  std::string describe_exhausted_server() const;
+  std::vector<std::string> list_overload_reasons() const;
   std::string find_pause_reason() const;
   protocol::LogIndex find_truncation_limit() const;
 
@@ -54,11 +65,18 @@ class ReplicaManager {
   LogWriter& log_;
   const ServerSessions& servers_;
   const WorkerSessions& workers_;
-  EvictionPolicy eviction_policy_;
+  ShareController shares_;
   std::string pause_reason_;
   std::set<protocol::ServerId> logged_losses_;
+  std::map<protocol::ServerId, std::string> last_errors_;
   std::set<protocol::ServerId> lost_holders_;
+  base::TimePoint loss_time_;  // When lost_holders_ last ceased to be empty.
+  bool has_lost_shard_ = false;
+  bool lacks_capacity_ = false;  // For the replicas of lost_holders_.
   base::TimePoint mass_failure_end_time_;
+  base::TimePoint sufficient_resources_time_;  // The last time that no server was exhausted.
+  base::TimePoint
+      unsettled_time_;  // The last time since then that a server was lost or catching up.
   base::TimePoint slow_check_time_;
 };
 

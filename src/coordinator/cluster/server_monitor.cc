@@ -1,41 +1,45 @@
 #include "coordinator/cluster/server_monitor.h"
 
+#include "protocol/messaging.h"
+
 namespace spotps::coordinator {
 
 void ServerMonitor::reset(const pb::ShardMap& map) {
-  for (protocol::ServerId server_id = 0; server_id < probes_.size(); ++server_id)
-    close_probe(server_id);
-  servers_.assign(map.servers_size(), {.contact_time = context_.get_running_time()});
-  probes_.assign(map.servers_size(), 0);
+  for (Contact& contact : contacts_) close_probe(contact);
+  servers_.assign(map.servers_size(), {});
+  contacts_.assign(map.servers_size(), {make_detector()});
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     handle_session_end(server_id, map.servers(server_id).address());
   }
 }
 
-void ServerMonitor::handle_session_start(protocol::ServerId server_id, bool is_new_process) {
+void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb::ServerHello& hello,
+                                         bool is_new_process) {
   if (server_id == servers_.size()) {
     servers_.emplace_back();
-    probes_.push_back(0);
+    contacts_.push_back({make_detector()});
   }
-  close_probe(server_id);
+  close_probe(contacts_[server_id]);
   ServerHealth& server = servers_[server_id];
   if (is_new_process) {
     server.report.Clear();
-    server.start_time = context_.get_running_time();
+    contacts_[server_id].detector = make_detector();
   }
   server.liveness = Liveness::kLive;
   server.is_port_closed = false;
-  server.live_time = server.contact_time = context_.get_running_time();
+  server.descriptor_limit = hello.descriptor_limit();
+  record_contact(server_id);
 }
 
 void ServerMonitor::handle_session_end(protocol::ServerId server_id, const std::string& address) {
   Liveness& liveness = servers_[server_id].liveness;
   if (liveness == Liveness::kLive) liveness = Liveness::kUnknown;
-  probes_[server_id] = context_.transport.connect(address, net::PeerRole::kServer);
+  contacts_[server_id].probe = context_.transport.connect(address, net::PeerRole::kServer);
+  send_ping(contacts_[server_id]);
 }
 
 void ServerMonitor::record_contact(protocol::ServerId server_id) {
-  servers_[server_id].contact_time = context_.get_running_time();
+  contacts_[server_id].detector.record_heartbeat(context_.get_running_time());
 }
 
 void ServerMonitor::record_report(protocol::ServerId server_id, const pb::ServerReport& report) {
@@ -43,37 +47,77 @@ void ServerMonitor::record_report(protocol::ServerId server_id, const pb::Server
   if (report.received_index() >= latest_report.received_index()) latest_report = report;
 }
 
-void ServerMonitor::handle_close(net::ConnectionId connection) {
-  const auto probe = std::ranges::find(probes_, connection);
-  if (probe == probes_.end()) return;
-  *probe = 0;
-  ServerHealth& server = servers_[probe - probes_.begin()];
-  server.liveness = Liveness::kLost;
-  server.is_port_closed = true;
+void ServerMonitor::record_exit(protocol::ServerId server_id, const std::string& error) {
+  servers_[server_id].liveness = Liveness::kLost;
+  servers_[server_id].has_reported_exit = true;
+  servers_[server_id].last_error = protocol::sanitize_failure_reason(error);
 }
 
-void ServerMonitor::tick(FleetSize fleet) {
-  const PlacementOptions& options = context_.options.placement;
-  for (ServerHealth& server : servers_) {
-    const bool is_new = server.start_time &&
-                        context_.get_time_since(*server.start_time) < options.connection_period;
-    const base::Duration fleet_grace =
-        options.connection_grace * static_cast<int64_t>(fleet.worker_count);
-    server.grace = is_new ? fleet_grace
-                          : options.connection_grace * static_cast<int64_t>(fleet.new_worker_count);
-    // The probe of a server whose machine is silent fails before any grace ends.
-    const base::Duration hello_grace = fleet.is_new_term ? fleet_grace : server.grace;
-    const base::Duration grace = server.liveness == Liveness::kLive
-                                     ? std::min(server.grace, options.max_session_grace)
-                                     : hello_grace;
-    if (context_.get_time_since(server.contact_time) >= options.server_timeout + grace) {
-      server.liveness = Liveness::kLost;
+void ServerMonitor::handle_probe_reply(net::ConnectionId connection) {
+  const auto contact = std::ranges::find(contacts_, connection, &Contact::probe);
+  if (contact != contacts_.end()) contact->detector.record_activity(context_.get_running_time());
+}
+
+void ServerMonitor::handle_close(net::ConnectionId connection) {
+  const auto contact = std::ranges::find(contacts_, connection, &Contact::probe);
+  if (contact == contacts_.end()) return;
+  contact->probe = 0;
+  const auto server_id = static_cast<protocol::ServerId>(contact - contacts_.begin());
+  servers_[server_id].is_port_closed = true;
+  mark_lost(server_id, "its session has closed and connections to it fail");
+}
+
+void ServerMonitor::tick(const protocol::JobState& state) {
+  record_commits(state);
+  const base::TimePoint now = context_.get_running_time();
+  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+    ServerHealth& server = servers_[server_id];
+    Contact& contact = contacts_[server_id];
+    server.is_suspected = contact.detector.is_suspected(now);
+    server.silence_duration = contact.detector.get_silence_duration(now);
+    if (server.liveness == Liveness::kLost) continue;
+    if (contact.detector.has_failed(now)) {
+      mark_lost(server_id, fmt::format("no heartbeat for {:.1f} s",
+                                       base::to_seconds(server.silence_duration)));
+    } else if (contact.probe != 0 && now - contact.ping_time >= rpc::kHeartbeatInterval) {
+      send_ping(contact);
     }
   }
 }
 
-void ServerMonitor::close_probe(protocol::ServerId server_id) {
-  if (probes_[server_id] != 0) context_.transport.close(std::exchange(probes_[server_id], 0));
+// Every server with a replica has acknowledged the stage of a committed unit.
+void ServerMonitor::record_commits(const protocol::JobState& state) {
+  const uint64_t unit_count = state.get_committed_unit_count();
+  if (std::exchange(committed_unit_count_, unit_count) == unit_count) return;
+  const base::TimePoint now = context_.get_running_time();
+  for (const auto& shard : state.get_shard_map().shards()) {
+    for (const auto& replica : shard.replicas()) {
+      if (replica.server_id() < contacts_.size()) {
+        contacts_[replica.server_id()].detector.record_activity(now);
+      }
+    }
+  }
+}
+
+// A process that the kernel kills for lack of memory cannot say so itself.
+void ServerMonitor::mark_lost(protocol::ServerId server_id, std::string reason) {
+  ServerHealth& server = servers_[server_id];
+  if (std::exchange(server.liveness, Liveness::kLost) == Liveness::kLost) return;
+  server.last_error = std::move(reason);
+  server.has_reported_exit = false;
+  const std::string& resource = server.report.resources().exhausted_resource();
+  if (!resource.empty()) server.last_error += "; it was out of " + resource;
+}
+
+void ServerMonitor::send_ping(Contact& contact) {
+  contact.ping_time = context_.get_running_time();
+  pb::Message message;
+  message.mutable_coordinator_ping();
+  protocol::send_message(context_.transport, contact.probe, message);
+}
+
+void ServerMonitor::close_probe(Contact& contact) {
+  if (contact.probe != 0) context_.transport.close(std::exchange(contact.probe, 0));
 }
 
 }  // namespace spotps::coordinator

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "coordinator/coordinator_context.h"
-#include "protocol/identifiers.h"
+#include "protocol/job_state.h"
 #include "protocol/messages.pb.h"
+#include "rpc/failure_detector.h"
 
 namespace spotps::coordinator {
 
@@ -17,24 +17,18 @@ enum class Liveness {
 
 struct ServerHealth {
   Liveness liveness = Liveness::kUnknown;
-  bool is_port_closed = false;                // Since its last session. It is then lost too.
-  std::optional<base::TimePoint> start_time;  // Of its process, if that was in this term.
-  base::Duration grace{};  // Added to its timeouts while many workers connect to it.
-  base::TimePoint contact_time;
-  base::TimePoint live_time;  // When it last became live.
-  pb::ServerReport report;    // The latest of its current incarnation; empty before the first.
+  bool is_port_closed = false;  // Since its last session. It is then lost too.
+  bool is_suspected = false;
+  base::Duration silence_duration{};
+  pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
+  uint32_t descriptor_limit = 0;   // 0 if unknown.
+  std::string last_error;          // Why it was last lost in this term.
+  bool has_reported_exit = false;  // last_error is the server's own.
 };
 
-struct FleetSize {
-  size_t worker_count = 0;
-  size_t new_worker_count = 0;  // Started within PlacementOptions::connection_period.
-  // Then all workers are connecting to this coordinator, and a server's hello waits behind them.
-  bool is_new_term = false;
-};
-
-// The failure detector for the registered servers. A closed session proves nothing, because a live
+// Tracks the liveness of the registered servers. A closed session proves nothing, because a live
 // server reconnects, so the monitor then probes the server's port: a failed connection means that
-// the process is gone.
+// the process is gone, and an answer that its hello is on the way.
 class ServerMonitor {
  public:
   explicit ServerMonitor(CoordinatorContext& context) : context_(context) {}
@@ -45,19 +39,38 @@ class ServerMonitor {
   const std::vector<ServerHealth>& get_servers() const { return servers_; }
 
   // server_id is at most the number of servers.
-  void handle_session_start(protocol::ServerId server_id, bool is_new_process);
+  void handle_session_start(protocol::ServerId server_id, const pb::ServerHello& hello,
+                            bool is_new_process);
   void handle_session_end(protocol::ServerId server_id, const std::string& address);
   void record_contact(protocol::ServerId server_id);
   void record_report(protocol::ServerId server_id, const pb::ServerReport& report);
+  void record_exit(protocol::ServerId server_id, const std::string& error);
+
+  // Both ignore a connection that is not a probe.
+  void handle_probe_reply(net::ConnectionId connection);
   void handle_close(net::ConnectionId connection);
-  void tick(FleetSize fleet);
+
+  void tick(const protocol::JobState& state);
 
  private:
-  void close_probe(protocol::ServerId server_id);
+  struct Contact {
+    rpc::FailureDetector detector;
+    net::ConnectionId probe = 0;
+    base::TimePoint ping_time;
+  };
+
+  void record_commits(const protocol::JobState& state);
+  void mark_lost(protocol::ServerId server_id, std::string reason);
+  void send_ping(Contact& contact);
+  void close_probe(Contact& contact);
+  rpc::FailureDetector make_detector() const {
+    return {rpc::kHeartbeatInterval, context_.get_running_time()};
+  }
 
   CoordinatorContext& context_;
   std::vector<ServerHealth> servers_;
-  std::vector<net::ConnectionId> probes_;  // 0 for none.
+  std::vector<Contact> contacts_;  // One for each of servers_.
+  uint64_t committed_unit_count_ = 0;
 };
 
 }  // namespace spotps::coordinator

@@ -46,7 +46,7 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
 
 void ServerSessions::handle_report(net::ConnectionId connection, const pb::ServerReport& report) {
   const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end()) return;
+  if (entry == sessions_.end()) return monitor_.handle_probe_reply(connection);
   Session& session = entry->second;
   if (session.stream) session.stream->acknowledge(report.received_index());
   session.contact_time = context_.get_running_time();
@@ -56,6 +56,7 @@ void ServerSessions::handle_report(net::ConnectionId connection, const pb::Serve
   if (!session.server_id) return;
   if (!report.log_conflict().empty()) return log_.pause_job(report.log_conflict());
   const protocol::ServerId server_id = *session.server_id;
+  if (!report.exit_error().empty()) return monitor_.record_exit(server_id, report.exit_error());
   monitor_.record_contact(server_id);
   const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
   if (!session.stream || report.incarnation() != map.servers(server_id).incarnation()) return;
@@ -93,19 +94,17 @@ void ServerSessions::handle_durable_state() {
   }
 }
 
-void ServerSessions::tick(FleetSize fleet) {
-  monitor_.tick(fleet);
+void ServerSessions::tick() {
+  monitor_.tick(log_.get_pending_state());
   close_sessions([&](const Session& session) {
     if (session.server_id) return get_servers()[*session.server_id].liveness == Liveness::kLost;
-    return context_.get_time_since(session.contact_time) >=
-           context_.options.placement.server_timeout;
+    return context_.get_time_since(session.contact_time) >= 2 * rpc::kNodeTimeout;
   });
   admit_waiting_servers();
   for (auto& [connection, session] : sessions_) {
     if (session.stream) {
       session.stream->send_updates();
-    } else if (context_.get_time_since(session.heartbeat_time) >=
-                   context_.options.server_heartbeat_interval &&
+    } else if (context_.get_time_since(session.heartbeat_time) >= rpc::kHeartbeatInterval &&
                context_.transport.get_queued_bytes(connection) == 0) {
       session.heartbeat_time = context_.get_running_time();
       pb::Message heartbeat;
@@ -226,7 +225,7 @@ std::optional<protocol::ServerId> ServerSessions::register_server(const pb::Serv
     started.set_process_nonce(hello.process_nonce());
     log_.append(std::move(record));
   }
-  monitor_.handle_session_start(server_id, is_new_process);
+  monitor_.handle_session_start(server_id, hello, is_new_process);
   return server_id;
 }
 

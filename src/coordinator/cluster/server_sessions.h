@@ -23,7 +23,7 @@ class ServerSessions {
   void handle_close(net::ConnectionId connection);
 
   void handle_durable_state();
-  void tick(FleetSize fleet);
+  void tick();
 
   // While the job is open, one entry for each server of the pending shard map.
   const std::vector<ServerHealth>& get_servers() const { return monitor_.get_servers(); }

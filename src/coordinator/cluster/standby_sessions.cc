@@ -14,8 +14,7 @@ void StandbySessions::handle_ping(net::ConnectionId connection, const pb::Coordi
 
 void StandbySessions::tick() {
   std::erase_if(standbys_, [&](const auto& entry) {
-    return context_.get_time_since(entry.second.ping_time) >
-           context_.options.election.takeover_timeout;
+    return context_.get_time_since(entry.second.ping_time) > 2 * rpc::kNodeTimeout;
   });
 }
 
@@ -34,6 +33,12 @@ size_t StandbySessions::get_departed_worker_count() const {
     worker_count = std::max(worker_count, standby.ping.departed_worker_count());
   }
   return worker_count;
+}
+
+bool StandbySessions::is_leader_late() const {
+  return standbys_.size() >= 2 && std::ranges::all_of(standbys_, [&](const auto& entry) {
+           return entry.second.ping.term() == term_ && entry.second.ping.is_leader_late();
+         });
 }
 
 bool StandbySessions::may_standby_reach_store() const {

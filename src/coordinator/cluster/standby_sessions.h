@@ -29,6 +29,9 @@ class StandbySessions {
   // Returns the highest CoordinatorPing::departed_worker_count of the standbys.
   size_t get_departed_worker_count() const;
 
+  // Returns whether two standbys keep getting late replies. One alone may itself be the cause.
+  bool is_leader_late() const;
+
   // Returns false if no standby is configured, or if those that ping all fail to read the store.
   bool may_standby_reach_store() const;
 

@@ -90,8 +90,7 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   session.report_sequence = report.sequence();
   session.report_time = context_.get_running_time();
   session.is_busy = !report.attempts().empty() || !report.unresponsive_server_ids().empty();
-  session.unresponsive_server_ids.assign(report.unresponsive_server_ids().begin(),
-                                         report.unresponsive_server_ids().end());
+  session.late_server_ids.assign(report.late_server_ids().begin(), report.late_server_ids().end());
   if (report.map_version() < map_version_) session.map_revision = 0;
 }
 
@@ -146,10 +145,6 @@ void WorkerSessions::tick() {
   if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
   const base::Duration interval = context_.options.worker_heartbeat_interval;
   if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
-  while (!join_times_.empty() && context_.get_time_since(join_times_.front()) >=
-                                     context_.options.placement.connection_period) {
-    join_times_.pop_front();
-  }
 }
 
 void WorkerSessions::flush_effects() {
@@ -202,12 +197,21 @@ size_t WorkerSessions::count_reporting_workers() const {
       sessions_, [this](const auto& entry) { return has_recent_report(entry.second); });
 }
 
+void WorkerSessions::close_newest_sessions(size_t max_session_count) {
+  std::vector<net::ConnectionId> connections;
+  auto entry = sessions_.rbegin();
+  for (size_t count = sessions_.size(); count > max_session_count; --count, ++entry) {
+    if (!entry->second.hello.is_loader()) connections.push_back(entry->first);
+  }
+  for (const net::ConnectionId connection : connections) close_session(connection);
+}
+
 ServerFailureReports WorkerSessions::collect_server_failure_reports() const {
   ServerFailureReports failure_reports;
   for (const auto& [connection, session] : sessions_) {
     if (!session.is_busy || !has_recent_report(session)) continue;
     ++failure_reports.busy_worker_count;
-    const auto& server_ids = session.unresponsive_server_ids;
+    const auto& server_ids = session.late_server_ids;
     for (const protocol::ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
       ++failure_reports.worker_counts_by_server[server_id];
     }
@@ -267,7 +271,6 @@ void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& sessi
       session.report_time = context_.get_running_time();
       connections_by_worker_[session.worker_id] = connection;
     }
-    if (session.job_id == 0) join_times_.push_back(context_.get_running_time());
     session.job_id = state.get_spec().job_id();
     session.map_revision = map_revision_;
     pb::Message message;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -50,8 +49,13 @@ class WorkerSessions {
   size_t get_session_count() const { return sessions_.size(); }
   size_t count_reporting_workers() const;
 
-  // Returns how many worker processes have joined within PlacementOptions::connection_period.
-  size_t get_new_worker_count() const { return join_times_.size(); }
+  bool has_session(uint64_t process_nonce) const {
+    return connections_by_nonce_.contains(process_nonce);
+  }
+
+  // Leaves at most max_session_count sessions, apart from a loader's.
+  void close_newest_sessions(size_t max_session_count);
+
   ServerFailureReports collect_server_failure_reports() const;
 
  private:
@@ -65,7 +69,7 @@ class WorkerSessions {
     base::TimePoint report_time;
     uint64_t report_sequence = 0;
     bool is_busy = false;
-    std::vector<protocol::ServerId> unresponsive_server_ids;
+    std::vector<protocol::ServerId> late_server_ids;
   };
   // Workers learn of a change in these without waiting for a heartbeat.
   struct Announcement {
@@ -95,7 +99,6 @@ class WorkerSessions {
   std::map<uint64_t, net::ConnectionId> connections_by_nonce_;
   std::map<WorkerId, net::ConnectionId> connections_by_worker_;
   WorkerId last_worker_id_ = 0;
-  std::deque<base::TimePoint> join_times_;
 
   protocol::LogIndex created_index_ = 0;
   protocol::LogIndex pause_change_index_ = 0;

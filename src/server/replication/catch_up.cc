@@ -10,6 +10,9 @@
 namespace spotps::server {
 namespace {
 
+// Silence after which a snapshot transfer moves to another holder.
+constexpr base::Duration kTransferTimeout = 2 * rpc::kNodeTimeout;
+
 Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
                     table::ShardRows& rows) {
   if (base::hash_bytes(payload.span()) != reply.payload_checksum()) {
@@ -28,7 +31,7 @@ CatchUp::CatchUp(NodeContext& context, net::Transport& transport, ReplicaSet& re
     : context_(context), transport_(transport), replicas_(replicas) {}
 
 void CatchUp::run_round() {
-  context_.post_after(context_.get_options().transfer_retry_delay, [this] { run_round(); });
+  context_.post_after(rpc::kHeartbeatInterval / 2, [this] { run_round(); });
   advance_transfers();
   std::vector<protocol::ShardId> stalled_shards;
   const auto previous_times = std::exchange(sourceless_times_, {});
@@ -42,8 +45,7 @@ void CatchUp::run_round() {
   }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const auto& [server_id, peer] = *entry++;
-    if (stalled_shards.empty() ||
-        context_.now() - peer.last_reply_time > context_.get_options().transfer_timeout) {
+    if (stalled_shards.empty() || context_.now() - peer.last_reply_time > kTransferTimeout) {
       drop_peer(server_id);
     }
   }
@@ -51,7 +53,7 @@ void CatchUp::run_round() {
 }
 
 void CatchUp::advance_transfers() {
-  const base::Duration resend_delay = context_.get_options().transfer_timeout / 4;
+  const base::Duration resend_delay = kTransferTimeout / 4;
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
@@ -86,7 +88,7 @@ std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) c
 
 void CatchUp::fill_report(pb::ServerReport& report) const {
   for (const auto& [shard, start_time] : sourceless_times_) {
-    if (context_.now() - start_time >= context_.get_options().transfer_timeout) {
+    if (context_.now() - start_time >= kTransferTimeout) {
       report.add_sourceless_shards(shard);
     }
   }
@@ -100,6 +102,8 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   }
   const std::optional<protocol::ServerId> source = find_source(*replica);
   if (!source) return;
+  const uint64_t replica_bytes = replicas_.measure_replica_size().replica_memory_bytes();
+  if (!replicas_.get_memory().can_install((transfers_.size() + 1) * replica_bytes)) return;
   const auto transfer = std::make_shared<Transfer>(
       Transfer{replica, *source, replicas_.make_empty_rows(), make_request()});
   transfer->request.mutable_snapshot_request()->set_shard(shard);

@@ -5,11 +5,6 @@
 #include "protocol/shard_map.h"
 
 namespace spotps::server {
-namespace {
-
-constexpr size_t kMaxPendingSlabCount = 4;
-
-}  // namespace
 
 ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::ServerId server_id,
                        std::function<void()> on_progress)
@@ -18,7 +13,8 @@ ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::S
       server_id_(server_id),
       on_progress_(std::move(on_progress)),
       schema_(log.get_state().get_spec()),
-      pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)) {
+      pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)),
+      memory_(context, pool_) {
   follow_shard_map();
   for (const auto& [shard, replica] : replicas_) replica->set_recovering(true);
 }
@@ -111,23 +107,24 @@ void ReplicaSet::apply_batches() {
       apply_batches();
     });
   }
-  replenish_memory();
+  memory_.replenish_pool();
   on_progress_();
 }
 
-void ReplicaSet::replenish_memory() {
-  const size_t slab_count = std::min(pool_->count_missing_slabs(), kMaxPendingSlabCount);
-  for (; pending_slab_count_ < slab_count; ++pending_slab_count_) {
-    context_.run_in_background(
-        [this] {
-          pool_->add_slab();
-          return Status();
-        },
-        [this] {
-          --pending_slab_count_;
-          replenish_memory();
-        });
+pb::ServerResources ReplicaSet::measure_replica_size() const {
+  uint64_t replica_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  for (const auto& [shard, replica] : replicas_) {
+    if (!replica->can_serve_pulls()) continue;
+    ++replica_count;
+    memory_bytes += replica->get_rows()->get_memory_bytes();
+    disk_bytes += replica->get_rows()->get_packed_bytes();
   }
+  pb::ServerResources size;
+  size.set_replica_memory_bytes(memory_bytes / std::max<uint64_t>(replica_count, 1));
+  size.set_replica_disk_bytes(disk_bytes / std::max<uint64_t>(replica_count, 1));
+  return size;
 }
 
 protocol::LogIndex ReplicaSet::get_lowest_applied_index() const {

@@ -6,6 +6,7 @@
 
 #include "protocol/messages.pb.h"
 #include "server/node_context.h"
+#include "server/replication/memory_budget.h"
 #include "server/replication/replica.h"
 
 namespace spotps::server {
@@ -25,6 +26,11 @@ class ReplicaSet {
   const table::TableSchema& get_schema() const { return schema_; }
   protocol::ServerId get_server_id() const { return server_id_; }
   const ReplicaMap& get_replicas() const { return replicas_; }
+  MemoryBudget& get_memory() { return memory_; }
+
+  // Returns the mean sizes of the replicas that serve pulls, in replica_memory_bytes and
+  // replica_disk_bytes.
+  pb::ServerResources measure_replica_size() const;
 
   // Returns nullptr if the server does not hold the shard.
   Replica* find_replica(protocol::ShardId shard) const;
@@ -55,7 +61,6 @@ class ReplicaSet {
 
  private:
   void follow_shard_map();
-  void replenish_memory();
 
   NodeContext& context_;
   const RetainedLog& log_;
@@ -63,10 +68,10 @@ class ReplicaSet {
   const std::function<void()> on_progress_;
   const table::TableSchema schema_;
   const std::shared_ptr<table::MemoryPool> pool_;
+  MemoryBudget memory_;
   ReplicaMap replicas_;
   protocol::ShardId next_applied_shard_ = 0;
   bool is_apply_posted_ = false;
-  size_t pending_slab_count_ = 0;
 };
 
 }  // namespace spotps::server

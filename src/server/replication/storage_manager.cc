@@ -58,8 +58,21 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
 
 void StorageManager::run_maintenance() {
   measure_capacity();
+  replicas_.get_memory().measure_free_memory();
   release_wal_segments();
   start_operations();
+}
+
+void StorageManager::fill_report(pb::ServerReport& report) const {
+  const MemoryBudget& memory = replicas_.get_memory();
+  if (!free_disk_bytes_ || !memory.has_measurement()) return;
+  pb::ServerResources& resources = *report.mutable_resources() = replicas_.measure_replica_size();
+  resources.set_memory_capacity_bytes(memory.compute_capacity_bytes(report.staged_bytes()));
+  resources.set_disk_capacity_bytes(max_row_bytes_);
+  resources.set_free_memory_bytes(memory.get_free_bytes());
+  resources.set_free_disk_bytes(*free_disk_bytes_);
+  if (row_bytes_ > max_row_bytes_) resources.set_exhausted_resource("disk space");
+  if (memory.is_exhausted()) resources.set_exhausted_resource("memory");
 }
 
 void StorageManager::measure_capacity() {
@@ -72,6 +85,7 @@ void StorageManager::measure_capacity() {
       },
       [this, space] {
         capacity_bytes_ = space->used_bytes + space->free_bytes;
+        free_disk_bytes_ = space->free_bytes;
         is_measuring_capacity_ = false;
       });
 }
@@ -84,6 +98,8 @@ WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
     sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
   }
   const WalLimits limits = compute_wal_limits(context_.get_options(), sizes);
+  row_bytes_ = sizes.row_bytes;
+  max_row_bytes_ = limits.max_row_bytes;
   if (limits.is_limited_by_capacity && !std::exchange(has_logged_low_capacity_, true)) {
     spdlog::warn(
         "{} has only {} MiB of disk space for {} MiB of rows; checkpoints will be more frequent, "
@@ -118,6 +134,7 @@ void StorageManager::release_wal_segments() {
   is_overloaded_ =
       applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
   wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
+  wal_.set_segment_bytes(limits.segment_bytes);
   wal_.release_segments(segments);
 }
 

@@ -30,6 +30,9 @@ class StorageManager {
   // undecided slices might need one, and so do not count.
   bool is_overloaded() const { return is_overloaded_; }
 
+  // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes.
+  void fill_report(pb::ServerReport& report) const;
+
  private:
   struct CheckpointWrite;
 
@@ -68,6 +71,9 @@ class StorageManager {
   std::vector<std::shared_ptr<CheckpointWrite>> scheduled_writes_;  // For read_next_chunks.
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
+  std::optional<uint64_t> free_disk_bytes_;
+  uint64_t row_bytes_ = 0;
+  uint64_t max_row_bytes_ = 0;
   bool is_measuring_capacity_ = false;
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;

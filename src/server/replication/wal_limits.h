@@ -24,6 +24,10 @@ struct WalLimits {
   uint64_t max_applied_bytes = 0;
   // It is also overloaded when they and the segments of lagging replicas exceed this size.
   uint64_t max_committed_bytes = 0;
+  // Open segments count towards no limit, so they are smaller on a small disk.
+  uint64_t segment_bytes = 0;
+  // The most that the checkpoints may occupy, so that a small WAL and their successors still fit.
+  uint64_t max_row_bytes = 0;
   bool is_limited_by_capacity = false;
 };
 

@@ -20,7 +20,7 @@ Status PullService::handle_request(const Request& request) {
             .required_min_clock = protocol::get_required_min_clock(
                 header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec)),
             .required_index = header.min_log_index(),
-            .deadline = request.arrival_time + context_.get_options().request_timeout};
+            .deadline = request.arrival_time + kRequestTimeout};
   ASSIGN_OR_RETURN(pull.slices, protocol::decode_slices(request.payload));
   for (const protocol::Slice& slice : pull.slices) {
     ASSIGN_OR_RETURN(const uint64_t reply_bytes, replicas_.get_schema().validate_read(slice));

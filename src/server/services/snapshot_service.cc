@@ -117,7 +117,7 @@ void SnapshotService::handle_close(net::ConnectionId connection) {
 }
 
 void SnapshotService::release_idle_sessions() {
-  const base::TimePoint oldest_time = context_.now() - context_.get_options().snapshot_idle_timeout;
+  const base::TimePoint oldest_time = context_.now() - rpc::kReassignmentDeadline;
   std::erase_if(sessions_,
                 [&](const auto& entry) { return entry.second.last_request_time < oldest_time; });
 }

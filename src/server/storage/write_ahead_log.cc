@@ -147,7 +147,7 @@ Status WriteAheadLog::write_group(Stream& stream, Group& group) {
     return callbacks.validation_status.ok();
   };
   RETURN_IF_ERROR(directory_.append_entries(stream, group.entries, validate_entry));
-  const bool is_full = stream.writer.get_offset() >= context_.get_options().wal_segment_bytes;
+  const bool is_full = stream.writer.get_offset() >= segment_bytes_;
   return is_full ? directory_.close_segment(stream) : Status();
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -49,6 +50,9 @@ class WriteAheadLog {
   // Returns the age of the oldest unfinished write, if any.
   base::Duration get_stall_duration() const;
 
+  // A segment is closed by the first write that takes it past this size.
+  void set_segment_bytes(uint64_t byte_count) { segment_bytes_ = byte_count; }
+
  private:
   struct Callbacks {
     Validator validate;
@@ -82,6 +86,7 @@ class WriteAheadLog {
   void finish_write(Stream& stream, Group& group);
 
   NodeContext& context_;
+  std::atomic<uint64_t> segment_bytes_ = context_.get_options().wal_segment_bytes;
   WalDirectory directory_;
   std::deque<QueuedEntry> queue_;
   uint64_t waiting_bytes_ = 0;  // In queue_.

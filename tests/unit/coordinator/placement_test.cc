@@ -18,7 +18,7 @@ int compute_spread(std::span<const int> counts) {
 // Runs rounds of rebalancing to the end, and checks that each keeps one synced replica in place.
 void rebalance(TestMap& test) {
   for (int round = 0; round < 100; ++round) {
-    if (test.apply(plan_rebalancing(test.map, test.availability, 4)) == 0) return;
+    if (test.apply(plan_rebalancing(test.map, test.capacities, 4)) == 0) return;
     for (const auto& shard : test.map.shards()) {
       ASSERT_TRUE(shard.replicas(0).synced() || shard.replicas(1).synced());
     }
@@ -41,7 +41,7 @@ TEST(PlacementTest, FirstMapIsBalancedAndSeparatesMachines) {
     EXPECT_FALSE(has_colocated_replicas(test.map));
     EXPECT_LE(compute_spread(test.count_replicas()), 1);
     EXPECT_LE(compute_spread(test.count_replicas(1)), 1);
-    EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.availability, 4)), 0);
+    EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
   }
 }
 
@@ -59,8 +59,8 @@ TEST(PlacementTest, OneMachineGetsNoMap) { EXPECT_EQ(TestMap(3, 3, 8).map.shards
 
 TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
   TestMap test(24, 1, 384);
-  test.availability[23] = Availability::kLost;
-  EXPECT_EQ(test.apply(plan_replacements(test.map, test.availability)), 32);
+  test.capacities[23].availability = Availability::kLost;
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 32);
   const std::vector<int> counts = test.count_replicas();
   EXPECT_EQ(counts[23], 0);
   EXPECT_LE(compute_spread(std::span(counts).first(23)), 1);
@@ -69,38 +69,73 @@ TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
 
 TEST(PlacementTest, WithoutAThirdMachineALostServerKeepsItsReplicas) {
   TestMap test(4, 2, 16);
-  test.availability[2] = test.availability[3] = Availability::kLost;
-  EXPECT_EQ(test.apply(plan_replacements(test.map, test.availability)), 0);
+  test.capacities[2].availability = test.capacities[3].availability = Availability::kLost;
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
 }
 
 TEST(PlacementTest, AShardWithTwoLostReplicasWaits) {
   TestMap test(4, 1, 1);
   for (const auto& replica : test.map.shards(0).replicas()) {
-    test.availability[replica.server_id()] = Availability::kLost;
+    test.capacities[replica.server_id()].availability = Availability::kLost;
   }
-  EXPECT_EQ(test.apply(plan_replacements(test.map, test.availability)), 0);
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
 }
 
 TEST(PlacementTest, AServerThatRestartsOnItsPartnersMachineIsReplaced) {
   TestMap test(3, 1, 12);
   test.start_server(0, "machine-1");
   ASSERT_TRUE(has_colocated_replicas(test.map));
-  test.apply(plan_replacements(test.map, test.availability));
+  test.apply(plan_replacements(test.map, test.capacities).change);
   EXPECT_FALSE(has_colocated_replicas(test.map));
   for (const auto& shard : test.map.shards()) {
     EXPECT_TRUE(shard.replicas(0).synced() || shard.replicas(1).synced());
   }
 }
 
-TEST(PlacementTest, ANewServerGetsItsShareOnceItIsStable) {
+TEST(PlacementTest, ANewServerGetsReplicasInProportionToItsShare) {
   TestMap test(3, 1, 48);
   test.start_server(3, "machine-3");
-  test.availability[3] = Availability::kRecent;
-  EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.availability, 4)), 0);
-  test.availability[3] = Availability::kStable;
+  test.capacities[3].share = 0;
+  EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
+  test.capacities[3].share = 0.25;
+  rebalance(test);
+  EXPECT_EQ(test.count_replicas(), (std::vector{30, 30, 30, 6}));
+  test.capacities[3].share = 1;
   rebalance(test);
   EXPECT_EQ(test.count_replicas(), std::vector(4, 24));
   EXPECT_LE(compute_spread(test.count_replicas(1)), 1);
+}
+
+TEST(PlacementTest, LostReplicasMoveOnlyIfAllOfThemFit) {
+  TestMap test(5, 1, 20);
+  test.capacities.assign(5, {.max_replica_count = 9, .max_balanced_replica_count = 8});
+  test.capacities[0].availability = Availability::kLost;
+  const Replacements replacements = plan_replacements(test.map, test.capacities);
+  EXPECT_TRUE(replacements.lacks_capacity);
+  EXPECT_EQ(test.apply(replacements.change), 0);
+  test.start_server(5, "machine-5");
+  test.capacities[5].share = 0;
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 8);
+  EXPECT_EQ(test.count_replicas(), (std::vector{0, 9, 9, 9, 9, 4}));
+}
+
+TEST(PlacementTest, AFullServerShedsReplicasOnlyToServersWithRoom) {
+  TestMap test(4, 1, 20);
+  test.capacities[0] = {.max_replica_count = 7, .max_balanced_replica_count = 6};
+  test.capacities[1] =
+      test.capacities[2] = {.max_replica_count = 11, .max_balanced_replica_count = 10};
+  rebalance(test);
+  EXPECT_EQ(test.count_replicas(), (std::vector{7, 10, 10, 13}));
+}
+
+TEST(PlacementTest, AServerWithoutAShareKeepsOnlyTheLastSyncedReplicas) {
+  TestMap test(4, 1, 20);
+  const protocol::ServerId server_id = test.map.shards(0).replicas(0).server_id();
+  test.map.mutable_shards(0)->mutable_replicas(1)->set_synced(false);
+  test.capacities[server_id].share = 0;
+  test.apply(plan_replacements(test.map, test.capacities).change);
+  EXPECT_EQ(test.count_replicas()[server_id], 1);
+  EXPECT_EQ(test.map.shards(0).replicas(0).server_id(), server_id);
 }
 
 TEST(PlacementTest, TwoDrainingServersAreEmptied) {
@@ -121,9 +156,9 @@ TEST(PlacementTest, RandomLossesAndRestartsKeepReplicasSeparateAndEndBalanced) {
     const int servers_per_machine = 1 + generator() % 2;
     TestMap test(machine_count * servers_per_machine, servers_per_machine, 1 + generator() % 60);
     for (int step = 0; step < 6; ++step) {
-      const protocol::ServerId server_id = generator() % test.availability.size();
-      test.availability[server_id] = Availability::kLost;
-      test.apply(plan_replacements(test.map, test.availability));
+      const protocol::ServerId server_id = generator() % test.capacities.size();
+      test.capacities[server_id].availability = Availability::kLost;
+      test.apply(plan_replacements(test.map, test.capacities).change);
       ASSERT_EQ(test.count_replicas()[server_id], 0);
       test.sync_all_replicas();
       test.start_server(server_id, std::string(test.map.servers(server_id).machine()));

@@ -9,14 +9,14 @@
 
 namespace spotps::coordinator {
 
-// A shard map and its servers' availability, changed through log records.
+// A shard map and its servers' capacities, changed through log records.
 struct TestMap {
   TestMap(int server_count, int servers_per_machine, uint32_t shard_count)
       : shard_count(shard_count) {
     for (int index = 0; index < server_count; ++index) {
       start_server(index, fmt::format("machine-{}", index / servers_per_machine));
     }
-    apply(plan_first_map(map, shard_count, availability));
+    apply(plan_first_map(map, shard_count, capacities));
   }
 
   void start_server(protocol::ServerId server_id, const std::string& machine) {
@@ -24,8 +24,8 @@ struct TestMap {
     record.set_server_id(server_id);
     record.set_machine(machine);
     protocol::apply_server_started(record, ++log_index, map);
-    availability.resize(map.servers_size());
-    availability[server_id] = Availability::kStable;
+    capacities.resize(map.servers_size());
+    capacities[server_id] = {};
   }
 
   // Returns the number of changed shards.
@@ -56,7 +56,7 @@ struct TestMap {
 
   uint32_t shard_count;
   pb::ShardMap map;
-  std::vector<Availability> availability;
+  std::vector<ServerCapacity> capacities;
   protocol::LogIndex log_index = 0;
 };
 

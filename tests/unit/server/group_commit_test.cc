@@ -56,7 +56,7 @@ TEST_F(GroupCommitTest, MarkerExposesCorruptionInAnIdleStream) {
   options_.wal_backlog_bytes = 1;
   start_server();
   stage_backlog(2);
-  run_for(options_.report_interval);
+  run_for(rpc::kHeartbeatInterval);
   flip_bit(get_job_directory() + "/000000000002.wal", 70);
   start_server();
   run_for(200ms);

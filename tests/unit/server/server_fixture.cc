@@ -12,7 +12,6 @@ ServerFixture::ServerFixture()
                .machine = "tested",
                .coordinator_addresses = {"first:1", "second:1", "third:1"},
                .data_directory = directory_,
-               .coordinator_timeout = std::chrono::hours(1),
                .table_segment_bytes = 1024} {}
 
 void ServerFixture::start_server(uint32_t staleness_bound) {
@@ -161,6 +160,10 @@ uint64_t ServerFixture::deliver_message(net::ConnectionId connection, pb::Messag
 void ServerFixture::run_for(base::Duration duration) {
   const base::TimePoint end_time = now_ + duration;
   while (true) {
+    if (sends_heartbeats_ && now_ - heartbeat_time_ >= rpc::kHeartbeatInterval) {
+      heartbeat_time_ = now_;
+      send_log_update({});
+    }
     if (!is_disk_paused_) {
       for (base::Task& task : std::exchange(disk_tasks_, {})) post(std::move(task));
     }
@@ -195,7 +198,11 @@ void ServerFixture::send(net::ConnectionId connection, std::string header,
   pb::Message message;
   ASSERT_TRUE(message.ParseFromString(header));
   if (message.has_server_hello()) last_hello_ = message.server_hello();
-  if (message.has_server_report()) last_report_ = message.server_report();
+  if (!message.server_report().exit_error().empty()) {
+    last_report_.MergeFrom(message.server_report());
+  } else if (message.has_server_report()) {
+    last_report_ = message.server_report();
+  }
   if (connection != kWorkerConnection) return;
   replies_[message.request_id()] = {message,
                                     payload_parts.empty() ? base::Buffer() : payload_parts.front()};

@@ -62,6 +62,8 @@ class ServerFixture : public DirectoryTest, private base::Executor, private net:
   ServerOptions options_;
   pb::JobSpec spec_ = make_integer_spec(1);  // The first start_server call creates this job.
   protocol::JobState state_;
+  bool sends_heartbeats_ = true;  // As the coordinator.
+  base::TimePoint heartbeat_time_;
   bool is_disk_paused_ = false;
   std::map<uint64_t, Reply> replies_;
   pb::ServerReport last_report_;

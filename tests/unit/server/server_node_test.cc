@@ -31,6 +31,7 @@ class ServerNodeTest : public ServerFixture {
   void expect_exit_with_error(const std::string& text) {
     run_for(200ms);
     EXPECT_THAT(exit_status_.value_or(Status()).message(), HasSubstr(text));
+    EXPECT_THAT(last_report_.exit_error(), HasSubstr(text));
     EXPECT_EQ(pull_latest_value(), std::nullopt);
     EXPECT_TRUE(std::filesystem::exists(get_job_directory()));
   }
@@ -267,9 +268,9 @@ TEST_F(ServerNodeTest, ExportRemovesTheJobsFilesAndKeepsThoseOfUnknownJobs) {
 }
 
 TEST_F(ServerNodeTest, TriesOtherCoordinatorsAndSkipsASilentOne) {
-  options_.coordinator_timeout = 1s;
+  sends_heartbeats_ = false;
   start_server();
-  run_for(1200ms);
+  run_for(600ms);
   for (int count = 0; count < 2; ++count) {
     close_connection(coordinator_connection_);
     run_for(50ms);

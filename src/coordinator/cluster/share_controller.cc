@@ -1,0 +1,202 @@
+#include "coordinator/cluster/share_controller.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "protocol/shard_map.h"
+#include "rpc/timing.h"
+
+namespace spotps::coordinator {
+namespace {
+
+constexpr base::Duration kZero{};
+constexpr int kMaxFaultCount = 4;
+constexpr double kFirstShare = 0.25;
+// An outlier is charged for the time that the job loses against this fraction of its normal rate.
+constexpr double kToleratedRate = 0.8;
+// The same while replicas are copied, which slows healthy servers.
+constexpr double kToleratedRateWhileCopying = 0.25;
+
+// 1, 4, 16 and 64 times the node timeout.
+base::Duration get_probation(int fault_count) {
+  return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
+}
+
+template <typename Predicate>
+size_t count_machines(const pb::ShardMap& map, std::span<const ServerObservation> observations,
+                      Predicate is_counted) {
+  std::set<std::string_view> machines;
+  for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
+    if (!observations[server_id].is_lost && !map.servers(server_id).draining() &&
+        is_counted(server_id)) {
+      machines.insert(map.servers(server_id).machine());
+    }
+  }
+  return machines.size();
+}
+
+// When most machines look faulty, the cause is overload or the network, and moving replicas would
+// add to it.
+bool are_enough_machines(size_t count, size_t total_count) {
+  return count >= protocol::kReplicaCount && 2 * count >= total_count;
+}
+
+}  // namespace
+
+std::vector<ShareController::Reduction> ShareController::update(
+    const pb::ShardMap& map, std::span<const ServerObservation> observations,
+    uint64_t committed_unit_count, base::TimePoint now) {
+  const Interval interval = make_interval(map, observations, committed_unit_count, now);
+  const bool is_first_update = servers_.empty();
+  std::vector<Reduction> reductions;
+  for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
+    const ServerObservation& observation = observations[server_id];
+    const uint64_t incarnation = map.servers(server_id).incarnation();
+    const bool is_holder = interval.is_holder[server_id];
+    if (server_id == servers_.size()) {
+      servers_.push_back({.share = is_holder ? 1.0 : 0.0, .incarnation = incarnation});
+      // The previous coordinator may have had a reason to leave it without replicas.
+      if (is_first_update && !is_holder) {
+        add_fault(servers_.back(), 1);
+        servers_.back().healthy_duration = -get_probation(2);
+      }
+    }
+    Server& server = servers_[server_id];
+    const bool has_failed =
+        !server.is_lost && (observation.is_lost || incarnation != server.incarnation);
+    if (has_failed && is_holder && !interval.is_shard_unavailable) add_fault(server, 1);
+    server.is_lost = observation.is_lost;
+    server.incarnation = incarnation;
+    if (server.is_lost && !is_holder) server.share = 0;
+    if (server.is_lost || has_failed) server.healthy_duration = kZero;
+    if (server.is_lost || !is_holder || server.share == 0) {
+      server.lost_job_time = server.bottleneck_duration = kZero;
+    } else if (auto description = reduce_share(
+                   server, observation.is_blocking && interval.has_outliers_only, interval)) {
+      reductions.push_back({server_id, *std::move(description)});
+    }
+    if (!server.is_lost) restore_share(server, observation, interval);
+  }
+  limit_reductions(map, observations);
+  update_normal_rate(interval);
+  return reductions;
+}
+
+ShareController::Interval ShareController::make_interval(
+    const pb::ShardMap& map, std::span<const ServerObservation> observations,
+    uint64_t committed_unit_count, base::TimePoint now) {
+  Interval interval{
+      .duration = now - std::exchange(update_time_, now),
+      .unit_count = static_cast<double>(committed_unit_count -
+                                        std::exchange(committed_unit_count_, committed_unit_count)),
+      .is_holder = std::vector<bool>(observations.size())};
+  for (const auto& shard : map.shards()) {
+    bool is_available = false;
+    for (const auto& replica : shard.replicas()) {
+      interval.is_holder[replica.server_id()] = true;
+      interval.is_fully_synced &= replica.synced();
+      is_available |= replica.synced() && !observations[replica.server_id()].is_lost;
+    }
+    interval.is_shard_unavailable |= !is_available;
+  }
+  interval.has_outliers_only =
+      !interval.is_shard_unavailable &&
+      are_enough_machines(
+          count_machines(map, observations, [&](auto id) { return !observations[id].is_blocking; }),
+          count_machines(map, observations, [](auto) { return true; }));
+  return interval;
+}
+
+void ShareController::add_fault(Server& server, int min_fault_count) const {
+  server.fault_count = std::clamp(server.fault_count + 1, min_fault_count, kMaxFaultCount);
+  server.fault_time = update_time_;
+  server.healthy_duration = kZero;
+  if (server.fault_count > 1) server.share = 0;
+}
+
+std::optional<std::string> ShareController::reduce_share(Server& server, bool is_outlier,
+                                                         const Interval& interval) {
+  // Workers notice an intermittent fault only for a part of the time that it costs.
+  if (is_outlier) server.blame_end_time = update_time_ + rpc::kWorkerHeartbeatInterval;
+  const bool is_blamed = update_time_ < server.blame_end_time;
+  const bool is_excused = !interval.is_fully_synced && server.fault_count == 0;
+  const double tolerated_rate =
+      normal_rate_ * (is_excused ? kToleratedRateWhileCopying : kToleratedRate);
+  const double useful_seconds = std::min(interval.unit_count / std::max(tolerated_rate, 1e-9),
+                                         base::to_seconds(rpc::kNodeTimeout));
+  const base::Duration lost_time = interval.duration - base::from_seconds(useful_seconds);
+  server.lost_job_time =
+      std::max(kZero, server.lost_job_time +
+                          (is_blamed ? lost_time : std::min(lost_time, -interval.duration / 10)));
+  server.bottleneck_duration =
+      std::max(kZero, server.bottleneck_duration + (is_outlier ? 1 : -1) * interval.duration);
+
+  // A server with earlier faults has less credit.
+  if (server.lost_job_time >= rpc::kNodeTimeout / std::max(server.fault_count, 1)) {
+    add_fault(server, 2);
+    return "is evicted: it sends heartbeats, but the job waits for it";
+  }
+  if (server.bottleneck_duration < rpc::kReassignmentDeadline / 2) return std::nullopt;
+  server.bottleneck_duration = kZero;
+  if (!interval.is_fully_synced || rate_before_trial_ != 0) return std::nullopt;
+  rate_before_trial_ = normal_rate_;
+  server.share *= 1 - kFirstShare;
+  server.healthy_duration = -get_probation(kMaxFaultCount);
+  return fmt::format(
+      "is slower than the others, and keeps {:.0f}% of an even share of the replicas",
+      100 * server.share);
+}
+
+void ShareController::restore_share(Server& server, const ServerObservation& observation,
+                                    const Interval& interval) const {
+  if (server.fault_count > 0 && server.share == 1 &&
+      update_time_ - server.fault_time >= 2 * get_probation(std::max(server.fault_count, 3))) {
+    --server.fault_count;
+    server.fault_time = update_time_;
+  }
+  if (server.share == 1) return;
+  if (!observation.is_punctual || observation.is_blocking) {
+    // A server that is unhealthy for a tenth of the time makes no progress.
+    server.healthy_duration -= std::clamp(server.healthy_duration, kZero, 9 * interval.duration);
+    return;
+  }
+  if (server.share == 0 || interval.is_fully_synced) server.healthy_duration += interval.duration;
+  if (server.healthy_duration < get_probation(server.fault_count - (server.share > 0 ? 1 : 0)))
+    return;
+  server.healthy_duration = kZero;
+  server.share = std::clamp(2 * server.share, kFirstShare, 1.0);
+}
+
+// Ends the probation of the best servers while too few machines have a whole share.
+void ShareController::limit_reductions(const pb::ShardMap& map,
+                                       std::span<const ServerObservation> observations) {
+  const auto is_reduced = [&](protocol::ServerId server_id) {
+    return servers_[server_id].share < 1 && servers_[server_id].fault_count > 0;
+  };
+  while (!are_enough_machines(count_machines(map, observations, std::not_fn(is_reduced)),
+                              count_machines(map, observations, [](auto) { return true; }))) {
+    Server* best = nullptr;
+    for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+      const ServerObservation& observation = observations[server_id];
+      if (!is_reduced(server_id) || observation.is_lost || observation.is_blocking ||
+          !observation.is_punctual)
+        continue;
+      if (!best || servers_[server_id].fault_count < best->fault_count) best = &servers_[server_id];
+    }
+    if (best == nullptr) return;
+    best->share = 1;
+  }
+}
+
+void ShareController::update_normal_rate(const Interval& interval) {
+  const bool is_losing_time = std::ranges::any_of(
+      servers_, [](const Server& server) { return server.lost_job_time > kZero; });
+  const double averaging_seconds =
+      base::to_seconds(rpc::kReassignmentDeadline) * (is_losing_time ? 5 : 0.5);
+  const double seconds = base::to_seconds(interval.duration);
+  normal_rate_ += (interval.unit_count - normal_rate_ * seconds) / (averaging_seconds + seconds);
+  if (normal_rate_ > rate_before_trial_ * (1 + kFirstShare / 2)) rate_before_trial_ = 0;
+}
+
+}  // namespace spotps::coordinator

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/executor.h"
+#include "protocol/identifiers.h"
+#include "protocol/log.pb.h"
+
+namespace spotps::coordinator {
+
+// What is known of one server at one moment.
+struct ServerObservation {
+  bool is_lost = false;
+  bool is_punctual = true;  // Its heartbeats and its disk writes are not overdue.
+  // Many workers wait for it much longer than for the others, or it has stopped the grants.
+  bool is_blocking = false;
+};
+
+// Decides, from measurements, which share of an even number of replicas each server should hold.
+// Every push waits for every server, so the slowest one sets the job's rate.
+//
+// A server loses its whole share when it blocks the job while the commit rate is far below its
+// recent value, when it has been replaced, and when it fails repeatedly. After a probation that
+// grows with each fault, the share doubles in steps. A server that is the bottleneck for long,
+// without any drop in the rate, loses a quarter of its share, and that is repeated only if it
+// raised the rate. See journal/degraded-servers.md. Performs no I/O.
+class ShareController {
+ public:
+  struct Reduction {
+    protocol::ServerId server_id = 0;
+    std::string description;
+  };
+
+  // units_per_second is the job's rate so far, or 0.
+  ShareController(uint64_t committed_unit_count, double units_per_second, base::TimePoint now)
+      : update_time_(now),
+        committed_unit_count_(committed_unit_count),
+        normal_rate_(units_per_second) {}
+
+  // Call several times per second, and before every change of the map. observations matches
+  // map.servers(). Returns the slow servers whose shares it has reduced.
+  std::vector<Reduction> update(const pb::ShardMap& map,
+                                std::span<const ServerObservation> observations,
+                                uint64_t committed_unit_count, base::TimePoint now);
+
+  // In [0, 1].
+  double get_share(protocol::ServerId server_id) const {
+    return server_id < servers_.size() ? servers_[server_id].share : 0;
+  }
+
+  // Returns whether the share is 0 because of slowness or of repeated faults.
+  bool is_evicted(protocol::ServerId server_id) const {
+    return server_id < servers_.size() && servers_[server_id].share == 0 &&
+           servers_[server_id].fault_count > 1;
+  }
+
+ private:
+  struct Server {
+    double share = 0;
+    uint64_t incarnation = 0;
+    bool is_lost = false;
+    int fault_count = 0;
+    base::TimePoint fault_time;         // When fault_count last changed.
+    base::Duration healthy_duration{};  // Towards the next increase of the share.
+    base::Duration lost_job_time{};     // What its blocking has recently cost the job.
+    base::TimePoint blame_end_time;
+    base::Duration bottleneck_duration{};
+  };
+
+  // What one update knows of the whole job.
+  struct Interval {
+    base::Duration duration{};
+    double unit_count = 0;
+    std::vector<bool> is_holder;
+    bool is_fully_synced = true;
+    bool is_shard_unavailable = false;
+    bool has_outliers_only = false;  // Enough machines are not blocking to take over the replicas.
+  };
+
+  Interval make_interval(const pb::ShardMap& map, std::span<const ServerObservation> observations,
+                         uint64_t committed_unit_count, base::TimePoint now);
+  void add_fault(Server& server, int min_fault_count) const;
+  std::optional<std::string> reduce_share(Server& server, bool is_outlier,
+                                          const Interval& interval);
+  void restore_share(Server& server, const ServerObservation& observation,
+                     const Interval& interval) const;
+  void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
+  void update_normal_rate(const Interval& interval);
+
+  std::vector<Server> servers_;
+  base::TimePoint update_time_;
+  uint64_t committed_unit_count_;
+  double normal_rate_;            // Units per second, while no server costs the job time.
+  double rate_before_trial_ = 0;  // Of a partial reduction that has not raised the rate yet.
+};
+
+}  // namespace spotps::coordinator

@@ -1,0 +1,61 @@
+#include "server/replication/memory_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace spotps::server {
+namespace {
+
+constexpr size_t kMaxPendingSlabCount = 4;
+constexpr uint64_t kMinReserveBytes = uint64_t{96} << 20;
+constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
+
+}  // namespace
+
+void MemoryBudget::measure_free_memory() {
+  if (std::exchange(is_measuring_, true)) return;
+  const auto limit_bytes = std::make_shared<uint64_t>();
+  context_.run_in_background(
+      [&options = context_.get_options(), pool = pool_, limit_bytes,
+       is_low = get_free_bytes() < 2 * get_reserve_bytes()] {
+        *limit_bytes = pool->get_total_bytes();
+        *limit_bytes += options.measure_free_memory(/*trims_heap=*/is_low);
+        return Status();
+      },
+      [this, limit_bytes] {
+        limit_bytes_ = *limit_bytes;
+        is_measuring_ = false;
+      });
+}
+
+void MemoryBudget::replenish_pool() {
+  const size_t slab_count = std::min(pool_->count_missing_slabs(), kMaxPendingSlabCount);
+  if (slab_count == 0 || pool_->get_total_bytes() + 2 * get_reserve_bytes() > get_limit_bytes())
+    return;
+  for (; pending_slab_count_ < slab_count; ++pending_slab_count_) {
+    context_.run_in_background(
+        [pool = pool_] {
+          pool->add_slab();
+          return Status();
+        },
+        [this] {
+          --pending_slab_count_;
+          replenish_pool();
+        });
+  }
+}
+
+uint64_t MemoryBudget::get_free_bytes() const {
+  return get_limit_bytes() - std::min<uint64_t>(get_limit_bytes(), pool_->get_used_bytes());
+}
+
+uint64_t MemoryBudget::compute_capacity_bytes(uint64_t staged_bytes) const {
+  const uint64_t limit_bytes = get_limit_bytes() + staged_bytes;
+  return limit_bytes - std::min(limit_bytes, get_reserve_bytes());
+}
+
+uint64_t MemoryBudget::get_reserve_bytes() const {
+  return std::clamp(get_limit_bytes() / 16, kMinReserveBytes, kMaxReserveBytes);
+}
+
+}  // namespace spotps::server

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "server/node_context.h"
+#include "table/memory_pool.h"
+
+namespace spotps::server {
+
+// Tracks how much memory is left for rows, and keeps the pool's spare slabs within it. A part of
+// the process's memory is reserved for the work that is already granted when the rest runs out.
+class MemoryBudget {
+ public:
+  MemoryBudget(NodeContext& context, std::shared_ptr<table::MemoryPool> pool)
+      : context_(context), pool_(std::move(pool)) {}
+
+  // Starts a measurement, unless one is running. Call it periodically.
+  void measure_free_memory();
+  bool has_measurement() const { return limit_bytes_.has_value(); }
+
+  // Has the pool allocate its missing spare slabs in the background.
+  void replenish_pool();
+
+  // The reserve and the pool's unused extents are included.
+  uint64_t get_free_bytes() const;
+
+  // Returns how much memory rows could occupy once staged_bytes are released.
+  uint64_t compute_capacity_bytes(uint64_t staged_bytes) const;
+
+  // While true, the server asks for no more work.
+  bool is_exhausted() const { return get_free_bytes() < get_reserve_bytes(); }
+
+  // Catching up releases staged slices, so it may use most of the reserve.
+  bool can_install(uint64_t row_bytes) const {
+    return get_free_bytes() >= row_bytes + get_reserve_bytes() / 4;
+  }
+
+ private:
+  uint64_t get_limit_bytes() const { return limit_bytes_.value_or(INT64_MAX); }
+  uint64_t get_reserve_bytes() const;
+
+  NodeContext& context_;
+  const std::shared_ptr<table::MemoryPool> pool_;
+  std::optional<uint64_t> limit_bytes_;  // The size to which the pool could grow.
+  bool is_measuring_ = false;
+  size_t pending_slab_count_ = 0;
+};
+
+}  // namespace spotps::server

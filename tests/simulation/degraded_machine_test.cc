@@ -1,0 +1,243 @@
+// The commit rate in virtual time, while one machine is degraded or lost. The servers' links are at
+// 80% of their capacity. The random runs check the results under the same faults.
+
+#include "simulation/degraded_machine.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "client/update_batch.h"
+
+namespace spotps::simulation {
+namespace {
+
+constexpr size_t kWorkerCount = 8;
+constexpr uint64_t kKeyCount = 40'000;
+constexpr uint64_t kKeysPerUnit = 200;
+constexpr size_t kPlainServerIndex = 4;  // Its machine has no coordinator.
+
+// Pulls and updates kKeysPerUnit rows in each unit.
+class LoadWorker {
+ public:
+  LoadWorker(SimulatedCluster& cluster, const std::string& name)
+      : simulator_(cluster.simulator),
+        process_(simulator_, name),
+        session_({.coordinators = {cluster.coordinators[0].name, cluster.coordinators[1].name,
+                                   cluster.coordinators[2].name},
+                  .name = name},
+                 process_, cluster.network.add_process(process_, net::PeerRole::kWorker)),
+        layout_(cluster.get_job_state().get_spec()) {
+    session_.start({.on_granted = [this] { start_next_attempt(); }});
+  }
+
+ private:
+  void start_next_attempt() {
+    const std::optional<client::Grant> grant =
+        keys_.empty() ? session_.start_next_attempt() : std::nullopt;
+    if (!grant) return;
+    const uint64_t first_key = simulator_.draw_integer(0, kKeyCount);
+    while (keys_.size() < kKeysPerUnit) keys_.push_back(base::mix64(first_key + keys_.size()));
+    session_.pull(grant->attempt_id,
+                  client::PullPlan::create(layout_, kWeightTable, keys_)->encode_reads(),
+                  [this, attempt_id = grant->attempt_id](const Result<client::PulledValues>&) {
+                    process_.post_after(simulator_.draw_duration(80ms, 120ms),
+                                        [=, this] { push_update(attempt_id); });
+                  });
+  }
+
+  void push_update(protocol::AttemptId attempt_id) {
+    client::UpdateBatch batch(layout_);
+    const std::vector<float> gradients(keys_.size(), 1);
+    SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys_, gradients).ok());
+    session_.push(attempt_id, *std::move(batch).encode_slices(), {},
+                  [](const Result<PushOutcome>&) {});
+    keys_.clear();
+    start_next_attempt();
+  }
+
+  Simulator& simulator_;
+  SimulatedProcess process_;
+  client::WorkerSession session_;
+  const client::JobLayout layout_;
+  std::vector<uint64_t> keys_;  // Of the running attempt.
+};
+
+// Prints the nodes' log lines with the virtual time.
+class TimedLogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TimedLogSink(const Simulator& simulator) : simulator_(simulator) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& line) override {
+    fmt::print("{:.2f} {}\n", base::to_seconds(simulator_.now().time_since_epoch()), line.payload);
+  }
+  void flush_() override {}
+
+  const Simulator& simulator_;
+};
+
+struct Throughput {
+  double relative_rate = 0;
+  double max_gap_seconds = 0;  // Between commits.
+};
+
+class LoadedClusterTest : public testing::Test {
+ protected:
+  LoadedClusterTest() {
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("", std::make_shared<TimedLogSink>(simulator)));
+    spdlog::set_level(std::getenv("SPOTPS_TRACE_SIMULATION") ? spdlog::level::info
+                                                             : spdlog::level::off);
+    EXPECT_TRUE(cluster.start_job());
+    simulator.run_for(1s);
+    while (workers.size() < kWorkerCount)
+      workers.emplace_back(cluster, fmt::format("load{}", workers.size()));
+    simulator.run_for(10s);
+    const Host& server = cluster.servers.front();
+    const Link& link = cluster.network.links[server.name];
+    server.disk->written_bytes = 0;
+    simulator.run_for(5s);
+    link_bytes_per_second = link.received_bytes / 5.0;
+    disk_bytes_per_second = server.disk->written_bytes / 5.0;
+    set_link_utilization(0.8);
+    normal_rate = measure_throughput(10s).relative_rate;
+  }
+
+  static ClusterShape make_shape() {
+    ClusterShape shape{.server_count = 6,
+                       .worker_count = 0,
+                       .shard_count = 24,
+                       .partition_count = 2 * kWorkerCount,
+                       .clock_count = 1000,
+                       .staleness_bound = 3};
+    shape.server_options.checkpoint_wal_bytes = 2 << 20;
+    shape.server_options.wal_segment_bytes = 64 << 10;
+    shape.server_options.snapshot_chunk_bytes = 4096;
+    shape.server_options.table_segment_bytes = 16384;
+    return shape;
+  }
+
+  void set_link_utilization(double utilization) {
+    for (const Host& server : cluster.servers) {
+      cluster.network.links[server.name].bytes_per_second = link_bytes_per_second / utilization;
+    }
+  }
+
+  Throughput measure_throughput(base::Duration duration) {
+    const auto count_units = [this] { return cluster.get_job_state().get_committed_unit_count(); };
+    const uint64_t first_unit_count = count_units();
+    uint64_t logged_unit_count = first_unit_count;
+    base::Duration gap{};
+    base::Duration max_gap{};
+    for (base::Duration elapsed_time = 10ms; elapsed_time <= duration; elapsed_time += 10ms) {
+      const uint64_t unit_count = count_units();
+      simulator.run_for(10ms);
+      gap = count_units() == unit_count ? gap + 10ms : 0ms;
+      max_gap = std::max(max_gap, gap);
+      if (elapsed_time % 1s != 0s) continue;
+      spdlog::info("{} units/s", count_units() - std::exchange(logged_unit_count, count_units()));
+    }
+    EXPECT_EQ(simulator.get_violation(), "");
+    const Throughput throughput{
+        (count_units() - first_unit_count) / base::to_seconds(duration) / normal_rate,
+        base::to_seconds(max_gap)};
+    if (normal_rate != 1) {
+      fmt::print("{:.0f}% of the normal rate, longest gap {:.2f} s\n",
+                 100 * throughput.relative_rate, throughput.max_gap_seconds);
+    }
+    return throughput;
+  }
+
+  size_t find_active_index() {
+    const std::string& name = cluster.find_active_coordinator()->name;
+    return std::ranges::find(cluster.coordinators, name, &Host::name) -
+           cluster.coordinators.begin();
+  }
+
+  pb::JobStatus get_status() {
+    return cluster.find_active_coordinator()->coordinator->get_status(false);
+  }
+
+  // --gtest_shuffle --gtest_repeat=N runs other seeds.
+  Simulator simulator{GTEST_FLAG_GET(shuffle)
+                          ? static_cast<uint64_t>(testing::UnitTest::GetInstance()->random_seed())
+                          : 1};
+  SimulatedCluster cluster{simulator, make_shape()};
+  std::deque<LoadWorker> workers;
+  double normal_rate = 1;
+  double link_bytes_per_second = 0;
+  double disk_bytes_per_second = 0;
+};
+
+struct DegradationCase {
+  const char* name;
+  Degradation degradation;
+};
+
+class DegradedMachineTest : public LoadedClusterTest,
+                            public testing::WithParamInterface<std::tuple<DegradationCase, bool>> {
+};
+
+TEST_P(DegradedMachineTest, DoesNotHoldTheFleet) {
+  auto [test_case, has_active_coordinator] = GetParam();
+  const bool is_disk = test_case.degradation.kind == DegradationKind::kSlowDisk;
+  // Most of the disk's writes are padding, which larger groups avoid.
+  test_case.degradation.bytes_per_second =
+      is_disk ? disk_bytes_per_second / 20 : link_bytes_per_second / 4;
+  DegradedMachine machine(cluster, has_active_coordinator ? find_active_index() : kPlainServerIndex,
+                          test_case.degradation);
+  const Throughput throughput = measure_throughput(60s);
+  EXPECT_GE(throughput.relative_rate, 0.85);
+  EXPECT_LE(throughput.max_gap_seconds, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , DegradedMachineTest,
+    testing::Combine(
+        testing::Values(DegradationCase{"SlowDisk", {DegradationKind::kSlowDisk}},
+                        DegradationCase{"SlowLink", {DegradationKind::kSlowLink}},
+                        DegradationCase{"PacketLoss", {DegradationKind::kPacketLoss}},
+                        DegradationCase{"LongStops", {DegradationKind::kMostlyStopped}},
+                        DegradationCase{"ShortStops", {DegradationKind::kMostlyStopped, 0, 500ms}},
+                        DegradationCase{"LongFlaps", {DegradationKind::kFlappingLink}},
+                        DegradationCase{"ShortFlaps", {DegradationKind::kFlappingLink, 0, 800ms}},
+                        DegradationCase{"SlowCrashLoop", {DegradationKind::kCrashLoop, 0, 8s}},
+                        DegradationCase{"CrashLoop", {DegradationKind::kCrashLoop}},
+                        DegradationCase{"FastCrashLoop", {DegradationKind::kCrashLoop, 0, 600ms}}),
+        testing::Bool()),
+    [](const auto& test) {
+      return std::get<0>(test.param).name +
+             std::string(std::get<1>(test.param) ? "WithCoordinator" : "");
+    });
+
+TEST_F(LoadedClusterTest, ASilentServerIsReplacedQuicklyAndItsReturnCostsLittle) {
+  Host& server = cluster.servers[kPlainServerIndex];
+  cluster.crash_host(server, /*is_power_loss=*/true);
+  EXPECT_LE(measure_throughput(20s).max_gap_seconds, 1.5);
+  cluster.start_host(server);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
+  const pb::JobStatus status = get_status();
+  for (const pb::ServerStatus& entry : status.servers()) EXPECT_EQ(entry.synced_replica_count(), 8);
+}
+
+TEST_F(LoadedClusterTest, ASilentMachineWithTheActiveCoordinatorIsReplacedQuickly) {
+  const size_t index = find_active_index();
+  cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
+  cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
+  EXPECT_LE(measure_throughput(20s).max_gap_seconds, 3);
+}
+
+TEST_F(LoadedClusterTest, SaturatedLinksLoseNoPeer) {
+  set_link_utilization(4);
+  for (auto& [name, link] : cluster.network.links) link.packet_loss = 0.02;
+  measure_throughput(60s);
+  const pb::JobStatus status = get_status();
+  EXPECT_EQ(status.term(), 1);
+  EXPECT_EQ(status.counters().revocation_count(), 0);
+  for (const pb::ServerStatus& server : status.servers()) EXPECT_EQ(server.last_error(), "");
+}
+
+}  // namespace
+}  // namespace spotps::simulation
