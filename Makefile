@@ -3,7 +3,7 @@ CORE_COUNT := $(shell nproc)
 # Each cluster test runs a dozen processes or more.
 TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: demo build build-tests test test-sanitized install-optional lint deb wheel clean
+.PHONY: demo build build-tests test test-sanitized test-etcd install-optional lint deb wheel clean
 
 build:
 	@tools/install-packages build
@@ -26,6 +26,13 @@ test-sanitized:
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --tests-regex '_test$$'
+
+# The tests of etcd's supervision, with the etcd of another Debian release.
+ETCD_SUITE := trixie
+test-etcd: build-tests
+	directory=$$(tools/unpack-etcd $(ETCD_SUITE)) && export PATH=$$directory:$$PATH && etcd --version && \
+	build/etcd_test && PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) \
+	  $(addprefix tests/cluster/,test_etcd_membership.py test_credentials.py test_deployment.py)
 
 # Installs the dependencies of the tests that are otherwise skipped.
 install-optional:

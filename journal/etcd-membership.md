@@ -1,5 +1,8 @@
 # Restarting etcd members without trusting their disks
 
+The reading and rewriting of etcd's files described here was later replaced; see
+[etcd-public-interfaces.md](etcd-public-interfaces.md).
+
 ## Problem
 
 etcd lets a member with an old or empty disk vote under its old identity. If E1 and E2 commit while

@@ -26,6 +26,19 @@ Source: etcd's repository at tag v3.4.23, and `etcd --help` of that release.
 Compaction is global to a cluster, so an existing etcd keeps 5 minutes of history. Nothing disarms the
 alarm of a full 2 GiB quota; commits would stop with etcd's message.
 
+Later series were read at v3.5.16, v3.6.18 and the release branches, with their changelogs:
+
+| Subject | Result |
+|---|---|
+| Flags | All exist in 3.4 to 3.6. 3.7 drops `--experimental-peer-skip-client-san-verification`. |
+| Promotion | 90% of the leader's index in all three. Before 3.5.20 it is not stored in the database, which breaks an upgrade in place to 3.6. |
+| Durability of one member | Fixed in 3.5.5, now the minimum of that series. |
+| Compact | With authentication, only for administrators from 3.4.42, 3.5.28 and 3.6.9. The store ignored the refusal, and now logs it. |
+| `--force-new-cluster` | 3.5.22, 3.5.25 and 3.5.36 each fix a directory that it damages, so it runs only on copies. |
+
+The tests pass with 3.5.16. No build of 3.6 was available: conda-forge ends at 3.4.16. So 3.6 still needs
+`SPOTPS_ALLOW_UNTESTED_ETCD=1`; `make test-etcd ETCD_SUITE=...` can test it once Debian has it.
+
 This reading missed the loss of writes through seed terms, which a later review of the recovery
 protocol reproduced. Each call matched etcd's contract, and the fault was in how they were combined.
 

@@ -84,8 +84,7 @@ etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member)
   std::vector<std::string> addresses = member.coordinator_addresses;
   std::rotate(addresses.begin(), std::ranges::find(addresses, member.address), addresses.end());
   etcd::EtcdStoreOptions options{.security = member.security,
-                                 .min_voter_count = std::min<int>(2, std::ssize(addresses)),
-                                 .initial_voter_count = static_cast<int>(addresses.size())};
+                                 .supervised_member_count = static_cast<int>(addresses.size())};
   for (const std::string& address : addresses) {
     options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));
   }

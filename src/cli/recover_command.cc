@@ -48,7 +48,7 @@ Result<size_t> count_serving_members(const std::vector<std::string>& survivors,
     ASSIGN_OR_RETURN(const auto report,
                      etcd::fetch_member_report(address, credentials_directory, request));
     serving_count += report.has_leader();
-    has_data |= report.has_log() || !report.is_stopped();
+    has_data |= report.has_log() || !report.is_inspected();
   }
   if (has_data) return serving_count;
   return Status(ErrorCode::kDataLoss, "no remaining coordinator has an intact etcd log");

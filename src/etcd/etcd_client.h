@@ -5,8 +5,14 @@
 
 #include "etcd/etcd_api.pb.h"
 #include "etcd/grpc_channel.h"
+#include "etcd/key_value_store.h"
 
 namespace spotps::etcd {
+
+// If the condition is false, the response's first operation has the current value of its key.
+etcd_pb::TransactionRequest encode_transaction(Transaction transaction);
+
+int count_voters(const etcd_pb::MemberListResponse& list);
 
 // Blocking calls to one etcd member, with the errors of GrpcChannel. Not thread-safe.
 class EtcdClient {
@@ -48,9 +54,8 @@ class EtcdClient {
   }
   Status promote_member(uint64_t id) { return change_member("Cluster/MemberPromote", id); }
   Status remove_member(uint64_t id) { return change_member("Cluster/MemberRemove", id); }
-  Status update_member(uint64_t id, const std::string& peer_url) {
-    return change_member("Cluster/MemberUpdate", id, peer_url);
-  }
+  // Requires that this member leads.
+  Status move_leader(uint64_t id) { return change_member("Maintenance/MoveLeader", id); }
 
  private:
   EtcdClient(std::unique_ptr<GrpcChannel> channel, base::Duration timeout)
@@ -63,10 +68,9 @@ class EtcdClient {
     return response;
   }
 
-  Status change_member(const std::string& method, uint64_t id, const std::string& peer_url = {}) {
+  Status change_member(const std::string& method, uint64_t id) {
     etcd_pb::MemberRequest request;
     request.set_id(id);
-    if (!peer_url.empty()) request.add_peer_urls(peer_url);
     return call<etcd_pb::Empty>(method, request).status();
   }
 

@@ -14,10 +14,10 @@ namespace {
 
 using Version = std::array<int, 3>;
 
-// In earlier releases a single member can acknowledge a write before it is synced.
-constexpr Version kMinVersion = {3, 4, 21};
-// Recovery reads and extends a member's files, whose format is not part of etcd's API.
-constexpr Version kMinUntestedVersion = {3, 5, 0};
+// In earlier releases of each series, a single member can acknowledge a write before it is synced.
+constexpr Version kMinVersion34 = {3, 4, 21};
+constexpr Version kMinVersion35 = {3, 5, 5};
+constexpr Version kMinUntestedVersion = {3, 6, 0};
 // Off by default. Turn it on to run the tests against a later release series; see
 // journal/external-contracts.md.
 constexpr const char* kAllowUntestedVariable = "SPOTPS_ALLOW_UNTESTED_ETCD";
@@ -54,19 +54,18 @@ Result<std::string> find_etcd_executable() {
   }
   if (base::get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
   ASSIGN_OR_RETURN(const Version version, read_version(*path));
-  if (version < kMinVersion) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "{} has version {}, which can lose acknowledged writes; expected {} or a later 3.4 release",
-        *path, fmt::join(version, "."), fmt::join(kMinVersion, "."));
+  const Version& min_version = version < Version{3, 5, 0} ? kMinVersion34 : kMinVersion35;
+  if (version < min_version) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has version {}, which can lose acknowledged writes; expected {} or later",
+                      *path, fmt::join(version, "."), fmt::join(min_version, "."));
   }
   if (version >= kMinUntestedVersion &&
       base::get_environment_value({kAllowUntestedVariable}) != "1") {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has version {}, with which recovery is untested; put etcd {} or a later "
-                      "3.4 release first in PATH, or set {}=1",
-                      *path, fmt::join(version, "."), fmt::join(kMinVersion, "."),
-                      kAllowUntestedVariable);
+                      "{} has version {}, with which recovery is untested; put etcd 3.4 or 3.5 "
+                      "first in PATH, or set {}=1",
+                      *path, fmt::join(version, "."), kAllowUntestedVariable);
   }
   return path;
 }

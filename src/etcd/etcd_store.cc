@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
+#include "etcd/membership_records.h"
 
 namespace spotps::etcd {
 namespace {
@@ -22,32 +23,47 @@ constexpr base::Duration kMinTimeout = 250ms;
 constexpr base::Duration kMaxTimeout = 4s;
 constexpr base::Duration kConnectPeriod = 500ms;
 constexpr base::Duration kConnectRetryDelay = 4ms;
-constexpr base::Duration kInitialPeriod = 5s;
 constexpr base::Duration kWarningInterval = 5s;
 
-etcd_pb::TransactionRequest encode_transaction(Transaction transaction) {
-  etcd_pb::TransactionRequest request;
-  etcd_pb::Comparison& comparison = *request.add_comparisons();
-  comparison.set_key(transaction.condition.key);
-  if (transaction.condition.value.empty()) {
-    comparison.set_version(0);
-  } else {
-    comparison.set_target(etcd_pb::Comparison::VALUE);
-    comparison.set_value(std::move(transaction.condition.value));
+// A connection to one member, whose results a recovery cannot undo.
+class DurableClient {
+ public:
+  DurableClient(EtcdClient client, int supervised_member_count)
+      : client_(std::move(client)), supervised_member_count_(supervised_member_count) {}
+
+  EtcdClient& get_client() { return client_; }
+
+  // A recovery can count on the entries above the stored commit indexes only if it finds all voters
+  // registered. So a result is withheld until that registration, or else the result, is below them.
+  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request) {
+    if (supervised_member_count_ == 0) return client_.execute_transaction(request);
+    *request.add_on_success()->mutable_range() = make_records_request();
+    *request.add_on_failure()->mutable_range() = make_records_request();
+    ASSIGN_OR_RETURN(auto response, client_.execute_transaction(request));
+    if (response.responses().empty()) {
+      return Status(ErrorCode::kUnavailable, "etcd's response lacks the membership records");
+    }
+    const etcd_pb::RangeResponse& records = response.responses().rbegin()->range();
+    int64_t required_revision = response.header().revision();
+    if (parse_records(records).voter_ids_size() == supervised_member_count_) {
+      required_revision = 0;
+      for (const etcd_pb::StoredValue& entry : records.entries()) {
+        required_revision = std::max(required_revision, entry.modification_revision());
+      }
+    }
+    if (required_revision > flushed_revision_) {
+      RETURN_IF_ERROR(flush_commit_index(client_, response.header()));
+      flushed_revision_ = response.header().revision();
+    }
+    response.mutable_responses()->RemoveLast();
+    return response;
   }
-  for (KeyValue& entry : transaction.puts) {
-    etcd_pb::PutRequest& put = *request.add_on_success()->mutable_put();
-    put.set_key(std::move(entry.key));
-    put.set_value(std::move(entry.value));
-  }
-  for (KeyRange& range : transaction.deletions) {
-    etcd_pb::DeleteRangeRequest& deletion = *request.add_on_success()->mutable_delete_range();
-    deletion.set_key(std::move(range.begin));
-    deletion.set_range_end(std::move(range.end));
-  }
-  request.add_on_failure()->mutable_range()->set_key(std::move(transaction.condition.key));
-  return request;
-}
+
+ private:
+  EtcdClient client_;
+  int supervised_member_count_;
+  int64_t flushed_revision_ = 0;
+};
 
 // Connections to the endpoint that answered last. Thread-safe.
 class ConnectionPool {
@@ -56,10 +72,10 @@ class ConnectionPool {
 
   // Passes a client to send_request at most once. An error moves the pool to the next endpoint.
   template <typename SendRequest>
-  std::invoke_result_t<SendRequest, EtcdClient&> run_request(SendRequest& send_request) {
+  std::invoke_result_t<SendRequest, DurableClient&> run_request(SendRequest& send_request) {
     ASSIGN_OR_RETURN(Connection connection, acquire_connection());
     const base::TimePoint start_time = steady_clock::now();
-    connection.client.set_timeout(timeout_);
+    connection.client.get_client().set_timeout(timeout_);
     auto result = send_request(connection.client);
     if (result.ok()) {
       release_connection(std::move(connection), steady_clock::now() - start_time);
@@ -71,7 +87,7 @@ class ConnectionPool {
 
  private:
   struct Connection {
-    EtcdClient client;
+    DurableClient client;
     size_t generation;
   };
 
@@ -96,17 +112,20 @@ class ConnectionPool {
 
   // One check per connection suffices: the voter count falls below 2 only when every member has
   // been stopped (see MemberSupervisor), which closes the connection.
-  Result<EtcdClient> connect_to(const std::string& endpoint) const {
-    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
+  Status check_membership(EtcdClient& client, const std::string& endpoint) const {
+    ASSIGN_OR_RETURN(const auto records, read_records(client));
     ASSIGN_OR_RETURN(const auto list, client.list_members());
-    const auto voter_count =
-        std::ranges::count(list.members(), false, &etcd_pb::Member::is_learner);
-    const int required_count = steady_clock::now() < creation_time_ + kInitialPeriod
-                                   ? options_.initial_voter_count
-                                   : options_.min_voter_count;
-    if (voter_count >= required_count) return client;
+    const int voter_count = records.is_initialized() ? count_voters(list) : 0;
+    const int required_count = std::min(options_.supervised_member_count, 2);
+    if (voter_count >= required_count) return {};
     return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",
                       endpoint, voter_count, required_count);
+  }
+
+  Result<DurableClient> connect_to(const std::string& endpoint) const {
+    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
+    if (options_.supervised_member_count > 0) RETURN_IF_ERROR(check_membership(client, endpoint));
+    return DurableClient(std::move(client), options_.supervised_member_count);
   }
 
   void release_connection(Connection connection, base::Duration latency) {
@@ -130,12 +149,11 @@ class ConnectionPool {
   }
 
   const EtcdStoreOptions& options_;
-  const base::TimePoint creation_time_ = steady_clock::now();
   std::atomic<base::Duration> timeout_ = kMinTimeout;
   std::mutex mutex_;
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.
-  std::vector<EtcdClient> idle_clients_;
-  base::TimePoint next_warning_time_ = creation_time_ + kWarningInterval;
+  std::vector<DurableClient> idle_clients_;
+  base::TimePoint next_warning_time_ = steady_clock::now() + kWarningInterval;
 };
 
 class EtcdStore final : public KeyValueStore {
@@ -147,8 +165,8 @@ class EtcdStore final : public KeyValueStore {
                            absl::AnyInvocable<void(Result<TransactionResult>)> done) override {
     run_request(
         [this, request = encode_transaction(std::move(transaction))](
-            EtcdClient& client) -> Result<TransactionResult> {
-          ASSIGN_OR_RETURN(const auto response, client.execute_transaction(request));
+            DurableClient& client) mutable -> Result<TransactionResult> {
+          ASSIGN_OR_RETURN(const auto response, client.execute_transaction(std::move(request)));
           last_revision_ = response.header().revision();
           TransactionResult result{.applied = response.succeeded()};
           for (const auto& operation : response.responses()) {
@@ -163,16 +181,20 @@ class EtcdStore final : public KeyValueStore {
 
   void read_range(KeyRange range, size_t limit,
                   absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) override {
-    etcd_pb::RangeRequest request;
-    request.set_key(std::move(range.begin));
-    request.set_range_end(std::move(range.end));
-    request.set_limit(static_cast<int64_t>(limit));
+    etcd_pb::TransactionRequest request;
+    etcd_pb::RangeRequest& read = *request.add_on_success()->mutable_range();
+    read.set_key(std::move(range.begin));
+    read.set_range_end(std::move(range.end));
+    read.set_limit(static_cast<int64_t>(limit));
     run_request(
-        [request = std::move(request)](EtcdClient& client) -> Result<std::vector<KeyValue>> {
-          ASSIGN_OR_RETURN(auto response, client.read_range(request));
+        [request =
+             std::move(request)](DurableClient& client) mutable -> Result<std::vector<KeyValue>> {
+          ASSIGN_OR_RETURN(auto response, client.execute_transaction(std::move(request)));
           std::vector<KeyValue> entries;
-          for (etcd_pb::StoredValue& entry : *response.mutable_entries()) {
-            entries.push_back({entry.key(), std::move(*entry.mutable_value())});
+          for (auto& operation : *response.mutable_responses()) {
+            for (etcd_pb::StoredValue& entry : *operation.mutable_range()->mutable_entries()) {
+              entries.push_back({entry.key(), std::move(*entry.mutable_value())});
+            }
           }
           return entries;
         },
@@ -187,19 +209,23 @@ class EtcdStore final : public KeyValueStore {
     if (executor_.now() - mark_time_ < options_.history_retention) return;
     etcd_pb::CompactionRequest request;
     request.set_revision(std::exchange(marked_revision_, 0));
-    if (request.revision() <= compacted_revision_) return;
-    compacted_revision_ = request.revision();
-    run_request([request](EtcdClient& client) { return client.compact(request); },
-                [](const Result<etcd_pb::Empty>&) {});
+    // Revisions restart after a recovery, so a lower one is compacted too.
+    if (request.revision() == std::exchange(compacted_revision_, request.revision())) return;
+    run_request([request](DurableClient& client) { return client.get_client().compact(request); },
+                [](const Result<etcd_pb::Empty>& result) {
+                  if (result.status().code() != ErrorCode::kFailedPrecondition) return;
+                  spdlog::warn("etcd refuses to compact its history: {}",
+                               result.status().message());
+                });
   }
 
  private:
   template <typename SendRequest, typename Callback>
   void run_request(SendRequest send_request, Callback done) {
-    using Outcome = std::invoke_result_t<SendRequest, EtcdClient&>;
+    using Outcome = std::invoke_result_t<SendRequest, DurableClient&>;
     auto outcome = std::make_shared<std::optional<Outcome>>();
     executor_.run_in_background(
-        [this, outcome, send_request = std::move(send_request)] {
+        [this, outcome, send_request = std::move(send_request)]() mutable {
           outcome->emplace(pool_.run_request(send_request));
         },
         [outcome, done = std::move(done)]() mutable { done(std::move(outcome->value())); });

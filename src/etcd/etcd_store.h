@@ -13,10 +13,9 @@ namespace spotps::etcd {
 struct EtcdStoreOptions {
   std::vector<std::string> endpoints;  // "host:port", in order of preference.
   GrpcSecurity security;
-  // A cluster with fewer voting members is not used: its writes would be on too few disks.
-  int min_voter_count = 1;
-  // Replaces min_voter_count for the first seconds, so that a job starts with full redundancy.
-  int initial_voter_count = 1;
+  // The number of coordinators that supervise a member of the cluster; 0 for an existing etcd. With
+  // several, a cluster of one voter is not used: its writes would be on one disk.
+  int supervised_member_count = 0;
   // Compaction, which is global to the cluster, keeps the revisions that are younger than this.
   base::Duration history_retention{0};
 };

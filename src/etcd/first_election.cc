@@ -1,100 +1,85 @@
 #include "etcd/first_election.h"
 
-#include <array>
-#include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
-#include "base/curl_library.h"
-#include "etcd/member_process.h"
-#include "etcd/raft_wal.pb.h"
-#include "net/credentials.h"
+#include <random>
+
+#include "etcd/member_addresses.h"
+#include "etcd/member_directories.h"
+#include "etcd/polling.h"
 
 namespace spotps::etcd {
 namespace {
 
-constexpr long kRequestTimeoutMs = 1000;
+// An election needs a timeout above the latency of fdatasync, so each attempt has a longer one.
+constexpr int kBackoffFactor = 5;
+constexpr int kElectionTimeoutsPerCall = 25;
 
-// HTTP requests to the peer port of this coordinator's own member.
-class PeerPortClient {
- public:
-  explicit PeerPortClient(const MemberOptions& options)
-      : base_url_(make_peer_url(options, options.address)) {
-    set_option(CURLOPT_PROXY, "");
-    set_option(CURLOPT_NOSIGNAL, 1L);
-    set_option(CURLOPT_FAILONERROR, 1L);
-    set_option(CURLOPT_TIMEOUT_MS, kRequestTimeoutMs);
-    set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // HTTP/2 is routed to gRPC.
-    set_option(CURLOPT_WRITEDATA, &body_);
-    set_option(
-        CURLOPT_WRITEFUNCTION, +[](char* data, size_t, size_t size, std::string* body) {
-          body->append(data, size);
-          return size;
-        });
-    if (options.security.credentials_directory.empty()) return;
-    const net::CredentialPaths paths(options.security.credentials_directory);
-    set_option(CURLOPT_CAINFO, paths.authority.c_str());
-    set_option(CURLOPT_SSLCERT, paths.certificate.c_str());
-    set_option(CURLOPT_SSLKEY, paths.key.c_str());
+std::vector<std::string> make_bootstrap_flags(const MemberOptions& options,
+                                              const std::vector<std::string>& peer_urls) {
+  std::random_device random;  // The token determines the cluster ID and the member IDs.
+  return {make_initial_cluster_flag(options, peer_urls),
+          fmt::format("--initial-cluster-token={:08x}{:08x}", random(), random())};
+}
+
+Result<NewCluster> start_member(const MemberOptions& options, std::vector<std::string> flags) {
+  NewCluster cluster;
+  ASSIGN_OR_RETURN(cluster.directory, create_member_directory(options.data_directory));
+  ASSIGN_OR_RETURN(cluster.process,
+                   MemberProcess::start(options, make_process_options(options, cluster.directory,
+                                                                      std::move(flags))));
+  return cluster;
+}
+
+Status replace_first_leader(EtcdClient& member, EtcdClient& first_leader) {
+  ASSIGN_OR_RETURN(const auto leader_status, first_leader.get_status());
+  ASSIGN_OR_RETURN(const auto status, member.get_status());
+  if (status.leader_id() != status.header().member_id()) {
+    RETURN_IF_ERROR(first_leader.move_leader(status.header().member_id()));
   }
+  return member.remove_member(leader_status.header().member_id());
+}
 
-  // Also adds the headers that etcd requires of a peer's later requests.
-  Result<uint64_t> fetch_only_member_id() {
-    RETURN_IF_ERROR(send_request("/members"));
-    const auto members = nlohmann::json::parse(body_, nullptr, /*allow_exceptions=*/false);
-    const nlohmann::json::json_pointer id_pointer("/0/id");
-    curl_header* cluster_id = nullptr;
-    if (members.size() != 1 || !members.contains(id_pointer) ||
-        !members[id_pointer].is_number_unsigned() ||
-        base::get_curl().easy_header(handle_.get(), "X-Etcd-Cluster-ID", 0, CURLH_HEADER, -1,
-                                     &cluster_id) != CURLHE_OK) {
-      return make_error(ErrorCode::kUnavailable, "{} does not list exactly one member", base_url_);
+Status run_first_election(const MemberOptions& options, NewCluster& cluster,
+                          base::Duration call_timeout, const std::stop_token& stop_token) {
+  const std::string address = derive_address(options.address, MemberPort::kEtcdClient);
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  while (true) {
+    RETURN_IF_ERROR(cluster.process->check_running());
+    RETURN_IF_ERROR(cluster.first_leader->get_process().check_running());
+    Result<EtcdClient> first_leader = cluster.first_leader->connect(call_timeout);
+    Result<EtcdClient> member = first_leader.ok()
+                                    ? EtcdClient::connect(address, options.security, call_timeout)
+                                    : first_leader.status();
+    if (member.ok()) return replace_first_leader(*member, *first_leader);
+    if (member.status().code() == ErrorCode::kDeadlineExceeded ||
+        std::chrono::steady_clock::now() > deadline) {
+      return member.status();
     }
-    headers_ = base::make_curl_header_list(
-        std::array<std::string, 3>{fmt::format("X-Etcd-Cluster-ID: {}", cluster_id->value),
-                                   "X-Server-Version: 3.4.0", "X-Min-Cluster-Version: 3.0.0"});
-    set_option(CURLOPT_HTTPHEADER, headers_.get());
-    return members[id_pointer].get<uint64_t>();
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token));
   }
-
-  Status send_raft_message(const etcd_pb::RaftMessage& message) {
-    const std::string bytes = message.SerializeAsString();
-    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(bytes.size()));
-    set_option(CURLOPT_COPYPOSTFIELDS, bytes.data());
-    return send_request("/raft");
-  }
-
- private:
-  template <typename Value>
-  void set_option(CURLoption option, Value value) {
-    base::get_curl().easy_setopt(handle_.get(), option, value);
-  }
-
-  Status send_request(const std::string& path) {
-    const std::string url = base_url_ + path;
-    set_option(CURLOPT_URL, url.c_str());
-    const CURLcode code = base::get_curl().easy_perform(handle_.get());
-    if (code == CURLE_OK) return {};
-    const bool is_starting = code == CURLE_COULDNT_CONNECT || code == CURLE_OPERATION_TIMEDOUT;
-    return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
-                      "{}: {}", url, base::get_curl().easy_strerror(code));
-  }
-
-  const std::string base_url_;
-  std::string body_;
-  base::CurlHeaderList headers_ = base::make_curl_header_list({});
-  base::CurlHandle handle_ = base::make_curl_handle();
-};
+}
 
 }  // namespace
 
-Status request_first_election(const MemberOptions& options) {
-  RETURN_IF_ERROR(base::load_curl());
-  PeerPortClient client(options);
-  ASSIGN_OR_RETURN(const uint64_t member_id, client.fetch_only_member_id());
-  etcd_pb::RaftMessage message;
-  message.set_type(etcd_pb::RaftMessage::TIMEOUT_NOW);
-  message.set_receiver_id(member_id);
-  message.set_sender_id(member_id);
-  return client.send_raft_message(message);
+Result<NewCluster> start_new_cluster(const MemberOptions& options,
+                                     const std::stop_token& stop_token) {
+  const std::string peer_url = make_peer_url(options, options.address);
+  for (auto timeout = kMinElectionTimeout; timeout * kBackoffFactor <= options.election_timeout;
+       timeout *= kBackoffFactor) {
+    auto flags = make_bootstrap_flags(options, {peer_url, make_unreachable_peer_url(options)});
+    ASSIGN_OR_RETURN(NewCluster cluster, start_member(options, flags));
+    flags.emplace_back("--unsafe-no-fsync");  // The first leader is removed before any write.
+    ASSIGN_OR_RETURN(cluster.first_leader,
+                     TemporaryMember::start_new_member(options, flags, timeout));
+    const Status status =
+        run_first_election(options, cluster, kElectionTimeoutsPerCall * timeout, stop_token);
+    if (status.ok()) return cluster;
+    if (status.code() == ErrorCode::kAborted) return status;
+    spdlog::info("etcd's first election failed with a timeout of {} ms: {}", timeout.count(),
+                 status.message());
+  }
+  return start_member(options, make_bootstrap_flags(options, {peer_url}));
 }
 
 }  // namespace spotps::etcd

@@ -1,13 +1,16 @@
 #include "etcd/member_directories.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 
 #include "base/file_system.h"
-#include "etcd/raft_wal.h"
 
 namespace spotps::etcd {
 namespace {
@@ -15,54 +18,88 @@ namespace {
 constexpr std::string_view kDirectoryPrefix = "member-";
 constexpr const char* kVoterFile = "/voter";
 constexpr const char* kSeedTermFile = "/seed-term-v1";
+constexpr uint64_t kPreallocatedBytes = uint64_t{128} << 20;
 
-// Returns the paths, oldest first.
-Result<std::vector<std::string>> list_member_directories(const std::string& root) {
-  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(root));
-  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(root));
-  std::vector<std::string> paths;
-  for (const std::string& name : names) {
-    if (name.starts_with(kDirectoryPrefix)) paths.push_back(fmt::format("{}/{}", root, name));
+Status create_private_directory(const std::string& path) {
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(path));
+  return ::chmod(path.c_str(), S_IRWXU) == 0 ? Status() : make_errno_error("chmod", path);
+}
+
+Status copy_sparse_file(const std::string& source_path, const std::string& target_path) {
+  const int source = ::open(source_path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (source < 0) return make_errno_error("open", source_path);
+  const absl::Cleanup close_source = [source] { ::close(source); };
+  const int target = ::open(target_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (target < 0) return make_errno_error("create", target_path);
+  const absl::Cleanup close_target = [target] { ::close(target); };
+  for (off_t offset = 0; (offset = ::lseek(source, offset, SEEK_DATA)) >= 0;) {
+    const off_t end = ::lseek(source, offset, SEEK_HOLE);
+    if (end < 0 || ::lseek(target, offset, SEEK_SET) < 0 ||
+        ::sendfile(target, source, &offset, end - offset) <= 0) {
+      return make_errno_error("copy", source_path);
+    }
   }
-  return paths;
+  if (errno == ENXIO && ::ftruncate(target, ::lseek(source, 0, SEEK_END)) == 0) return {};
+  return make_errno_error("copy", source_path);
 }
 
 }  // namespace
 
-Result<StoredLog> find_voter_log(const std::string& root) {
-  ASSIGN_OR_RETURN(auto directories, list_member_directories(root));
-  for (; !directories.empty(); directories.pop_back()) {
-    const std::string& directory = directories.back();
+Result<std::vector<MemberDirectory>> list_member_directories(const std::string& root) {
+  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(root));
+  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(root));
+  std::vector<MemberDirectory> directories;
+  for (const std::string& name : names) {
+    if (!name.starts_with(kDirectoryPrefix)) continue;
+    const std::string path = fmt::format("{}/{}", root, name);
     std::error_code error;
-    const bool is_marked = std::filesystem::exists(directory + kVoterFile, error);
-    if (error) return make_errno_error("stat", directory + kVoterFile);
-    const Result<RaftWalSummary> wal = read_raft_wal(directory);
-    if (wal.ok() && (is_marked || wal->has_promotion)) return StoredLog{directory, wal->position};
-    if (wal.status().code() == ErrorCode::kIoError) return wal.status();
-    if (is_marked) {
-      spdlog::warn("the etcd log is unusable: {}", wal.status().message());
-      return StoredLog{.is_corrupt = true};
-    }
-    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
+    directories.push_back({path, std::filesystem::exists(path + kVoterFile, error)});
+    if (error) return make_errno_error("stat", path + kVoterFile);
   }
-  return StoredLog();
+  return directories;
 }
 
 Result<std::string> create_member_directory(const std::string& root) {
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
+  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(get_scratch_directory(root)));
   const size_t number_offset = root.size() + 1 + kDirectoryPrefix.size();
-  const uint64_t last_number =
-      directories.empty() ? 0 : std::strtoull(&directories.back()[number_offset], nullptr, 10);
+  uint64_t last_number = 0;
+  for (const auto& [path, is_voter] : directories) {
+    last_number = std::strtoull(&path[number_offset], nullptr, 10);
+    if (!is_voter) RETURN_IF_ERROR(base::get_posix_file_system().remove_path(path));
+  }
   const std::string path = fmt::format("{}/{}{:08}", root, kDirectoryPrefix, last_number + 1);
-  RETURN_IF_ERROR(base::get_posix_file_system().create_directories(path));
-  if (::chmod(path.c_str(), S_IRWXU) != 0) return make_errno_error("chmod", path);
+  RETURN_IF_ERROR(create_private_directory(path));
   return path;
+}
+
+std::string get_scratch_directory(const std::string& root) { return root + "/scratch"; }
+
+Status copy_directory(const std::string& source, const std::string& target) {
+  if (::mkdir(target.c_str(), S_IRWXU) != 0) return make_errno_error("create", target);
+  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(source));
+  for (const std::string& name : names) {
+    const std::string source_path = fmt::format("{}/{}", source, name);
+    const std::string target_path = fmt::format("{}/{}", target, name);
+    std::error_code error;
+    RETURN_IF_ERROR(std::filesystem::is_directory(source_path, error)
+                        ? copy_directory(source_path, target_path)
+                        : copy_sparse_file(source_path, target_path));
+  }
+  return {};
+}
+
+Status check_free_space(const std::string& root) {
+  ASSIGN_OR_RETURN(const auto space, base::get_posix_file_system().measure_disk_space(root));
+  if (space.free_bytes >= kPreallocatedBytes) return {};
+  return make_error(ErrorCode::kIoError, "{} has {} MiB of free space; etcd needs {} MiB", root,
+                    space.free_bytes >> 20, kPreallocatedBytes >> 20);
 }
 
 Status mark_as_voter(const std::string& root, const std::string& directory) {
   RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(directory + kVoterFile, ""));
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
-  for (const std::string& path : directories) {
+  for (const auto& [path, is_voter] : directories) {
     if (path != directory) RETURN_IF_ERROR(base::get_posix_file_system().remove_path(path));
   }
   return {};

@@ -1,25 +1,34 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/errors.h"
-#include "etcd/membership.pb.h"
 
 namespace spotps::etcd {
 
 // Each identity of a coordinator's etcd member has its own directory, member-N, below one root.
 
-struct StoredLog {
-  std::string directory;  // Empty if there is no intact log of a voter.
-  pb::RaftLogPosition position;
-  bool is_corrupt = false;
+struct MemberDirectory {
+  std::string path;
+  bool is_voter;  // If false, the member was interrupted while starting, and may have voted.
 };
 
-// Returns the log of the latest identity that was a voter. Deletes the later directories, whose
-// members were never promoted and so never acknowledged a write.
-Result<StoredLog> find_voter_log(const std::string& root);
+// Returns the directories, oldest first.
+Result<std::vector<MemberDirectory>> list_member_directories(const std::string& root);
 
+// Also deletes the directories of interrupted starts. Requires that they have been inspected, or
+// that the other members have a quorum.
 Result<std::string> create_member_directory(const std::string& root);
+
+// Returns the directory of a TemporaryMember.
+std::string get_scratch_directory(const std::string& root);
+
+// Copies recursively, without the unwritten extents of preallocated files. Not durable.
+Status copy_directory(const std::string& source, const std::string& target);
+
+// Returns kIoError if root's file system lacks the space that etcd preallocates when it starts.
+Status check_free_space(const std::string& root);
 
 // Records that the member of directory is a voter, and deletes the directories that it replaces.
 Status mark_as_voter(const std::string& root, const std::string& directory);

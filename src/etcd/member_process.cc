@@ -5,7 +5,6 @@
 
 #include <array>
 #include <csignal>
-#include <random>
 
 #include "base/child_process.h"
 #include "base/file_system.h"
@@ -18,14 +17,17 @@ namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
-std::string make_url(const MemberOptions& options, const std::string& coordinator_address,
-                     MemberPort port) {
-  return fmt::format("{}://{}", options.security.credentials_directory.empty() ? "http" : "https",
-                     derive_address(coordinator_address, port));
+std::string strip_scheme(const std::string& url) { return url.substr(url.rfind('/') + 1); }
+
+// etcd matches other members by peer URL, so their names need only be distinct.
+std::string make_member_name(const MemberOptions& options, const std::string& peer_url) {
+  return peer_url == make_peer_url(options, options.address) ? options.address
+                                                             : strip_scheme(peer_url);
 }
 
 // etcd does not listen on host names.
-Result<std::string> resolve_address(const std::string& text) {
+Result<std::string> resolve_url(const std::string& url) {
+  const std::string text = strip_scheme(url);
   ASSIGN_OR_RETURN(const net::Address address, net::parse_address(text));
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
@@ -36,20 +38,23 @@ Result<std::string> resolve_address(const std::string& text) {
                           0, NI_NUMERICHOST);
     ::freeaddrinfo(entries);
   }
-  if (error == 0) return net::format_address({host.data(), address.port});
+  if (error == 0) {
+    return url.substr(0, url.size() - text.size()) +
+           net::format_address({host.data(), address.port});
+  }
   return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", text, ::gai_strerror(error));
 }
 
 Result<std::vector<std::string>> make_common_arguments(const MemberOptions& options,
-                                                       const std::string& directory) {
-  ASSIGN_OR_RETURN(const std::string listen_address, resolve_address(options.listen_address));
-  const auto election_timeout_ms = options.election_timeout.count();
+                                                       const ProcessOptions& process) {
+  ASSIGN_OR_RETURN(const std::string client_listen_url, resolve_url(process.client_listen_url));
+  ASSIGN_OR_RETURN(const std::string peer_listen_url, resolve_url(process.peer_listen_url));
+  const auto election_timeout_ms = process.election_timeout.count();
   std::vector<std::string> arguments = {
-      options.executable, "--name=" + options.address, "--data-dir=" + directory,
-      "--listen-client-urls=" + make_url(options, listen_address, MemberPort::kEtcdClient),
-      "--listen-peer-urls=" + make_url(options, listen_address, MemberPort::kEtcdPeer),
-      "--advertise-client-urls=" + make_url(options, options.address, MemberPort::kEtcdClient),
-      "--initial-advertise-peer-urls=" + make_peer_url(options, options.address),
+      options.executable, "--name=" + make_member_name(options, process.peer_url),
+      "--data-dir=" + process.directory, "--listen-client-urls=" + client_listen_url,
+      "--listen-peer-urls=" + peer_listen_url, "--advertise-client-urls=" + process.client_url,
+      "--initial-advertise-peer-urls=" + process.peer_url,
       fmt::format("--election-timeout={}", election_timeout_ms),
       fmt::format("--heartbeat-interval={}", election_timeout_ms / kHeartbeatsPerElectionTimeout),
       "--pre-vote",
@@ -86,53 +91,59 @@ base::Environment make_etcd_environment() {
   return environment;
 }
 
+std::string make_url(const MemberOptions& options, const std::string& address) {
+  return (options.security.credentials_directory.empty() ? "http://" : "https://") + address;
+}
+
 std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address) {
-  return make_url(options, coordinator_address, MemberPort::kEtcdPeer);
+  return make_url(options, derive_address(coordinator_address, MemberPort::kEtcdPeer));
 }
 
-MemberProcess::StartResult MemberProcess::start_new_cluster(const MemberOptions& options,
-                                                            const std::string& directory) {
-  std::random_device random;  // The token determines the cluster ID.
-  return start(options, directory,
-               {fmt::format("--initial-cluster={}={}", options.address,
-                            make_peer_url(options, options.address)),
-                fmt::format("--initial-cluster-token={:08x}{:08x}", random(), random())});
+std::vector<std::string> make_peer_urls(const MemberOptions& options) {
+  std::vector<std::string> urls = options.coordinator_addresses;
+  for (std::string& url : urls) url = make_peer_url(options, url);
+  return urls;
 }
 
-MemberProcess::StartResult MemberProcess::start_as_only_member(const MemberOptions& options,
-                                                               const std::string& directory) {
-  return start(options, directory, {"--force-new-cluster"});
+std::string make_initial_cluster_flag(const MemberOptions& options,
+                                      const std::vector<std::string>& peer_urls) {
+  std::vector<std::string> entries = peer_urls;
+  for (std::string& entry : entries)
+    entry = fmt::format("{}={}", make_member_name(options, entry), entry);
+  return fmt::format("--initial-cluster={}", fmt::join(entries, ","));
 }
 
-MemberProcess::StartResult MemberProcess::start_added_member(
-    const MemberOptions& options, const std::string& directory,
-    const etcd_pb::MemberAddResponse& addition) {
-  std::vector<std::string> entries;
-  for (const etcd_pb::Member& member : addition.members()) {
-    const std::string name =
-        member.id() == addition.member().id() ? options.address : std::to_string(member.id());
-    for (const std::string& url : member.peer_urls()) {
-      entries.push_back(fmt::format("{}={}", name, url));
-    }
-  }
-  return start(options, directory,
-               {fmt::format("--initial-cluster={}", fmt::join(entries, ",")),
-                "--initial-cluster-state=existing"});
+ProcessOptions make_process_options(const MemberOptions& options, std::string directory,
+                                    std::vector<std::string> cluster_flags) {
+  const auto make_client_url = [&options](const std::string& address) {
+    return make_url(options, derive_address(address, MemberPort::kEtcdClient));
+  };
+  return {.directory = std::move(directory),
+          .cluster_flags = std::move(cluster_flags),
+          .client_url = make_client_url(options.address),
+          .client_listen_url = make_client_url(options.listen_address),
+          .peer_url = make_peer_url(options, options.address),
+          .peer_listen_url = make_peer_url(options, options.listen_address),
+          .election_timeout = options.election_timeout,
+          .log_path = options.coordinator_directory + kEtcdLogFile,
+          .pid_path = options.coordinator_directory + kEtcdPidFile};
 }
 
-MemberProcess::StartResult MemberProcess::start(const MemberOptions& options,
-                                                const std::string& directory,
-                                                const std::vector<std::string>& cluster_arguments) {
-  ASSIGN_OR_RETURN(auto arguments, make_common_arguments(options, directory));
-  arguments.insert(arguments.end(), cluster_arguments.begin(), cluster_arguments.end());
-  const std::string log_path = options.coordinator_directory + kEtcdLogFile;
+Result<std::unique_ptr<MemberProcess>> MemberProcess::start(const MemberOptions& options,
+                                                            const ProcessOptions& process_options) {
+  ASSIGN_OR_RETURN(auto arguments, make_common_arguments(options, process_options));
+  arguments.insert(arguments.end(), process_options.cluster_flags.begin(),
+                   process_options.cluster_flags.end());
+  const std::string& log_path = process_options.log_path;
   base::FileSystem& file_system = base::get_posix_file_system();
   static_cast<void>(file_system.rename_path(log_path, log_path + ".previous"));
   ASSIGN_OR_RETURN(const pid_t pid,
                    base::spawn_process(arguments, make_etcd_environment(), log_path));
   std::unique_ptr<MemberProcess> process(new MemberProcess(pid, log_path));
-  RETURN_IF_ERROR(file_system.write_file_atomically(options.coordinator_directory + kEtcdPidFile,
-                                                    fmt::format("{}\n", pid)));
+  if (!process_options.pid_path.empty()) {
+    RETURN_IF_ERROR(
+        file_system.write_file_atomically(process_options.pid_path, fmt::format("{}\n", pid)));
+  }
   return process;
 }
 
@@ -144,10 +155,9 @@ MemberProcess::~MemberProcess() {
 }
 
 Status MemberProcess::check_running() {
-  int wait_status = 0;
-  if (exit_status_.ok() && ::waitpid(pid_, &wait_status, WNOHANG) == pid_) {
-    std::string message = "etcd " + base::describe_wait_status(wait_status);
-    if (!base::is_killed_externally(wait_status)) message += "; " + base::read_log_tail(log_path_);
+  if (exit_status_.ok() && ::waitpid(pid_, &wait_status_, WNOHANG) == pid_) {
+    std::string message = "etcd " + base::describe_wait_status(wait_status_);
+    if (!base::is_killed_externally(wait_status_)) message += "; " + base::read_log_tail(log_path_);
     exit_status_ = {ErrorCode::kAborted, std::move(message)};
   }
   return exit_status_;

@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <random>
 
-#include "base/interruptible_sleep.h"
 #include "etcd/first_election.h"
 #include "etcd/member_addresses.h"
-#include "etcd/raft_wal.h"
+#include "etcd/member_directories.h"
+#include "etcd/membership_records.h"
+#include "etcd/polling.h"
 
 namespace spotps::etcd {
 namespace {
@@ -16,12 +17,9 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-constexpr base::Duration kMinPollInterval = 3ms;
 constexpr base::Duration kMaxPollInterval = 200ms;
-constexpr base::Duration kProbeTimeout = 1s;
 constexpr base::Duration kMembershipChangeTimeout = 3s;
 constexpr base::Duration kYieldPeriod = 1s;
-constexpr base::Duration kStartTimeout = 60s;
 constexpr base::Duration kWarningInterval = 5s;
 constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
@@ -32,18 +30,19 @@ bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
 }
 
-Status check_quorum(EtcdClient& client) {
-  etcd_pb::RangeRequest request;
-  request.set_key("quorum");
-  return client.read_range(request).status();
+// Only local faults count as failures to start; a peer's fault can last for any time.
+bool is_local_fault(const Status& status) {
+  return status.code() == ErrorCode::kAborted || status.code() == ErrorCode::kIoError ||
+         status.code() == ErrorCode::kDataLoss;
 }
 
-// Returns the Raft term of a cluster with one voter, and nullopt if the cluster has more.
+// Returns the seed term of a cluster with one voter, and nullopt if the cluster has more. Fails
+// unless the cluster has a quorum and is initialized.
 Result<std::optional<uint64_t>> fetch_single_voter_term(EtcdClient& client) {
+  ASSIGN_OR_RETURN(const auto records, read_records(client));
+  if (!records.is_initialized()) return Status(ErrorCode::kUnavailable, "the seed is starting");
   ASSIGN_OR_RETURN(const auto list, client.list_members());
-  const bool is_single =
-      std::ranges::count(list.members(), false, &etcd_pb::Member::is_learner) == 1;
-  return is_single ? std::optional(list.header().raft_term()) : std::nullopt;
+  return count_voters(list) == 1 ? std::optional(records.seed_term()) : std::nullopt;
 }
 
 }  // namespace
@@ -85,55 +84,59 @@ Status MemberSupervisor::run() {
       if (exit_status.ok()) continue;
       spdlog::warn("{}", exit_status.message());
       if (!options_.restart_delay) break;
-      RETURN_IF_ERROR(sleep_for(*options_.restart_delay));
+      RETURN_IF_ERROR(sleep_for(*options_.restart_delay, stop_token_));
       continue;
     }
     process_.reset();
     if (stop_token_.stop_requested()) break;
-    // Only local faults count; a peer's fault can last for any time.
-    const bool is_local = status.code() == ErrorCode::kAborted ||
-                          status.code() == ErrorCode::kIoError ||
-                          status.code() == ErrorCode::kDataLoss;
-    if (is_local && ++failure_count == kMaxStartFailureCount) return status;
+    if (is_local_fault(status) && ++failure_count == kMaxStartFailureCount) return status;
     spdlog::warn("cannot start the etcd member: {}", status.message());
-    RETURN_IF_ERROR(sleep_for(kStartRetryDelay));
+    RETURN_IF_ERROR(sleep_for(kStartRetryDelay, stop_token_));
   }
   return {};
 }
 
 // Returns OK when the member is a voter.
 Status MemberSupervisor::start_member() {
-  ASSIGN_OR_RETURN(const StoredLog log, find_voter_log(options_.data_directory));
   pb::MemberReport report = make_running_report();
   report.set_is_stopped(true);
   std::random_device random;
   report.set_stop_nonce(uint64_t{random()} << 32 | random());
-  report.set_has_corrupt_log(log.is_corrupt);
-  if (!log.directory.empty()) *report.mutable_log() = log.position;
+  ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
+  report.set_is_inspected(directories.empty());
+  log_ = {};
   service_->publish_report(report);
   yield_deadline_.reset();
+  failed_plan_count_ = 0;
 
   const base::TimePoint start_time = steady_clock::now();
   for (base::TimePoint warning_time = start_time + kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
+    if (service_->has_active_trial()) {
+      const Status status = serve_trial(make_recovery_context(), *service_);
+      service_->finish_trial();
+      if (!status.ok()) spdlog::warn("the trial election failed: {}", status.message());
+      continue;
+    }
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
       quorum->set_timeout(kMembershipChangeTimeout);
       const auto addition = replace_member(*quorum);
       if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
       obstacle = addition.status();
     } else {
-      const Result<uint64_t> seed_term = propose_as_seed(report);
-      if (seed_term.ok()) return start_seed(log, *seed_term);
-      obstacle = seed_term.status();
-      if (obstacle.code() == ErrorCode::kDataLoss) return obstacle;
+      const Result<SeedContents> contents = prepare_seed(report);
+      if (contents.ok()) return start_seed(*contents);
+      obstacle = contents.status();
+      if (is_local_fault(obstacle)) return obstacle;
     }
     if (steady_clock::now() >= warning_time) {
       warning_time = steady_clock::now() + kWarningInterval;
       spdlog::warn("the etcd member cannot start yet: {}", obstacle.message());
     }
     const base::Duration waited_time = steady_clock::now() - start_time;
-    RETURN_IF_ERROR(sleep_for(std::clamp(waited_time / 40, kMinPollInterval, kMaxPollInterval)));
+    RETURN_IF_ERROR(
+        sleep_for(std::clamp(waited_time / 40, kMinPollInterval, kMaxPollInterval), stop_token_));
   }
 }
 
@@ -159,14 +162,14 @@ void MemberSupervisor::monitor_member() {
       spdlog::warn("etcd has no quorum: stopping this member, to restart from the freshest log");
       return;
     }
-  } while (sleep_for(kMaxPollInterval).ok() && process_->check_running().ok());
+  } while (sleep_for(kMaxPollInterval, stop_token_).ok() && process_->check_running().ok());
 }
 
 // A single voter is its own quorum, even if a later seed has acknowledged writes that it lacks.
 Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) const {
   for (const std::string& address : peer_addresses_) {
     Result<EtcdClient> client = connect_to_member(address);
-    if (!client.ok() || !check_quorum(*client).ok()) continue;
+    if (!client.ok()) continue;
     const auto term = fetch_single_voter_term(*client);
     if (term.ok() && term->value_or(min_seed_term) >= min_seed_term) return client;
   }
@@ -191,6 +194,8 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
                           "run `spotps recover`",
                           fmt::join(member.peer_urls(), ","));
       }
+    } else {
+      RETURN_IF_ERROR(deregister_voter(quorum, peer_url, member.id()));
     }
     RETURN_IF_ERROR(quorum.remove_member(member.id()));
   }
@@ -219,16 +224,28 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum,
     return {ErrorCode::kUnavailable, "a seed was accepted while this member was being added"};
   }
   ASSIGN_OR_RETURN(const std::string directory, create_member_directory(options_.data_directory));
-  ASSIGN_OR_RETURN(process_, MemberProcess::start_added_member(options_, directory, addition));
+  std::vector<std::string> peer_urls;
+  for (const etcd_pb::Member& member : addition.members()) {
+    peer_urls.insert(peer_urls.end(), member.peer_urls().begin(), member.peer_urls().end());
+  }
+  const ProcessOptions process_options = make_process_options(
+      options_, directory, {make_initial_cluster_flag(options_, peer_urls), kExistingClusterFlag});
+  ASSIGN_OR_RETURN(process_, MemberProcess::start(options_, process_options));
   RETURN_IF_ERROR(promote_learner(quorum, addition.member().id()));
+  RETURN_IF_ERROR(register_member(directory, /*is_seed=*/false));
   spdlog::info("the etcd member has joined as {:x}", addition.member().id());
-  // A member serves clients only after it has applied an entry of its own, so its log then covers
-  // the old directory's.
-  RETURN_IF_ERROR(wait_until_serving(/*is_seed=*/false).status());
+  return {};
+}
+
+// The member has then applied a write of its own, so its log covers the old directory's.
+Status MemberSupervisor::register_member(const std::string& directory, bool is_seed) {
+  RETURN_IF_ERROR(call_own_member(is_seed, [this](EtcdClient& client, uint64_t member_id) {
+    return register_voter(client, make_peer_url(options_, options_.address), member_id);
+  }));
   return mark_as_voter(options_.data_directory, directory);
 }
 
-// An error leaves it unknown whether the member was promoted; find_voter_log resolves that.
+// An error leaves it unknown whether the member was promoted; inspect_stored_logs resolves that.
 Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id) {
   const auto is_promoted = [member_id](const etcd_pb::Member& member) {
     return member.id() == member_id && !member.is_learner();
@@ -243,24 +260,61 @@ Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id)
     }
     ASSIGN_OR_RETURN(const auto list, quorum.list_members());
     if (std::ranges::any_of(list.members(), is_promoted)) return {};
-    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));
   }
 }
 
-// Returns the seed's term. The peers' acceptance shows that all members were stopped at one
-// instant, with the reported logs.
-Result<uint64_t> MemberSupervisor::propose_as_seed(pb::MemberReport own_report) const {
+// Inspects this coordinator's log once all members are stopped. The result includes own_report.
+Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberReport& own_report) {
   ASSIGN_OR_RETURN(MemberReports reports, collect_peer_reports());
-  const bool has_all_reports = reports.size() == peer_addresses_.size();
-  own_report.set_seed_term(service_->get_seed_term());
+  for (const auto& [address, report] : reports) {
+    if (report.is_stopped()) continue;
+    return make_error(ErrorCode::kUnavailable, "the etcd member of {} is running", address);
+  }
+  if (!own_report.is_inspected()) {
+    ASSIGN_OR_RETURN(log_, inspect_stored_logs(options_, stop_token_));
+    own_report.set_is_inspected(true);
+    own_report.set_has_corrupt_log(log_.is_corrupt);
+    if (!log_.directory.empty()) *own_report.mutable_log() = log_.summary;
+    service_->publish_report(own_report);
+  }
   reports[options_.address] = own_report;
+  reports[options_.address].set_seed_term(service_->get_seed_term());
+  return reports;
+}
+
+// Fails unless this coordinator is the seed.
+Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
+    pb::MemberReport& own_report) {
+  ASSIGN_OR_RETURN(const MemberReports reports, collect_inspected_reports(own_report));
+  const bool has_all_reports = reports.size() == options_.coordinator_addresses.size();
   ASSIGN_OR_RETURN(const std::string seed, select_seed(reports, has_all_reports));
   if (seed != options_.address) {
     return make_error(ErrorCode::kUnavailable, "{} has the freshest log and starts first", seed);
   }
   const uint64_t term = own_report.has_log() ? compute_seed_term(reports) : 0;
-  reports.erase(options_.address);
+  RETURN_IF_ERROR(propose_as_seed(reports, term));
+  if (term == 0) {
+    spdlog::info("no coordinator has an etcd log: creating the cluster");
+    return SeedContents();
+  }
+  const RecoveryPlan plan =
+      plan_recovery(reports, seed, make_peer_urls(options_), failed_plan_count_);
+  auto entries = export_freshest_log(make_recovery_context(), reports, plan);
+  if (!entries.ok()) {
+    if (entries.status().code() == ErrorCode::kFailedPrecondition) ++failed_plan_count_;
+    spdlog::warn("cannot recover the etcd log: {}", entries.status().message());
+    return entries.status();
+  }
+  spdlog::info("restarting etcd from the freshest of {} logs, with {} keys, in seed term {}",
+               plan.uses_empty_log ? 1 : plan.partners.size() + 1, entries->size(), term);
+  return SeedContents{log_.summary.records().cluster_id(), term, *std::move(entries)};
+}
+
+Status MemberSupervisor::propose_as_seed(const MemberReports& reports, uint64_t term) const {
+  // The peers' acceptance shows that all members were stopped at one instant, with these logs.
   for (const auto& [address, report] : reports) {
+    if (address == options_.address) continue;
     pb::MembershipRequest request;
     request.mutable_seed_proposal()->set_stop_nonce(report.stop_nonce());
     request.mutable_seed_proposal()->set_term(term);
@@ -270,49 +324,22 @@ Result<uint64_t> MemberSupervisor::propose_as_seed(pb::MemberReport own_report) 
                         address);
     }
   }
-  return term;
+  return {};
 }
 
-Status MemberSupervisor::start_seed(const StoredLog& log, uint64_t seed_term) {
+// Stores and joining members ignore the cluster until the registration, which is its last write.
+Status MemberSupervisor::start_seed(const SeedContents& contents) {
   service_->publish_report(make_running_report());  // From here on, proposals are refused.
-  std::string directory = log.directory;
-  if (directory.empty()) {
-    spdlog::info("no coordinator has an etcd log: creating the cluster");
-    ASSIGN_OR_RETURN(directory, create_member_directory(options_.data_directory));
-    ASSIGN_OR_RETURN(process_, MemberProcess::start_new_cluster(options_, directory));
-    RETURN_IF_ERROR(trigger_first_election());
-  } else {
-    spdlog::info("restarting etcd from this coordinator's log, the freshest (term {}, index {})",
-                 log.position.term(), log.position.index());
-    RETURN_IF_ERROR(service_->raise_seed_term(seed_term));
-    RETURN_IF_ERROR(commit_raft_wal(directory, seed_term));
-    ASSIGN_OR_RETURN(process_, MemberProcess::start_as_only_member(options_, directory));
+  if (contents.term != 0) RETURN_IF_ERROR(service_->raise_seed_term(contents.term));
+  ASSIGN_OR_RETURN(NewCluster cluster, start_new_cluster(options_, stop_token_));
+  process_ = std::move(cluster.process);
+  if (contents.term != 0) {
+    RETURN_IF_ERROR(call_own_member(/*is_seed=*/true, [&contents](EtcdClient& client, uint64_t) {
+      const Status status = write_seed_record(client, contents.cluster_id, contents.term);
+      return status.ok() ? import_entries(client, contents.entries) : status;
+    }));
   }
-  ASSIGN_OR_RETURN(EtcdClient client, wait_until_serving(/*is_seed=*/true));
-  RETURN_IF_ERROR(mark_as_voter(options_.data_directory, directory));
-  // The coordinators' addresses or TLS setting may have changed since the log was written.
-  client.set_timeout(kMembershipChangeTimeout);
-  ASSIGN_OR_RETURN(const auto list, client.list_members());
-  const std::string peer_url = make_peer_url(options_, options_.address);
-  for (const etcd_pb::Member& member : list.members()) {
-    if (member.id() == list.header().member_id() && !has_peer_url(member, peer_url)) {
-      return client.update_member(member.id(), peer_url);
-    }
-  }
-  return {};
-}
-
-// Saves half an election timeout on average; see journal/main-job-start-and-exit.md.
-Status MemberSupervisor::trigger_first_election() const {
-  const base::TimePoint deadline = steady_clock::now() + 2 * options_.election_timeout;
-  Status status = request_first_election(options_);
-  while (status.code() == ErrorCode::kUnavailable && steady_clock::now() < deadline) {
-    RETURN_IF_ERROR(process_->check_running());
-    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
-    status = request_first_election(options_);
-  }
-  if (!status.ok()) spdlog::info("waiting for etcd's election timeout: {}", status.message());
-  return {};
+  return register_member(cluster.directory, /*is_seed=*/true);
 }
 
 // Returns whether this member is the only voter and a peer will never join it.
@@ -358,20 +385,27 @@ Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
   return reports;
 }
 
-// A joining member gives up if the cluster loses its quorum, because the others then wait for it.
-Result<EtcdClient> MemberSupervisor::wait_until_serving(bool is_seed) {
+// Repeats call, with a client and the ID of the starting member, until it succeeds. A joining
+// member gives up if the cluster loses its quorum, because the others then wait for it.
+Status MemberSupervisor::call_own_member(bool is_seed,
+                                         const std::function<Status(EtcdClient&, uint64_t)>& call) {
+  const auto try_call = [&]() -> Status {
+    ASSIGN_OR_RETURN(EtcdClient client, connect_to_member(options_.address));
+    ASSIGN_OR_RETURN(const auto status, client.get_status());
+    client.set_timeout(kMembershipChangeTimeout);
+    return call(client, status.header().member_id());
+  };
   const base::TimePoint start_time = steady_clock::now();
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
-    Result<EtcdClient> client = connect_to_member(options_.address);
-    const Status status = client.ok() ? client->get_status().status() : client.status();
-    if (status.ok()) return client;
+    Status status = try_call();
+    if (status.ok()) return {};
     const base::Duration waited_time = steady_clock::now() - start_time;
     if (waited_time > kStartTimeout) return status;
     if (!is_seed && waited_time > kProbeTimeout && is_restart_pending()) {
       RETURN_IF_ERROR(connect_to_quorum(service_->get_seed_term()).status());
     }
-    RETURN_IF_ERROR(sleep_for(kMinPollInterval));
+    RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));
   }
 }
 
@@ -389,9 +423,8 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
   return report;
 }
 
-Status MemberSupervisor::sleep_for(base::Duration duration) const {
-  if (base::sleep_unless_stopped(duration, stop_token_)) return {};
-  return {ErrorCode::kAborted, "the coordinator is stopping"};
+RecoveryContext MemberSupervisor::make_recovery_context() const {
+  return {options_, credentials_directory_, log_, stop_token_};
 }
 
 }  // namespace spotps::etcd

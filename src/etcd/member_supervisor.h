@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
-#include "etcd/member_directories.h"
+#include "etcd/log_recovery.h"
 #include "etcd/member_options.h"
 #include "etcd/member_process.h"
 #include "etcd/membership_service.h"
@@ -21,8 +21,10 @@ namespace spotps::etcd {
 // never simply restarts:
 // - If the other members have a quorum, it is removed, and a new identity joins as a learner and is
 //   promoted when it has caught up.
-// - Otherwise the supervisors stop all members and compare their logs. The freshest log restarts
-//   as the only member (the seed), and the others join it. Clients wait for a second voter.
+// - Otherwise the supervisors stop all members and compare their logs. One of them, the seed,
+// copies
+//   the keys of the freshest log into a new cluster, and the others join it. Clients wait for a
+//   second voter.
 // - A seed starts at a term above all earlier seeds', which its peers store first. So the log of an
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
 class MemberSupervisor {
@@ -35,6 +37,12 @@ class MemberSupervisor {
                                                          std::function<void(Status)> on_failure);
 
  private:
+  struct SeedContents {
+    uint64_t cluster_id = 0;
+    uint64_t term = 0;  // 0 for the first start.
+    std::vector<KeyValue> entries;
+  };
+
   MemberSupervisor(MemberOptions options, std::string credentials_directory);
 
   Status run();
@@ -48,17 +56,19 @@ class MemberSupervisor {
                       uint64_t seed_term);
   Status promote_learner(EtcdClient& quorum, uint64_t member_id);
 
-  Result<uint64_t> propose_as_seed(pb::MemberReport own_report) const;
-  Status start_seed(const StoredLog& log, uint64_t seed_term);
-  Status trigger_first_election() const;
+  Result<MemberReports> collect_inspected_reports(pb::MemberReport& own_report);
+  Result<SeedContents> prepare_seed(pb::MemberReport& own_report);
+  Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
+  Status start_seed(const SeedContents& contents);
   bool is_superseded_seed(EtcdClient& client) const;
   bool is_restart_pending() const;
 
   Result<MemberReports> collect_peer_reports() const;
-  Result<EtcdClient> wait_until_serving(bool is_seed);
+  Status register_member(const std::string& directory, bool is_seed);
+  Status call_own_member(bool is_seed, const std::function<Status(EtcdClient&, uint64_t)>& call);
   Result<EtcdClient> connect_to_member(const std::string& coordinator_address) const;
   pb::MemberReport make_running_report(bool has_leader = false) const;
-  Status sleep_for(base::Duration duration) const;
+  RecoveryContext make_recovery_context() const;
 
   const MemberOptions options_;
   const std::string credentials_directory_;
@@ -66,6 +76,8 @@ class MemberSupervisor {
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
   std::optional<base::TimePoint> yield_deadline_;
+  StoredLog log_;  // Valid while the published report is inspected.
+  int failed_plan_count_ = 0;
   std::stop_token stop_token_;
   std::jthread thread_;
 };

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
@@ -11,13 +13,28 @@ namespace spotps::etcd {
 // By coordinator address.
 using MemberReports = std::map<std::string, pb::MemberReport>;
 
-// Returns the coordinator whose member restarts a cluster that has no quorum: the one with the
-// freshest log, which holds every acknowledged write. If none has a log and may_bootstrap is set,
-// returns the one that creates the cluster. An error says why none may start.
+// Orders the committed states of one cluster: each includes the writes of those below it.
+std::pair<uint64_t, int64_t> get_log_position(const pb::LogSummary& log);
+
+// Returns the coordinator that recovers a cluster that has no quorum: the one with the highest log
+// position. If none has a log and may_bootstrap is set, returns the one that creates the cluster.
+// An error says why none may start.
 Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap);
 
-// Returns a term above every term of the earlier seeds' clusters, also of those whose logs are
-// missing from reports.
+// Returns a term above those of all earlier seeds, also of those whose logs are missing.
 uint64_t compute_seed_term(const MemberReports& reports);
+
+struct RecoveryPlan {
+  // The peers that take part in trial elections, highest log position first.
+  std::vector<std::string> partners;
+  bool uses_empty_log = false;  // The only partner has no log of the seed's cluster.
+  // Acknowledged writes may lie above every stored commit index, and the trials are certain to have
+  // a quorum. Otherwise the seed may give up on them.
+  bool needs_whole_log = false;
+};
+
+// peer_urls are the current ones of all coordinators. failure_count counts the seed's failed plans.
+RecoveryPlan plan_recovery(const MemberReports& reports, const std::string& seed,
+                           const std::vector<std::string>& peer_urls, int failure_count);
 
 }  // namespace spotps::etcd

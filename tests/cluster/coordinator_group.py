@@ -1,5 +1,6 @@
 """Three `spotps coordinator` processes on one loopback address, and etcdctl for their members."""
 
+import base64
 import json
 import os
 import shutil
@@ -11,6 +12,8 @@ from harness import allocate_loopback_host, is_running, pause_processes, wait_un
 ETCD_CLIENT_PORT_OFFSET = 13
 ETCD_PEER_PORT_OFFSET = 26
 MEMBERSHIP_PORT_OFFSET = 39
+SEED_KEY = "_etcd/v1/seed"
+VOTER_KEY_PREFIX = "_etcd/v1/voter/"
 
 
 def offset_address(address, port_offset):
@@ -28,8 +31,8 @@ def run_etcdctl(endpoint, *arguments, timeout_seconds=5):
 
 
 class CoordinatorGroup:
-    def __init__(self, start_spotps, directory):
-        host = allocate_loopback_host()
+    def __init__(self, start_spotps, directory, host=None):
+        host = host or allocate_loopback_host()
         self.addresses = [f"{host}:{port}" for port in (7001, 7002, 7003)]
         self.address_list = ",".join(self.addresses)
         self.data_directories = [directory / f"coordinator-{index}" for index in range(3)]
@@ -62,12 +65,14 @@ class CoordinatorGroup:
     def erase_disk(self, index):
         shutil.rmtree(self.data_directories[index])
 
-    def save_disk(self, index):
+    def save_disk(self, index, resumes_coordinator=True):
         """Copies the data directory of a running machine."""
         pause_processes([self.get_etcd_pid(index), self.processes[index].pid])
         subprocess.run(["cp", "-a", "--sparse=always", self.data_directories[index],
                         f"{self.data_directories[index]}.old"], check=True)
-        self.signal_machine(index, signal.SIGCONT)
+        os.kill(self.get_etcd_pid(index), signal.SIGCONT)
+        if resumes_coordinator:
+            self.processes[index].send_signal(signal.SIGCONT)
 
     def restore_disk(self, index):
         self.erase_disk(index)
@@ -78,15 +83,25 @@ class CoordinatorGroup:
                            *arguments, **options)
 
     def wait_for_voters(self, indexes=(0, 1, 2)):
-        """Waits until exactly these members vote and serve. Returns {index: member ID}."""
+        """Waits until exactly these members vote and are registered. Returns {index: member ID}."""
         def find_voters():
             if not all(self.run_etcdctl(index, "get", "x", timeout_seconds=1) for index in indexes):
                 return None
             members = (self.run_etcdctl(indexes[0], "member", "list") or {}).get("members", [])
             voters = {self.addresses.index(member["name"]): member["ID"] for member in members
                       if "name" in member and not member.get("isLearner")}
-            return voters if sorted(voters) == sorted(indexes) else None
+            records = self.run_etcdctl(indexes[0], "get", "--prefix", VOTER_KEY_PREFIX) or {}
+            values = {base64.b64decode(entry["value"]).decode() for entry in records.get("kvs", [])}
+            are_registered = values >= set(map(str, voters.values()))
+            return voters if sorted(voters) == sorted(indexes) and are_registered else None
         return wait_until(find_voters, f"members {indexes} vote")
+
+    def get_cluster_id(self, index):
+        """Returns the ID that etcd had at the first start. Each recovery stores it in a key."""
+        reply = wait_until(lambda: self.run_etcdctl(index, "get", SEED_KEY))
+        if "kvs" not in reply:
+            return reply["header"]["cluster_id"]
+        return int(base64.b64decode(reply["kvs"][0]["value"]).split()[0])
 
     def write_keys(self, index, count=3):
         for _ in range(count):

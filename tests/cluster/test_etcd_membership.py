@@ -1,11 +1,15 @@
 """etcd members that return with intact, old, empty or corrupt disks never lose a write."""
 
 import contextlib
+import fcntl
 import os
 import random
 import shutil
 import signal
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +19,8 @@ from harness import allocate_loopback_host, is_running, pause_processes, run_spo
 from integer_job import make_job_arguments
 
 WAIT_MESSAGE = "all coordinators are required"
+ARCHIVE_PATH = Path(__file__).with_name("coordinators-0.1.0.tar.zst")
+ARCHIVE_HOST = "127.0.77.1"
 
 
 @pytest.fixture
@@ -31,7 +37,8 @@ def test_new_cluster_does_not_wait_for_an_election_timeout(start_spotps, tmp_pat
     coordinator = start_spotps("coordinator", "--listen", address, "--coordinators", address,
                                "--data-directory", tmp_path, "--etcd-election-timeout-ms", 50000)
     wait_until(lambda: "active in term 1" in coordinator.read_log(), "the coordinator is active")
-    assert "election timeout" not in coordinator.read_log()
+    members = run_etcdctl(offset_address(address, ETCD_CLIENT_PORT_OFFSET), "member", "list")
+    assert [member["name"] for member in members["members"]] == [address]
 
 
 def test_restarted_member_gets_a_new_identity_on_any_disk(group):
@@ -83,6 +90,44 @@ def test_last_write_survives_on_the_only_disk_that_has_it(group, lost_index):
     group.check_keys()
 
 
+@pytest.mark.parametrize("old_index, lagging_index", [(0, 1), (0, 2), (1, 2), (2, 1)])
+def test_last_write_survives_two_logs_that_lack_only_that_write(group, old_index, lagging_index):
+    """The stored commit indexes do not tell these logs apart, and the two would form a quorum."""
+    group.check_keys()
+    pause_processes([process.pid for process in group.processes])  # They would write too.
+    os.kill(group.get_etcd_pid(lagging_index), signal.SIGKILL)
+    group.save_disk(old_index, resumes_coordinator=False)
+    group.write_keys(old_index, count=1)
+    group.kill(0, 1, 2)
+    group.restore_disk(old_index)
+    group.start(0, 1, 2)
+    group.check_keys()
+
+
+def test_last_write_survives_a_change_of_all_addresses(group, start_spotps, tmp_path):
+    group.kill(0, 1, 2)
+    moved_group = CoordinatorGroup(start_spotps, tmp_path)
+    moved_group.acknowledged_count = group.acknowledged_count
+    moved_group.start(0, 1, 2)
+    moved_group.check_keys()
+
+
+@pytest.mark.parametrize("erased_indexes", [[], [0], [1]])
+def test_directories_of_version_0_1_0_keep_their_last_write(start_spotps, tmp_path, erased_indexes):
+    """In the archive, the cluster has been recovered once, and member 2 lacks the last 3 keys."""
+    # The logs name their addresses, so concurrent runs of this test take turns.
+    with open(Path(tempfile.gettempdir(), f"spotps-{os.getuid()}-{ARCHIVE_HOST}"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        subprocess.run(["tar", "-xf", ARCHIVE_PATH, "-C", tmp_path], check=True)
+        group = CoordinatorGroup(start_spotps, tmp_path, ARCHIVE_HOST)
+        group.acknowledged_count = 9
+        for index in erased_indexes:
+            group.erase_disk(index)
+        group.start(0, 1, 2)
+        group.check_keys()
+        group.kill(0, 1, 2)
+
+
 def test_old_disk_and_lagging_member_do_not_form_a_quorum(group):
     """Members 0 and 1 commit while 2 is down. 0 is paused, 1 returns on an old disk, 2 restarts."""
     group.save_disk(1)
@@ -100,7 +145,7 @@ def test_old_disk_and_lagging_member_do_not_form_a_quorum(group):
 
 
 def test_two_empty_disks_do_not_bootstrap_a_second_cluster(group):
-    cluster_id = group.run_etcdctl(0, "member", "list")["header"]["cluster_id"]
+    cluster_id = group.get_cluster_id(0)
     group.check_keys()
     group.kill(0, 1, 2)
     group.erase_disk(0)
@@ -110,7 +155,7 @@ def test_two_empty_disks_do_not_bootstrap_a_second_cluster(group):
     assert not (group.data_directories[0] / "etcd.pid").exists()
     group.start(2)
     group.check_keys()
-    assert group.run_etcdctl(0, "member", "list")["header"]["cluster_id"] == cluster_id
+    assert group.get_cluster_id(0) == cluster_id
 
 
 def test_corrupt_log_is_not_used(group):
@@ -152,7 +197,8 @@ def block_joining_members(monkeypatch, directory):
     """The coordinators that start in this context can run a seed, but cannot join one."""
     script_path = directory / "bin" / "etcd"
     script_path.parent.mkdir(exist_ok=True)
-    script_path.write_text('#!/bin/sh\ncase "$*" in *state=existing*) exec sleep 60;; esac\n'
+    script_path.write_text('#!/bin/sh\n'
+                           'case "$*" in *--initial-cluster=*=existing*) exec sleep 60;; esac\n'
                            f'exec {shutil.which("etcd")} "$@"\n')
     script_path.chmod(0o755)
     with monkeypatch.context() as patch:

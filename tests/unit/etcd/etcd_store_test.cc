@@ -1,4 +1,4 @@
-// The store and the WAL reader against a real etcd.
+// The store and the inspection of stopped members, against a real etcd.
 #include "etcd/etcd_store.h"
 
 #include <gtest/gtest.h>
@@ -6,11 +6,15 @@
 #include <filesystem>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "etcd/etcd_executable.h"
+#include "etcd/first_election.h"
+#include "etcd/log_recovery.h"
 #include "etcd/member_addresses.h"
+#include "etcd/member_directories.h"
 #include "etcd/member_process.h"
-#include "etcd/raft_wal.h"
+#include "etcd/membership_records.h"
 #include "net/event_loop.h"
 
 namespace spotps::etcd {
@@ -34,11 +38,11 @@ class EtcdTest : public testing::Test {
                .address = address,
                .listen_address = address,
                .coordinator_directory = directory_,
-               .election_timeout = 100ms};
+               .data_directory = directory_ + "/first"};
     endpoint_ = derive_address(address, MemberPort::kEtcdClient);
     // The first endpoint refuses connections.
     store_ = make_etcd_store({.endpoints = {address, endpoint_}}, loop_);
-    wait_until_serving(MemberProcess::start_new_cluster(member_, directory_));
+    start_cluster();
   }
 
   void TearDown() override {
@@ -47,10 +51,28 @@ class EtcdTest : public testing::Test {
     std::filesystem::remove_all(directory_);
   }
 
-  void wait_until_serving(MemberProcess::StartResult process) {
-    ASSERT_TRUE(process.ok()) << process.status().message();
-    process_ = *std::move(process);
-    read_range({"a", "b"}, 1);
+  void start_cluster() {
+    Result<NewCluster> cluster = start_new_cluster(member_, {});
+    ASSERT_TRUE(cluster.ok()) << cluster.status().message();
+    process_ = std::move(cluster->process);
+    member_directory_ = cluster->directory;
+    ASSERT_TRUE(mark_as_voter(member_.data_directory, member_directory_).ok());
+    call_until_ok([this](EtcdClient& client) -> Status {
+      ASSIGN_OR_RETURN(const auto list, client.list_members());
+      EXPECT_EQ(list.members_size(), 1);
+      return register_voter(client, make_peer_url(member_, member_.address), list.members(0).id());
+    });
+  }
+
+  void call_until_ok(const std::function<Status(EtcdClient&)>& call) {
+    Status status;
+    for (int try_count = 0; try_count < kMaxTryCount; ++try_count) {
+      Result<EtcdClient> client = EtcdClient::connect(endpoint_, {}, 30s);
+      status = client.ok() ? call(*client) : client.status();
+      if (status.ok()) return;
+      std::this_thread::sleep_for(try_count * 5ms);
+    }
+    FAIL() << status.message();
   }
 
   template <typename T>
@@ -91,7 +113,7 @@ class EtcdTest : public testing::Test {
   // Stops etcd, and passes edit the WAL file, positioned at the first occurrence of text.
   void edit_wal(const std::string& text, const auto& edit) {
     process_.reset();
-    std::fstream file(directory_ + "/member/wal/0000000000000000-0000000000000000.wal");
+    std::fstream file(member_directory_ + "/member/wal/0000000000000000-0000000000000000.wal");
     std::string start(1 << 20, '\0');
     file.read(start.data(), std::ssize(start));
     file.seekp(static_cast<std::streamoff>(start.find(text)));
@@ -99,6 +121,7 @@ class EtcdTest : public testing::Test {
   }
 
   std::string directory_;
+  std::string member_directory_;
   std::string endpoint_;
   MemberOptions member_;
   std::unique_ptr<MemberProcess> process_;
@@ -130,67 +153,90 @@ TEST_F(EtcdTest, TransactionsAreConditionalAndBinarySafe) {
 
 TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   auto first_store = std::exchange(
-      store_,
-      make_etcd_store({.endpoints = {endpoint_}, .min_voter_count = 2, .initial_voter_count = 2},
-                      loop_));
+      store_, make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 2}, loop_));
   EXPECT_FALSE(try_transaction({{"absent", ""}, {{"x", "1"}}}).ok());
   std::swap(store_, first_store);
   EXPECT_TRUE(read_range({"x", "y"}, 1).empty());
 }
 
-TEST_F(EtcdTest, CommittedWalRestartsWithoutItsTornRecord) {
+TEST_F(EtcdTest, WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered) {
+  MemberOptions follower = member_;
+  follower.address.back() = follower.listen_address.back() = '2';
+  follower.data_directory = follower.coordinator_directory = directory_ + "/second";
+  const std::string follower_url = make_peer_url(follower, follower.address);
+  const std::string follower_directory = *create_member_directory(follower.data_directory);
+  uint64_t follower_id = 0;
+  call_until_ok([&](EtcdClient& client) -> Status {
+    ASSIGN_OR_RETURN(const auto addition, client.add_learner(follower_url));
+    follower_id = addition.member().id();
+    return {};
+  });
+  const std::string members_flag =
+      make_initial_cluster_flag(follower, {make_peer_url(member_, member_.address), follower_url});
+  auto follower_process = MemberProcess::start(
+      follower,
+      make_process_options(follower, follower_directory, {members_flag, kExistingClusterFlag}));
+  ASSERT_TRUE(follower_process.ok()) << follower_process.status().message();
+  call_until_ok([&](EtcdClient& client) { return client.promote_member(follower_id); });
+
+  store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 2}, loop_);
+  execute_transaction({{"x", ""}, {{"x", "1"}}});
+  follower_process->reset();
+  process_.reset();
+  const Result<StoredLog> log = inspect_stored_logs(follower, {});
+  ASSERT_TRUE(log.ok()) << log.status().message();
+  EXPECT_EQ(log->summary.member_id(), follower_id);
+  EXPECT_EQ(log->summary.peer_url(), follower_url);
+  EXPECT_EQ(log->summary.revision(), 3);  // The empty state, the registration and the write.
+}
+
+TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
   const std::string torn_value(4096, 't');
-  execute_transaction({{"absent", ""}, {{"x", "1"}}});
-  execute_transaction({{"absent", ""}, {{"y", torn_value}}});
-  edit_wal(torn_value, [](std::fstream& file) { file << std::string(2048, '\0'); });
-  std::filesystem::remove(directory_ + "/member/snap/db");  // It may hold the torn write.
-  const Result<RaftWalSummary> summary = read_raft_wal(directory_);
-  ASSERT_TRUE(summary.ok()) << summary.status().message();
-  EXPECT_TRUE(summary->has_promotion);
-
-  ASSERT_TRUE(commit_raft_wal(directory_, summary->position.term() + 100).ok());
-  wait_until_serving(MemberProcess::start_as_only_member(member_, directory_));
-  const std::vector<KeyValue> entries = read_range({"x", "z"}, 9);
-  ASSERT_EQ(entries.size(), 1);
-  EXPECT_EQ(entries[0].key, "x");
-  process_.reset();
-  EXPECT_GT(read_raft_wal(directory_)->position.term(), summary->position.term() + 100);
+  execute_transaction({{"x", ""}, {{"x", "1"}}});
+  execute_transaction({{"y", ""}, {{"y", torn_value}}});
+  edit_wal(torn_value, [](std::fstream& file) { file << std::string(1 << 16, '\0'); });
+  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  ASSERT_TRUE(log.ok()) << log.status().message();
+  EXPECT_EQ(log->directory, member_directory_);
+  EXPECT_GE(log->summary.revision(), 3);
 }
 
-TEST_F(EtcdTest, WalOfSeveralFilesRestarts) {
-  for (int index = 0; index < 70; ++index) {  // etcd starts a file after 64 MB.
-    execute_transaction({{"absent", ""}, {{"x", std::string(1 << 20, 'x')}}});
-  }
-  execute_transaction({{"absent", ""}, {{"y", "last"}}});
-  process_.reset();
-  const Status status = commit_raft_wal(directory_, 1);
-  ASSERT_TRUE(status.ok()) << status.message();
-  wait_until_serving(MemberProcess::start_as_only_member(member_, directory_));
-  EXPECT_EQ(read_range({"y", "z"}, 1).size(), 1);
-}
-
-TEST_F(EtcdTest, PromotionIsFoundInASnapshot) {
-  const std::string script_path = directory_ + "/etcd-with-snapshots";
-  std::ofstream(script_path) << "#!/bin/sh\nexec '" << member_.executable
-                             << "' \"$@\" --snapshot-count=5\n";
-  std::filesystem::permissions(script_path, std::filesystem::perms::owner_all);
-  member_.executable = script_path;
-  process_.reset();
-  wait_until_serving(MemberProcess::start_as_only_member(member_, directory_));
-  for (int index = 0; index < 100; ++index) {  // The second WAL file gets snapshots too.
-    execute_transaction({{"absent", ""}, {{"x", std::string(index < 70 ? 1 << 20 : 1, 'x')}}});
+TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
+  // The large values also fill etcd's first log file of 64 MB.
+  const auto make_value = [](int index) {
+    return std::string(index < 50 ? 1400 << 10 : 1, static_cast<char>(index));
+  };
+  for (int index = 0; index < 300; ++index) {
+    execute_transaction({{"absent", ""}, {{fmt::format("x{:03}", index), make_value(index)}}});
   }
   process_.reset();
-  std::filesystem::remove(directory_ + "/member/wal/0000000000000000-0000000000000000.wal");
-  const Result<RaftWalSummary> summary = read_raft_wal(directory_);
-  ASSERT_TRUE(summary.ok()) << summary.status().message();
-  EXPECT_TRUE(summary->has_promotion);
+  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  ASSERT_TRUE(log.ok()) << log.status().message();
+  const auto entries = export_freshest_log({member_, "", *log}, {}, {.needs_whole_log = true});
+  ASSERT_TRUE(entries.ok()) << entries.status().message();
+  EXPECT_EQ(entries->size(), 300);
+
+  start_cluster();
+  call_until_ok([&](EtcdClient& client) { return import_entries(client, *entries); });
+  const std::vector<KeyValue> copies = read_range({"x", "y"}, 1000);
+  ASSERT_EQ(copies.size(), 300);
+  for (int index = 0; index < 300; ++index) EXPECT_TRUE(copies[index].value == make_value(index));
 }
 
-TEST_F(EtcdTest, FlippedBitIsDataLoss) {
+TEST_F(EtcdTest, LogWithAFlippedBitIsCorruptAndIsKept) {
   execute_transaction({{"absent", ""}, {{"x", "value"}}});
   edit_wal("value", [](std::fstream& file) { file << 'V'; });
-  EXPECT_EQ(read_raft_wal(directory_).status().code(), ErrorCode::kDataLoss);
+  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  ASSERT_TRUE(log.ok()) << log.status().message();
+  EXPECT_TRUE(log->is_corrupt);
+  EXPECT_EQ(log->directory, "");
+  EXPECT_TRUE(std::filesystem::exists(member_directory_));
+}
+
+TEST_F(EtcdTest, LogIsNotCorruptIfEtcdCannotStartAtAll) {
+  process_.reset();
+  member_.executable = "/bin/false";
+  EXPECT_EQ(inspect_stored_logs(member_, {}).status().code(), ErrorCode::kAborted);
 }
 
 }  // namespace

@@ -1,0 +1,73 @@
+# Recovering etcd through its public interfaces
+
+## Problem
+
+The recovery of [etcd-membership.md](etcd-membership.md) parsed etcd's write-ahead log (WAL) and appended
+a record to it, and the first election was started by a forged Raft message. That tied spotps to etcd 3.4,
+whose support has ended. Three facts make the public way hard:
+
+- A member serves no call until it has a quorum, and no call gives a stopped member's last entry.
+- `--force-new-cluster` gives it a quorum, but drops the entries above the stored commit index. That
+  index is synced only together with the next entry, so the last acknowledged write is nearly always lost.
+- A member with an old disk votes like any other.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Follow every write with a second one before acknowledging it, which syncs the commit index (a flush) | The simplest argument, but it doubles the etcd latency of every commit, and does nothing for existing directories. Kept for the periods without three voters. |
+| Replicate each transaction to a journal of our own | Two more fdatasync calls per commit, and a second replication protocol. |
+| Restart in place the two members with the highest stored commit index | Unsafe: an old disk and a lagging member that lack only the last write can tie with its holder. |
+| Commit each log with the vote of a local empty member | A leader sends its snapshot to the member's stored peer URL, which is another machine's. |
+| Commit each log and compare revisions | A deposed leader's unacknowledged entries can outnumber acknowledged ones. |
+| Trial elections between copies (chosen) | Raft compares the logs. A normal commit only reads three more keys. |
+
+## Protocol
+
+1. A promoted member **registers** its ID in a key. Its successor deregisters it before the removal.
+   Both writes are flushed.
+2. Each request of the store also reads those keys. It flushes before it returns, unless all three voters
+   are registered and it has already flushed that state.
+3. Once all members are stopped, each coordinator runs a copy of its directory with `--force-new-cluster`
+   on a private port, and reports (seed term, revision) and the registered voters. The highest report
+   is the seed's. It proposes a seed term, which its peers store, as before.
+4. The peers that are registered in the seed's state run unmodified copies with each other. The winner
+   then does so with the seed.
+5. The seed reads all keys from its copy, writes them into a new cluster, and registers. Stores and
+   joining members ignore a cluster until its first registration. Old directories are deleted only then.
+
+Step 5 does not continue from a forced directory. Its database can be ahead of its truncated WAL, so a
+member that replays the WAL could differ from it.
+
+## Why it is as safe
+
+Let one disk be old, empty, corrupt or declared lost, and let B be the seed's reported state.
+
+1. Within a seed term, every report is a prefix of one committed history, so the revision orders them. A
+   later seed term starts with all earlier acknowledged writes. Points 3, 4, 6 and 7 of the earlier argument
+   still hold; the seed term is now a key, not a Raft term.
+2. A flushed write is below the stored commit index on two disks. One is intact, so the write is in B.
+3. Any other acknowledged write saw three registered voters, whose registration was flushed. If B has a
+   later deregistration, it has the write. Otherwise B lists these three, none has been removed, and the
+   write is in the logs of two of them, of which one is intact.
+4. So that log takes part in the trials, and any two participants are a quorum. Raft elects the higher
+   (term, index) of two logs, so the last winner has the highest of all. By leader completeness it has the
+   write, and it commits its whole log. In this case the seed never gives up on the trials.
+5. A trial is discarded unless exactly two fresh copies took part, which stop nonces and trial counters
+   show. The first is also discarded unless it was decided in its first term, because a second leader may
+   have received its entries from the first. The original directories never change.
+6. A directory of an interrupted join is inspected too, because its member may have voted.
+
+Three cases lie outside that argument. The seed holds the trials all the same, but after two failures
+drops a partner, and finally uses B, which can lack the last write:
+
+| Case | Trial | It fails if |
+|---|---|---|
+| Two disks lost | With an empty member under a lost identity | No second coordinator runs |
+| Changed addresses | On the old addresses | They cannot be bound |
+| Directories of 0.1.0, which have no registrations | With every log of the seed term | A replacement was in progress and a disk is lost |
+
+Parsing the WAL kept the last write in these failing cases too. That is the price of this change. Servers
+that have seen a lost write fail the job; see [store-rollback.md](store-rollback.md).

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <stop_token>
+
+#include "base/errors.h"
+#include "base/executor.h"
+#include "base/interruptible_sleep.h"
+
+namespace spotps::etcd {
+
+constexpr base::Duration kMinPollInterval = std::chrono::milliseconds(2);
+constexpr base::Duration kProbeTimeout = std::chrono::seconds(1);
+constexpr base::Duration kStartTimeout = std::chrono::seconds(60);
+
+// Returns kAborted as soon as a stop is requested.
+inline Status sleep_for(base::Duration duration, const std::stop_token& stop_token) {
+  if (base::sleep_unless_stopped(duration, stop_token)) return {};
+  return {ErrorCode::kAborted, "the coordinator is stopping"};
+}
+
+}  // namespace spotps::etcd

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <stop_token>
+
+#include "etcd/etcd_client.h"
+#include "etcd/member_process.h"
+
+namespace spotps::etcd {
+
+constexpr std::chrono::milliseconds kMinElectionTimeout{10};
+
+// Returns a peer URL with port 0: a member can listen on it, but no peer can connect to it.
+std::string make_unreachable_peer_url(const MemberOptions& options);
+
+// An etcd process in a scratch directory, which is deleted on destruction. It serves clients on an
+// ephemeral loopback port, so no store reaches it. A coordinator runs at most one at a time.
+class TemporaryMember {
+ public:
+  using StartResult = Result<std::unique_ptr<TemporaryMember>>;
+
+  // Runs a copy of a stopped member's directory as a cluster of one. The copy loses the entries
+  // above the stored commit index.
+  static StartResult start_standalone_copy(const MemberOptions& options,
+                                           const std::string& directory);
+
+  // Runs a copy of a stopped member's directory, with its identity, peer URL and whole log.
+  static StartResult start_voting_copy(const MemberOptions& options, const std::string& directory,
+                                       const std::string& peer_url);
+
+  // Runs an empty log under the identity that a running peer lists for this coordinator.
+  static StartResult start_empty_voter(const MemberOptions& options);
+
+  // Runs a member of a new cluster, at make_unreachable_peer_url.
+  static StartResult start_new_member(const MemberOptions& options,
+                                      std::vector<std::string> cluster_flags,
+                                      std::chrono::milliseconds election_timeout);
+
+  ~TemporaryMember();
+
+  MemberProcess& get_process() { return *process_; }
+
+  Result<EtcdClient> connect(base::Duration timeout) const;
+
+  // Fails when the process exits, or after kStartTimeout.
+  Result<EtcdClient> wait_until_serving(const std::stop_token& stop_token);
+
+ private:
+  explicit TemporaryMember(const MemberOptions& options);
+
+  // source_directory is empty for a member without a log.
+  static StartResult start(const MemberOptions& options, const std::string& source_directory,
+                           ProcessOptions process_options);
+  Status reserve_client_port();
+
+  const GrpcSecurity security_;
+  const std::string directory_;
+  int reservation_socket_ = -1;
+  std::string client_address_;
+  std::unique_ptr<MemberProcess> process_;
+};
+
+}  // namespace spotps::etcd
