@@ -83,6 +83,60 @@ def seal_without_submitter(cluster, output_name, arguments):
     assert cluster.wait_for_status()["phase"] == "sealed"
 
 
+def test_twenty_jobs_with_one_machine_down(cluster, tmp_path, criteo_text, expected_counts):
+    lost_index = cluster.find_active_index()
+    cluster.kill_machine(lost_index)
+    indexes = [index for index in range(3) if index != lost_index]
+    for night in range(20):
+        output_name = f"night-{night}"
+        if night == 5:
+            cancel_job(cluster, output_name)
+        elif night == 10:
+            pause_and_resume_job(cluster, output_name, write_input(tmp_path, criteo_text + "bad\n"))
+            assert read_counts(tmp_path / output_name) == expected_counts
+        elif night == 15:
+            seal_without_submitter(cluster, output_name, make_job_arguments(5))
+            cluster.run_command("submit", *make_job_arguments(5), "--output",
+                                tmp_path / output_name)
+            check_job_result(tmp_path / output_name, 5)
+        else:
+            cluster.run_integer_job(output_name)
+        wait_until(lambda: not cluster.list_job_directories(indexes), "the files are deleted")
+        if night == 0:
+            initial_usage = {index: cluster.measure_machine(index) for index in indexes}
+
+    status = cluster.wait_for_status()
+    assert (status["phase"], status["committed_unit_count"]) == ("exported", 20)
+    for index in indexes:
+        print(index, initial_usage[index], cluster.measure_machine(index))
+        for role, (memory_mib, descriptor_count) in cluster.measure_machine(index).items():
+            initial_memory_mib, initial_descriptor_count = initial_usage[index][role]
+            assert memory_mib < initial_memory_mib + (32 if role == "etcd" else 8), role
+            # The pool of connections to etcd varies by a few, and a leak would add one per job.
+            assert descriptor_count < initial_descriptor_count + 8, role
+    stored = cluster.coordinators.run_etcdctl(indexes[0], "get", "--prefix", "spotps/")
+    assert stored["count"] == 2  # The snapshot and the tail.
+    snapshot_revision = stored["kvs"][0]["mod_revision"]
+    assert not cluster.coordinators.run_etcdctl(indexes[0], "get", "spotps/base", "--rev",
+                                                snapshot_revision - 1), "history is not compacted"
+
+
+def test_server_that_was_down_deletes_only_the_files_of_ended_jobs(cluster, tmp_path):
+    cluster.start_job("first", make_job_arguments(100_000))
+    cluster.wait_for_first_commit()
+    cluster.servers[0].kill()
+    cluster.run_command("cancel")
+    cluster.wait_for_status(lambda status: status["worker_count"] == 0)
+    cluster.run_integer_job("second")
+    assert cluster.run_command("cancel", check=False).returncode == 1
+    assert len(cluster.list_job_directories([0])) == 1
+    (tmp_path / "server-0" / "job-7").mkdir()
+    cluster.start_server(0)
+    wait_until(lambda: cluster.list_job_directories() == ["job-7"], "only job-7 remains")
+    cluster.run_integer_job("third")
+    assert (tmp_path / "server-0" / "job-7").exists()
+
+
 def test_paused_machine_admits_no_worker_into_the_previous_job(cluster, start_spotps, tmp_path):
     submitter, workers = cluster.start_job("first", make_job_arguments(20))
     cluster.wait_for_first_commit()
@@ -146,6 +200,27 @@ def test_export_error_keeps_the_job(cluster, tmp_path):
     assert cluster.wait_for_status()["phase"] == "sealed"
     cluster.run_command("submit", *make_job_arguments(5), "--output", tmp_path / "other")
     check_job_result(tmp_path / "other", 5)
+
+
+def test_warm_start_error_pauses_the_job(cluster, tmp_path):
+    cluster.run_integer_job("first")
+    arguments = [*make_job_arguments(5), "--init-model", tmp_path / "first" / "model"]
+    for server in cluster.servers:
+        server.kill()
+    submitter, _ = cluster.start_job("second", arguments, worker_count=0)
+    cluster.wait_for_status(lambda status: status["phase"] == "running")
+    submitter.kill()
+    (tmp_path / "first").rename(tmp_path / "moved")
+    submitter, _ = cluster.start_job("second", arguments, worker_count=0)
+    assert submitter.wait_for_exit() == 1 and "is paused: --init-model" in submitter.read_log()
+
+    (tmp_path / "moved").rename(tmp_path / "first")
+    for index in range(3):
+        cluster.start_server(index)
+    submitter, _ = cluster.start_job("second", arguments)
+    submitter.wait_for_success()
+    assert {key: row[0] for key, row in read_counts(tmp_path / "second").items()} == \
+        {key: 2 * row[0] for key, row in read_counts(tmp_path / "first").items()}
 
 
 def test_train_resumes_with_a_higher_bad_row_limit(start_train, tmp_path, criteo_text,

@@ -232,7 +232,7 @@ void ReplicaManager::log_liveness_changes() {
 void ReplicaManager::make_first_map() {
   const pb::JobSpec& spec = log_.get_pending_state().get_spec();
   const auto server_count = static_cast<uint32_t>(get_map().servers_size());
-  if (server_count < spec.server_count()) {
+  if (!servers_.has_enough_servers()) {
     pause_reason_ = fmt::format("waiting for servers: {} of {} have started", server_count,
                                 spec.server_count());
     return;

@@ -40,8 +40,12 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
   Session& session = sessions_[connection];
   session.job_id = message.job_id();
   session.hello = hello;
-  session.contact_time = context_.get_running_time();
+  session.hello_time = session.contact_time = context_.get_running_time();
   admit_server(connection, session);
+  if (log_.get_pending_state().is_server_known(hello.name())) return;
+  pb::LogRecord record;
+  record.mutable_server_joined()->set_name(hello.name());
+  log_.append(std::move(record));
 }
 
 void ServerSessions::handle_report(net::ConnectionId connection, const pb::ServerReport& report) {
@@ -83,7 +87,10 @@ void ServerSessions::handle_durable_state() {
     monitor_.reset(state.get_shard_map());
     // A server that has yet to learn of the last job's end follows the log, and then reconnects.
     for (auto& [connection, session] : sessions_) {
-      if (session.job_id != 0) continue;
+      if (session.job_id != 0) {
+        arrival_time_ = context_.get_running_time();
+        continue;
+      }
       session.is_admitted = false;
       session.stream.reset();
     }
@@ -113,6 +120,15 @@ void ServerSessions::tick() {
       protocol::send_message(context_.transport, connection, heartbeat);
     }
   }
+}
+
+bool ServerSessions::has_enough_servers() const {
+  const protocol::JobState& state = log_.get_pending_state();
+  const uint32_t required_count = state.get_spec().server_count();
+  const uint32_t server_count = get_pending_map().servers_size();
+  return server_count >= required_count ||
+         (2 * server_count > required_count && state.get_known_server_count() >= required_count &&
+          context_.get_time_since(arrival_time_) >= 3 * rpc::kNodeTimeout);
 }
 
 void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
@@ -172,9 +188,13 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
     return;
   }
   if (log_.is_job_open() && !hosts_ended_job) {
+    const int server_count = get_pending_map().servers_size();
     session.server_id = register_server(session.hello);
     if (!session.server_id) return;
     session.job_id = state.get_spec().job_id();
+    if (get_pending_map().servers_size() > server_count) {
+      arrival_time_ = std::max(arrival_time_, session.hello_time);
+    }
   } else if (!hosts_ended_job && !has_finished_job(state)) {
     return;
   }

@@ -28,6 +28,10 @@ class ServerSessions {
   // While the job is open, one entry for each server of the pending shard map.
   const std::vector<ServerHealth>& get_servers() const { return monitor_.get_servers(); }
 
+  // Returns whether the job has the servers for its first shard map: all that it asks for, or a
+  // majority if the cluster has had that many and the others are down.
+  bool has_enough_servers() const;
+
   // Between jobs: lists the connected servers, and those of the last job that are missing.
   void fill_idle_status(pb::JobStatus& status) const;
 
@@ -38,6 +42,7 @@ class ServerSessions {
     bool is_admitted = false;
     std::optional<protocol::ServerId> server_id;  // Unset while it waits, and after the job's end.
     std::optional<LogStream> stream;              // Set once its registration is durable.
+    base::TimePoint hello_time;
     base::TimePoint heartbeat_time;
     base::TimePoint contact_time;
   };
@@ -57,6 +62,7 @@ class ServerSessions {
   ServerMonitor monitor_;
   std::map<net::ConnectionId, Session> sessions_;
   protocol::LogIndex created_index_ = 0;
+  base::TimePoint arrival_time_;  // When a server of this job last connected for the first time.
 };
 
 }  // namespace spotps::coordinator
