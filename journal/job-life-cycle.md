@@ -28,6 +28,16 @@ the cluster has known enough servers and none has connected recently.
 deleted once its background work has finished. Replacing the process with `exec` would free memory
 more surely, but the simulation could not run it.
 
+`malloc_trim` alone did not return the memory: it skips the top of other threads' arenas, where the
+64 MiB trim threshold kept it. Lowering the threshold before the job's objects are freed does. An idle
+server's anonymous memory, 1.6 MiB at its start:
+
+| After | `malloc_trim` | With the lower threshold |
+|---|---|---|
+| 4 tiny jobs | 26 MiB | 2.3 MiB |
+| Then one job of 8M key updates | 128 MiB | 23 MiB |
+| Then two more of those, and 5 tiny jobs | 218 MiB | 20 MiB |
+
 **The same command is recognized by a fingerprint** of its paths and input options, without listing
 anything. It includes `--output`: otherwise tonight's `--data 'clicks/*'` would resume last night's
 paused job and report its model as tonight's. Any other command is planned, and must give the same

@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/configuration_file.h"
+#include "cli/heap_retention.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -19,7 +20,7 @@ int main(int argc, char** argv) {
   }
   // The first touch of a page is expensive, so freed message buffers stay in the heap.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  spotps::cli::set_heap_retention(true);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("spotps"));
   // On a terminal a log line first erases the progress display's line.
   spdlog::set_pattern(std::string(isatty(STDERR_FILENO) ? "\r\033[K" : "") + "%H:%M:%S.%e %l %v");

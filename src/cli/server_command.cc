@@ -10,6 +10,7 @@
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
+#include "cli/heap_retention.h"
 #include "net/address.h"
 #include "net/threaded_transport.h"
 #include "protocol/messaging.h"
@@ -44,6 +45,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
+  options.set_heap_retention = set_heap_retention;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;
   options.coordinator_addresses = arguments.connection.coordinator_addresses;

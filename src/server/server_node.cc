@@ -230,6 +230,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     const std::optional<protocol::ServerId> server_id = find_own_server_id();
     if (server_id && has_unfinished_job(state)) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
+      get_options().set_heap_retention(true);
       job_ = std::make_unique<HostedJob>(
           context_, transport_, log_, *server_id, directories_.get_path(state.get_spec().job_id()),
           [this](Status error) { report_log_conflict(std::move(error)); });
@@ -246,6 +247,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
 
   void end_hosted_job() {
     spdlog::info("job {} has ended", job_->get_job_id());
+    get_options().set_heap_retention(false);
     const auto entry = ending_jobs_.insert(ending_jobs_.end(), std::move(job_));
     (*entry)->end([this, entry] {
       ending_jobs_.erase(entry);

@@ -56,6 +56,8 @@ struct ServerOptions {
   uint32_t thread_count = 1;
   uint64_t bytes_per_thread = uint64_t{48} << 10;
 
+  // Called with true when a job starts, and with false before its memory is freed.
+  std::function<void(bool)> set_heap_retention = [](bool) {};
   // Called on a background thread after a job's rows have been freed.
   std::function<void()> release_free_memory = [] {};
 };

@@ -108,7 +108,7 @@ def test_twenty_jobs_with_one_machine_down(cluster, tmp_path, criteo_text, expec
     status = cluster.wait_for_status()
     assert (status["phase"], status["committed_unit_count"]) == ("exported", 20)
     for index in indexes:
-        print(index, initial_usage[index], cluster.measure_machine(index))
+        print(f"machine {index}: from {initial_usage[index]} to {cluster.measure_machine(index)}")
         for role, (memory_mib, descriptor_count) in cluster.measure_machine(index).items():
             initial_memory_mib, initial_descriptor_count = initial_usage[index][role]
             assert memory_mib < initial_memory_mib + (32 if role == "etcd" else 8), role
