@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(spotps VERSION 0.1.0 LANGUAGES CXX)
 
 option(SPOTPS_BUILD_TESTS "Build the tests and benchmarks" OFF)
+option(SPOTPS_BUILD_PARQUET "Build the Parquet module if Apache Arrow is available" ON)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
@@ -35,6 +36,9 @@ foreach(component base net protocol rpc object_store data table etcd client mode
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(python)
+if(SPOTPS_BUILD_PARQUET)
+  add_subdirectory(src/arrow_module)
+endif()
 include(cmake/spotps_package.cmake)
 add_subdirectory(packaging)
 

@@ -22,7 +22,7 @@ test: build-tests
 # The unit tests and the scripted simulations, unoptimized so that inlining hides no ODR violation.
 test-sanitized:
 	@tools/install-packages test
-	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug \
+	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --tests-regex '_test$$'

@@ -143,6 +143,7 @@ const std::map<std::string, pb::InputFormat>& get_input_formats() {
   static const std::map<std::string, pb::InputFormat> kFormats = {{"criteo", pb::FORMAT_CRITEO},
                                                                   {"libsvm", pb::FORMAT_LIBSVM},
                                                                   {"csv", pb::FORMAT_CSV},
+                                                                  {"parquet", pb::FORMAT_PARQUET},
                                                                   {"binary", pb::FORMAT_BINARY}};
   return kFormats;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/binary/binary_reader.h"
+#include "data/parquet/parquet_reader.h"
 #include "data/synthetic/synthetic_reader.h"
 #include "data/text/text_reader.h"
 
@@ -12,6 +13,7 @@ namespace {
 Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifest,
                                                      const pb::InputFile& file,
                                                      ReaderOptions options) {
+  if (file.format() == pb::FORMAT_PARQUET) return open_parquet_reader(manifest, file, options);
   if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file, options);
   auto reader = open_binary_reader(manifest, file, options);
   if (!file.is_converted() || reader.status().code() != ErrorCode::kNotFound) return reader;

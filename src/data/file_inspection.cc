@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "data/binary/binary_format.h"
 #include "data/binary/binary_reader.h"
 #include "data/conversion.h"
 #include "data/features/column_resolution.h"
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
 #include "data/input_files.h"
+#include "data/parquet/parquet_inspection.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/text_samples.h"
 
@@ -51,12 +53,38 @@ Result<std::vector<Candidate>> list_candidates(const std::vector<std::string>& l
   return candidates;
 }
 
+Result<std::string> read_signature(const pb::InputFile& file) {
+  if (file.byte_count() < kBinaryMagic.size()) return "";
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+  std::string signature(kBinaryMagic.size(), '\0');
+  RETURN_IF_ERROR(source->read_at(0, signature));
+  return signature;
+}
+
 Status inspect_binary_file(Candidate& candidate) {
   ASSIGN_OR_RETURN(const pb::BinaryFooter footer, read_binary_footer(candidate.result.file));
   candidate.result.file.set_format(pb::FORMAT_BINARY);
   candidate.result.binary_row_count = get_end_row(footer.pages());
   candidate.binary_schema = footer.schema();
   return {};
+}
+
+Status inspect_parquet_file(Candidate& candidate,
+                            std::span<const HivePartition> selecting_partitions,
+                            pb::InputSchema& schema) {
+  pb::InputFile& file = candidate.result.file;
+  ASSIGN_OR_RETURN(const ParquetHeader header,
+                   read_parquet_header(file, schema, selecting_partitions));
+  file.set_format(pb::FORMAT_PARQUET);
+  candidate.result.binary_row_count = header.row_count;
+  candidate.header.is_empty = header.row_count == 0;
+  if (candidate.header.is_empty) return {};
+  candidate.header.layout = header.layout;
+  candidate.header.location = object_store::redact_location(file.location());
+  const Status status = resolve_table_format(header.layout.column_names(), schema);
+  return status.ok()
+             ? status
+             : make_error(status.code(), "{}: {}", candidate.header.location, status.message());
 }
 
 Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_t quote_sample_size,
@@ -76,12 +104,19 @@ Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_
 Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat given_format,
                           InputOptions& options) {
   if (options.schema.format() == pb::FORMAT_BINARY) options.schema.clear_format();
+  if (options.schema.format() == pb::FORMAT_PARQUET) options.schema.set_format(pb::FORMAT_CSV);
+  const std::vector<HivePartition> selecting_partitions =
+      list_selecting_partitions(options.locations);
   const uint64_t sample_size =
       std::max(kTotalQuoteSampleSize / candidates.size(), kMinQuoteSampleSize);
   const auto inspect = [&](Candidate& candidate, pb::InputSchema& schema) -> Status {
     const pb::InputFile& file = candidate.result.file;
-    ASSIGN_OR_RETURN(const bool is_binary, is_binary_file(file));
-    if (is_binary) return inspect_binary_file(candidate);
+    ASSIGN_OR_RETURN(const std::string signature, read_signature(file));
+    if (signature == kBinaryMagic) return inspect_binary_file(candidate);
+    if (has_parquet_signature(signature) ||
+        (given_format == pb::FORMAT_PARQUET && file.byte_count() > 0)) {
+      return inspect_parquet_file(candidate, selecting_partitions, schema);
+    }
     if (given_format != pb::FORMAT_BINARY) {
       return inspect_text_file(candidate, options.label_type, sample_size, schema);
     }
@@ -155,14 +190,17 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
 }
 
 Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
-                                 const pb::InputSchema& schema) {
+                                 const InputOptions& options) {
   const std::vector<const Candidate*> selection = select_sample_files(candidates);
   const uint64_t size = kCellSampleSize / std::min(selection.size(), kCellSampleFileCount);
   TableSample sample;
   const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const Candidate& candidate = *selection[index];
+    const pb::InputFile& file = candidate.result.file;
     ASSIGN_OR_RETURN(TableSample part,
-                     sample_text_cells(candidate.result.file, candidate.header, schema, size));
+                     file.format() == pb::FORMAT_PARQUET
+                         ? sample_parquet_cells(file, candidate.header.layout, options, size)
+                         : sample_text_cells(file, candidate.header, options.schema, size));
     return base::Completion([&sample, part = std::move(part)]() mutable {
       for (auto& [name, column] : part) {
         sample[name].is_list |= column.is_list;
@@ -184,7 +222,7 @@ Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& op
   }
   if (options.schema.format() == pb::FORMAT_LIBSVM) return {};
   return resolve_columns(
-      headers, [&] { return sample_cells(candidates, options.schema); }, options);
+      headers, [&] { return sample_cells(candidates, options); }, options);
 }
 
 Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions& options,

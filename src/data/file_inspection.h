@@ -11,7 +11,7 @@ namespace spotps::data {
 struct SplittableFile {
   pb::InputFile file;  // With format and data_offset set.
   pb::TextLayout layout;
-  uint64_t binary_row_count = 0;
+  uint64_t binary_row_count = 0;  // Of a binary or Parquet file.
 };
 
 // Lists the files of options.locations in order, determines their formats, and converts those that

@@ -41,10 +41,8 @@ struct SampleTotals {
   bool lacks_fields = false;
 };
 
-bool has_text_files(const pb::Manifest& manifest) {
-  return std::ranges::any_of(manifest.files(), [](const pb::InputFile& file) {
-    return file.format() != pb::FORMAT_BINARY;
-  });
+bool is_text_file(const pb::InputFile& file) {
+  return file.format() != pb::FORMAT_BINARY && file.format() != pb::FORMAT_PARQUET;
 }
 
 Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size) {
@@ -80,7 +78,8 @@ uint32_t count_schema_fields(const pb::InputSchema& schema) {
 // Enlarges the samples until they have enough rows or cover the input. The estimated row count is
 // 0 only if the input has no rows.
 Status estimate_statistics(pb::Manifest& manifest) {
-  uint64_t size = has_text_files(manifest) ? kFirstSampleByteCount : kFirstSampleRowCount;
+  uint64_t size = std::ranges::any_of(manifest.files(), is_text_file) ? kFirstSampleByteCount
+                                                                      : kFirstSampleRowCount;
   SampleTotals totals;
   while ((totals.counts.row_count < kMinSampledRowCount || totals.weight_sum == 0) &&
          totals.position_count < manifest.position_count()) {
@@ -109,9 +108,8 @@ void assign_positions(const std::vector<SplittableFile>& files, uint32_t positio
   uint64_t position = 0;
   for (size_t index = 0; index < files.size(); ++index) {
     pb::InputFile& file = *manifest.mutable_files(index);
-    position += file.format() == pb::FORMAT_BINARY
-                    ? files[index].binary_row_count * positions_per_binary_row
-                    : file.byte_count() - file.data_offset();
+    position += is_text_file(file) ? file.byte_count() - file.data_offset()
+                                   : files[index].binary_row_count * positions_per_binary_row;
     file.set_end_position(position);
   }
   manifest.set_position_count(position);

@@ -14,6 +14,7 @@ DEPENDENCIES = {
     "rpc": {"protocol"},
     "object_store": {"base"},
     "data": {"object_store"},
+    "arrow_module": {"data"},
     "table": {"protocol"},
     "etcd": {"net"},
     "client": {"rpc"},

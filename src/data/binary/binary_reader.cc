@@ -202,13 +202,6 @@ class BinaryReader final : public FileReader {
 
 }  // namespace
 
-Result<bool> is_binary_file(const pb::InputFile& file) {
-  if (file.byte_count() < kBinaryMagic.size()) return false;
-  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
-  ASSIGN_OR_RETURN(const std::string magic, read_bytes(*source, 0, kBinaryMagic.size()));
-  return magic == kBinaryMagic;
-}
-
 Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file) {
   if (file.byte_count() < kBinaryHeaderSize + kBinaryTrailerSize) {
     return make_corruption_error(file, "header", 0);

@@ -7,9 +7,6 @@
 
 namespace spotps::data {
 
-// Whether file starts with the binary format's magic number.
-Result<bool> is_binary_file(const pb::InputFile& file);
-
 Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file);
 
 // Returns the index after the last row under index.

@@ -6,16 +6,13 @@
 #include <optional>
 #include <span>
 #include <string_view>
-#include <variant>
 #include <vector>
 
 #include "data/batch_builder.h"
+#include "data/features/cell.h"
 #include "data/features/columns.h"
 
 namespace spotps::data {
-
-// A cell or a list element; std::monostate is null. A typed value has the key of its text.
-using Cell = std::variant<std::monostate, std::string_view, bool, int64_t, uint64_t, float, double>;
 
 // Returns the text of cell; empty for null.
 std::string format_cell(const Cell& cell);

@@ -32,6 +32,18 @@ Result<pb::InputFormat> detect_table_format(const NameList& names, const pb::Inp
   return pb::FORMAT_CRITEO;
 }
 
+Status resolve_table_format(const NameList& names, pb::InputSchema& schema) {
+  if (names.empty()) return {ErrorCode::kInvalidArgument, "the file has no columns"};
+  if (schema.format() == pb::FORMAT_LIBSVM) {
+    return {ErrorCode::kInvalidArgument, "the file is a table; expected LIBSVM, whose keys differ"};
+  }
+  if (schema.format() == pb::FORMAT_DETECT) {
+    ASSIGN_OR_RETURN(const pb::InputFormat format, detect_table_format(names, schema));
+    schema.set_format(format);
+  }
+  return check_format_options(schema);
+}
+
 Status check_format_options(const pb::InputSchema& schema) {
   if (schema.format() != pb::FORMAT_CSV && has_type_options(schema)) {
     return {ErrorCode::kInvalidArgument,

@@ -21,7 +21,7 @@ Status check_signature(std::string_view text) {
       {"\xfd"
        "7zXZ",
        "compressed with xz; use gzip, zstd or plain text"},
-      {"PAR1\x15", "a Parquet file; export it as CSV"},
+      {"PAR1\x15", "a compressed Parquet file; decompress it"},
       {"\x89SPOTPS\n", "a compressed file of the binary format; decompress it"}};
   for (const auto& [signature, description] : kSignatures) {
     if (text.starts_with(signature)) {

@@ -1,0 +1,103 @@
+// The module's entry point.
+
+#include <parquet/file_reader.h>
+
+#include "arrow_module/column_chunk.h"
+
+namespace spotps::arrow_module {
+namespace {
+
+// Keeps positions far from overflow.
+constexpr int64_t kMaxRowCount = int64_t{1} << 40;
+
+bool is_list_node(const parquet::schema::Node* node) {
+  return node != nullptr && node->logical_type()->is_list();
+}
+
+// A list is a group with one repeated child, which is the element or a group around it.
+bool is_list_wrapper(const parquet::schema::Node& node) {
+  const auto* parent = static_cast<const parquet::schema::GroupNode*>(node.parent());
+  return is_list_node(parent) || (is_list_node(parent->parent()) && parent->field_count() == 1);
+}
+
+data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor) {
+  data::ParquetColumn column = {.is_list = descriptor.max_repetition_level() > 0,
+                                .max_definition_level = descriptor.max_definition_level()};
+  for (const parquet::schema::Node* node = descriptor.schema_node().get();
+       node->parent() != nullptr; node = node->parent()) {
+    if (node->logical_type()->is_map()) {
+      column.is_map = true;
+      column.name.clear();
+    }
+    if (is_list_wrapper(*node)) continue;
+    column.name.insert(0, column.name.empty() ? node->name() : node->name() + ".");
+  }
+  return column;
+}
+
+class ArrowFile final : public data::ParquetFile {
+ public:
+  ArrowFile(uint64_t byte_count, data::ReadFunction read_at)
+      : source_(std::make_shared<SourceFile>(byte_count, std::move(read_at))),
+        reader_(parquet::ParquetFileReader::Open(source_)),
+        metadata_(reader_->metadata()) {
+    int64_t row_count = 0;
+    for (int index = 0; index < metadata_->num_row_groups(); ++index) {
+      const int64_t size = metadata_->RowGroup(index)->num_rows();
+      if (size < 0 || size > kMaxRowCount - row_count) {
+        throw parquet::ParquetException("a row group has ", size, " rows");
+      }
+      group_sizes_.push_back(size);
+      row_count += size;
+    }
+    if (row_count != metadata_->num_rows()) {
+      throw parquet::ParquetException("the row groups have ", row_count, " rows; expected ",
+                                      metadata_->num_rows());
+    }
+  }
+
+  std::vector<data::ParquetColumn> list_columns() const override {
+    std::vector<data::ParquetColumn> columns(metadata_->num_columns());
+    for (int index = 0; index < metadata_->num_columns(); ++index) {
+      columns[index] = describe_column(*metadata_->schema()->Column(index));
+    }
+    return columns;
+  }
+
+  std::vector<uint64_t> list_row_group_sizes() const override { return group_sizes_; }
+
+  Result<std::unique_ptr<data::ColumnChunk>> open_chunk(int group_index,
+                                                        int column_index) override {
+    return catch_exceptions([&] {
+      if (std::exchange(group_index_, group_index) != group_index) {
+        const auto file_indexes = reader_->GetPageIndexReader();
+        page_indexes_ = file_indexes ? file_indexes->RowGroup(group_index) : nullptr;
+      }
+      const auto page_index = page_indexes_ ? page_indexes_->GetOffsetIndex(column_index) : nullptr;
+      return make_column_chunk(*source_, *metadata_, group_index, column_index, page_index.get());
+    });
+  }
+
+ private:
+  std::shared_ptr<SourceFile> source_;
+  std::unique_ptr<parquet::ParquetFileReader> reader_;
+  std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::vector<uint64_t> group_sizes_;
+  int group_index_ = -1;
+  std::shared_ptr<parquet::RowGroupPageIndexReader> page_indexes_;
+};
+
+Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
+                                                     data::ReadFunction read_at) {
+  return catch_exceptions([&]() -> std::unique_ptr<data::ParquetFile> {
+    return std::make_unique<ArrowFile>(byte_count, std::move(read_at));
+  });
+}
+
+}  // namespace
+
+// The symbol that data::kParquetModuleSymbol names.
+extern "C"
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_1 = {open_file};
+
+}  // namespace spotps::arrow_module

@@ -1,0 +1,38 @@
+#include "data/parquet/column_features.h"
+
+namespace spotps::data {
+
+Status ColumnFeatures::read_rows(ColumnCursor& cursor, size_t row_count, RowErrors& errors) {
+  features_.clear();
+  offsets_.resize(row_count + 1);
+  size_t started_count = 0;
+  RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t row, size_t index) {
+    while (started_count <= row) offsets_[started_count++] = features_.size();
+    if (cursor.get_dictionary_size() > 0 && index < dictionary_.size() &&
+        dictionary_[index].is_encoded) {
+      Feature& feature = features_.emplace_back();
+      feature.key = dictionary_[index].key;
+      feature.value = dictionary_[index].value;
+    } else {
+      encode_value(cursor, row, index, errors);
+    }
+  }));
+  std::fill(offsets_.begin() + started_count, offsets_.end(), features_.size());
+  return {};
+}
+
+void ColumnFeatures::encode_value(ColumnCursor& cursor, size_t row, size_t index,
+                                  RowErrors& errors) {
+  const size_t previous_count = features_.size();
+  const Cell value = cursor.get_chunk().get_value(index);
+  Status status = has_elements_ ? encoder_.encode_element(column_index_, value, features_)
+                                : encoder_.encode_cell(column_index_, value, features_);
+  if (!status.ok()) {
+    errors.try_emplace(row, std::move(status));
+  } else if (cursor.get_dictionary_size() > 0 && features_.size() == previous_count + 1) {
+    dictionary_.resize(cursor.get_dictionary_size());
+    dictionary_[index] = {features_.back().key, features_.back().value, true};
+  }
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "data/features/cell.h"
+#include "spotps/status.h"
+
+// What the loadable module of src/arrow_module implements. The module links no code of spotps, and
+// performs I/O only through a ReadFunction. No object is thread-safe, or usable after an error.
+namespace spotps::data {
+
+struct ParquetColumn {
+  std::string name;  // A field of a struct is "parent.field".
+  bool is_list = false;
+  bool is_map = false;
+  int16_t max_definition_level = 0;
+};
+
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// Consecutive entries of a column. An entry is a value, a null or an empty list.
+struct EntryBatch {
+  size_t entry_count = 0;
+  // An entry has a value if its level is the column's maximum. Null if every entry has one.
+  const int16_t* definition_levels = nullptr;
+  // Level 0 starts a row. Null if every entry is a row.
+  const int16_t* repetition_levels = nullptr;
+  // For each value, its index in the dictionary. Null if the page has no dictionary.
+  const int32_t* dictionary_indexes = nullptr;
+  size_t dictionary_size = 0;
+};
+
+// One column of one row group. Rows count from the group's first.
+class ColumnChunk {
+ public:
+  virtual ~ColumnChunk() = default;
+
+  // Returns the bytes that seeking to begin_row and reading to end_row needs. They are an estimate
+  // unless the file has a page index.
+  virtual std::vector<ByteRange> list_byte_ranges(uint64_t begin_row, uint64_t end_row) const = 0;
+
+  // Moves from current_row to target_row or, for a list, to an earlier row that starts a page.
+  // Returns that row, or nullopt if the chunk did not move.
+  virtual Result<std::optional<uint64_t>> seek_row(uint64_t current_row, uint64_t target_row) = 0;
+
+  // Returns no entries at the end of the chunk. The batch is valid until the next call.
+  virtual Result<EntryBatch> read_entries(size_t max_count) = 0;
+
+  // Returns a value of the dictionary, if the last batch has one, else of that batch. Text is valid
+  // until the next call.
+  virtual Cell get_value(size_t index) = 0;
+};
+
+class ParquetFile {
+ public:
+  virtual ~ParquetFile() = default;
+
+  virtual std::vector<ParquetColumn> list_columns() const = 0;
+  virtual std::vector<uint64_t> list_row_group_sizes() const = 0;
+
+  // The file must outlive the chunk.
+  virtual Result<std::unique_ptr<ColumnChunk>> open_chunk(int group_index, int column_index) = 0;
+};
+
+using ReadFunction = std::function<Status(uint64_t offset, std::span<char> bytes)>;
+
+struct ParquetModule {
+  Result<std::unique_ptr<ParquetFile>> (*open_file)(uint64_t byte_count, ReadFunction read_at);
+};
+
+// The name of the module's ParquetModule object. Its number changes with this header.
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_1";
+
+}  // namespace spotps::data

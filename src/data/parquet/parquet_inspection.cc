@@ -1,0 +1,109 @@
+#include "data/parquet/parquet_inspection.h"
+
+#include "data/features/feature_encoder.h"
+#include "data/parquet/parquet_table.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr uint64_t kBytesPerCell = 8;
+constexpr uint64_t kWindowSize = 256 << 10;
+
+NameSet get_named_columns(const pb::InputSchema& schema) {
+  NameSet names;
+  for (const NameList* list :
+       {&schema.feature_columns(), &schema.optional_columns(), &schema.ignored_columns(),
+        &schema.categorical_columns(), &schema.numeric_columns(), &schema.real_columns()}) {
+    names.insert_all(*list);
+  }
+  for (const pb::ColumnCross& cross : schema.crosses()) names.insert_all(cross.columns());
+  names.insert(schema.label_column());
+  names.insert(schema.weight_column());
+  return names;
+}
+
+Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
+                   std::span<ColumnSample* const> samples) {
+  while (begin_row < end_row) {
+    ASSIGN_OR_RETURN(const uint64_t row_count, table.seek_rows(begin_row, end_row));
+    for (size_t index = 0; index < samples.size(); ++index) {
+      ColumnCursor& cursor = table.get_cursors()[index];
+      RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t /*row*/, size_t value_index) {
+        std::string text = format_cell(cursor.get_chunk().get_value(value_index));
+        if (!text.empty()) samples[index]->cells.push_back(std::move(text));
+      }));
+    }
+    begin_row += row_count;
+  }
+  return {};
+}
+
+}  // namespace
+
+// The magic number is followed by a Thrift field header, which text does not contain.
+bool has_parquet_signature(std::string_view prefix) { return prefix.starts_with("PAR1\x15"); }
+
+Result<ParquetHeader> read_parquet_header(const pb::InputFile& file, const pb::InputSchema& schema,
+                                          std::span<const HivePartition> selecting_partitions) {
+  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file));
+  ParquetHeader header = {{}, table->get_row_count()};
+  pb::TextLayout& layout = header.layout;
+  NameSet names;
+  for (const ParquetColumn& column : table->get_columns()) {
+    // pandas' index is an unnamed column, as in its CSV files. A map has several leaf columns.
+    const bool is_new = names.insert(column.name);
+    const bool is_unnamed = column.name.starts_with("__index_level_") || (column.is_map && !is_new);
+    layout.add_column_names(is_unnamed ? "" : column.name);
+  }
+  const NameSet named_columns = get_named_columns(schema);
+  for (const HivePartition& partition : parse_hive_partitions(file.location())) {
+    if (std::ranges::count(selecting_partitions, partition) > 0 &&
+        !named_columns.contains(partition.name)) {
+      continue;
+    }
+    if (!names.insert(partition.name)) continue;
+    layout.add_column_names(partition.name);
+    layout.set_partition_column_count(layout.partition_column_count() + 1);
+  }
+  return header;
+}
+
+Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::TextLayout& layout,
+                                         const InputOptions& options, uint64_t sample_size) {
+  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file));
+  const std::vector<ParquetColumn>& columns = table->get_columns();
+  const NameSet ignored_names(options.schema.ignored_columns());
+  const NameSet model_names = get_named_columns(options.schema);
+  const bool needs_only_model_columns = options.is_scoring && options.model_schema;
+  TableSample sample;
+  std::vector<int> indexes;
+  std::vector<ColumnSample*> samples;
+  for (int index = 0; index < layout.column_names_size(); ++index) {
+    const std::string& name = layout.column_names(index);
+    if (name.empty() || ignored_names.contains(name)) continue;
+    if (needs_only_model_columns && !model_names.contains(name)) continue;
+    ColumnSample& column_sample = sample[convert_to_lowercase(name)];
+    if (index >= std::ssize(columns)) {
+      std::string value = find_partition_value(file.location(), name);
+      if (!value.empty()) column_sample.cells.push_back(std::move(value));
+    } else if (!columns[index].is_map) {
+      column_sample.is_list = columns[index].is_list;
+      indexes.push_back(index);
+      samples.push_back(&column_sample);
+    }
+  }
+  table->select_columns(indexes);
+  const uint64_t total_count = table->get_row_count();
+  const uint64_t row_count =
+      std::min(total_count, sample_size / kBytesPerCell / (indexes.size() + 1) + 1);
+  const uint64_t window_count =
+      row_count == total_count ? 1 : std::max<uint64_t>(sample_size / kWindowSize, 1);
+  for (uint64_t window = 0; window < window_count; ++window) {
+    const uint64_t begin_row = total_count / window_count * window;
+    RETURN_IF_ERROR(table->explain_error(
+        sample_rows(*table, begin_row, begin_row + row_count / window_count, samples)));
+  }
+  return sample;
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,79 @@
+#include "data/parquet/parquet_table.h"
+
+#include <algorithm>
+
+#include "data/parquet/module_loader.h"
+
+namespace spotps::data {
+
+Result<std::unique_ptr<ParquetTable>> ParquetTable::open(const pb::InputFile& file) {
+  const Result<const ParquetModule*> module = load_parquet_module();
+  if (!module.ok()) {
+    return make_error(module.status().code(), "{} is a Parquet file: {}",
+                      object_store::redact_location(file.location()), module.status().message());
+  }
+  std::unique_ptr<ParquetTable> table(new ParquetTable(file));
+  const auto read_at = [self = table.get()](uint64_t offset, std::span<char> bytes) {
+    if (self->io_status_.ok()) self->io_status_ = self->source_.read_at(offset, bytes);
+    return self->io_status_;
+  };
+  Result<std::unique_ptr<ParquetFile>> parquet_file =
+      (*module)->open_file(file.byte_count(), read_at);
+  if (!parquet_file.ok()) return table->explain_error(parquet_file.status());
+  table->parquet_file_ = *std::move(parquet_file);
+  table->columns_ = table->parquet_file_->list_columns();
+  for (const uint64_t size : table->parquet_file_->list_row_group_sizes()) {
+    table->group_offsets_.push_back(table->get_row_count() + size);
+  }
+  return table;
+}
+
+Result<uint64_t> ParquetTable::seek_rows(uint64_t begin_row, uint64_t end_row) {
+  const auto group_end = std::ranges::upper_bound(group_offsets_, begin_row);
+  end_row = std::min(end_row, *group_end);
+  RETURN_IF_ERROR(open_row_group(group_end - group_offsets_.begin() - 1));
+  if (source_.is_remote()) RETURN_IF_ERROR(prefetch_rows(begin_row, end_row));
+  for (ColumnCursor& cursor : cursors_) {
+    RETURN_IF_ERROR(cursor.seek_row(begin_row - group_offsets_[group_index_]));
+  }
+  return end_row - begin_row;
+}
+
+Status ParquetTable::explain_error(const Status& status) const {
+  if (status.ok()) return status;
+  if (!io_status_.ok()) return io_status_;
+  return make_error(ErrorCode::kDataLoss, "{} is not a readable Parquet file: {}",
+                    object_store::redact_location(file_.location()), status.message());
+}
+
+Status ParquetTable::open_row_group(int group_index) {
+  if (group_index == group_index_) return {};
+  cursors_.clear();
+  for (const int index : selected_indexes_) {
+    ASSIGN_OR_RETURN(auto chunk, parquet_file_->open_chunk(group_index, index));
+    cursors_.emplace_back(columns_[index], std::move(chunk));
+  }
+  group_index_ = group_index;
+  return {};
+}
+
+// Reads ahead by the length of the run so far, so that scattered ranges fetch only their own pages
+// and sequential ones need few requests.
+Status ParquetTable::prefetch_rows(uint64_t begin_row, uint64_t end_row) {
+  if (begin_row != run_end_row_) run_begin_row_ = fetched_end_row_ = begin_row;
+  run_end_row_ = end_row;
+  if (end_row <= fetched_end_row_) return {};
+  fetched_end_row_ =
+      std::min(end_row + (begin_row - run_begin_row_), group_offsets_[group_index_ + 1]);
+  const uint64_t first_row = group_offsets_[group_index_];
+  std::vector<ByteRange> ranges;
+  for (ColumnCursor& cursor : cursors_) {
+    std::ranges::copy(
+        cursor.get_chunk().list_byte_ranges(begin_row - first_row, fetched_end_row_ - first_row),
+        std::back_inserter(ranges));
+  }
+  io_status_ = source_.prefetch_ranges(ranges);
+  return io_status_;
+}
+
+}  // namespace spotps::data

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "data/parquet/cached_source.h"
+#include "data/parquet/column_cursor.h"
+
+namespace spotps::data {
+
+// An open Parquet file, with cursors on some of its columns. The cursors, and with them a row
+// group's dictionaries and current pages, are kept from one range to the next. Not thread-safe.
+class ParquetTable {
+ public:
+  // file must outlive the table.
+  static Result<std::unique_ptr<ParquetTable>> open(const pb::InputFile& file);
+
+  const std::vector<ParquetColumn>& get_columns() const { return columns_; }
+  uint64_t get_row_count() const { return group_offsets_.back(); }
+
+  // Must precede seek_rows. The other columns are never fetched.
+  void select_columns(std::vector<int> indexes) { selected_indexes_ = std::move(indexes); }
+
+  // Moves the cursors to begin_row, in order to read to end_row. Returns how many of these rows are
+  // in the row group of begin_row. Requires begin_row < end_row <= get_row_count().
+  Result<uint64_t> seek_rows(uint64_t begin_row, uint64_t end_row);
+
+  // One for each selected column.
+  std::span<ColumnCursor> get_cursors() { return cursors_; }
+  int get_group_index() const { return group_index_; }
+
+  // Returns, for an error of seek_rows or a cursor, the I/O error that caused it or a kDataLoss
+  // that names the file.
+  Status explain_error(const Status& status) const;
+
+ private:
+  explicit ParquetTable(const pb::InputFile& file) : file_(file), source_(file) {}
+
+  Status open_row_group(int group_index);
+  Status prefetch_rows(uint64_t begin_row, uint64_t end_row);
+
+  const pb::InputFile& file_;
+  CachedSource source_;
+  Status io_status_;
+  std::unique_ptr<ParquetFile> parquet_file_;
+  std::vector<ParquetColumn> columns_;
+  std::vector<uint64_t> group_offsets_ = {0};  // Each group's first row, then the row count.
+  std::vector<int> selected_indexes_;
+
+  int group_index_ = -1;
+  std::vector<ColumnCursor> cursors_;
+  // The latest run of consecutive ranges, and how far its rows have been fetched.
+  uint64_t run_begin_row_ = 0;
+  uint64_t run_end_row_ = 0;
+  uint64_t fetched_end_row_ = 0;
+};
+
+}  // namespace spotps::data

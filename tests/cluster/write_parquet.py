@@ -1,0 +1,18 @@
+"""Writes Parquet files with pyarrow. Reads a pickled list of (path, columns, options) from standard
+input. A column's name selects its type in TYPES; other types are inferred."""
+
+import pickle
+import sys
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+TYPES = {
+    "small": pa.int8(), "unsigned": pa.uint64(), "unsigned32": pa.uint32(), "ratio": pa.float32(),
+    "cost": pa.decimal128(9, 2), "request": pa.uuid(),
+    "attributes": pa.map_(pa.string(), pa.int64()),
+}
+
+for path, columns, options in pickle.load(sys.stdin.buffer):
+    table = pa.table({name: pa.array(values, TYPES.get(name)) for name, values in columns.items()})
+    pq.write_table(table, path, **options)
