@@ -4,5 +4,7 @@ project(counting_worker LANGUAGES CXX)
 
 find_package(spotps 0.1 REQUIRED)
 
-add_executable(counting_worker counting_worker.cc)
-target_link_libraries(counting_worker PRIVATE spotps::client)
+foreach(name counting_worker logistic_worker)
+  add_executable(${name} ${name}.cc)
+  target_link_libraries(${name} PRIVATE spotps::client)
+endforeach()

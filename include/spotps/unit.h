@@ -151,6 +151,10 @@ class Unit {
   // Returns kInvalidArgument if a sum is not finite.
   Status set_metrics(const UnitMetrics& metrics);
 
+  // Sets the metrics from the examples and the sum of their losses, each times its weight. Returns
+  // kFailedPrecondition before read_examples.
+  Status set_loss(double loss_sum);
+
   // Applies all buffered updates atomically, or none. Blocks until the outcome is known. Returns
   // kInvalidArgument, and fails the unit, if a sum of updates is not finite or a server refuses the
   // update; and kAborted if the wait is interrupted.

@@ -38,10 +38,8 @@ class InputReader {
     ASSIGN_OR_RETURN(pb::Manifest manifest,
                      has_labels ? models::make_manifest_with_detected_labels(make_manifest)
                                 : make_manifest(pb::LABEL_IGNORED));
-    uint32_t field_count = model.model_settings().field_count();
-    if (field_count == 0) {
-      ASSIGN_OR_RETURN(field_count, models::count_fields(manifest));
-    }
+    ASSIGN_OR_RETURN(uint32_t field_count, models::get_field_count(manifest));
+    field_count = std::max(field_count, model.model_settings().field_count());
     return std::make_unique<InputReader>(std::move(manifest), field_count);
   }
 

@@ -139,6 +139,10 @@ void bind_unit(py::module_& module) {
                return unit.set_metrics({example_count, loss_sum, label_sum});
              }));
            })
+      .def("set_loss",
+           [](SharedUnit& shared, double loss_sum) {
+             raise_if_error(shared.call([&](Unit& unit) { return unit.set_loss(loss_sum); }));
+           })
       .def("start_push",
            [](SharedUnit& shared) { return unwrap_result(shared.call(&Unit::start_push)); })
       .def("fail",

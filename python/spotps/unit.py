@@ -141,10 +141,7 @@ class Unit:
 
     def set_loss(self, loss_sum: float) -> None:
         """Sets the metrics from examples and the sum of their losses, each times its weight."""
-        examples = self.examples
-        scale = len(examples) / (float(examples.weights.sum()) or 1)
-        self.set_metrics(len(examples), scale * loss_sum,
-                         scale * float((examples.weights * examples.labels).sum()))
+        self._native_unit.set_loss(loss_sum)
 
     def push(self) -> bool:
         """Applies all buffered updates atomically, or none. Blocks.

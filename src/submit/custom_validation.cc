@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "data/input_files.h"
+#include "models/custom/custom_manifest.h"
 #include "models/workload.h"
 #include "submit/planning/job_settings.h"
 #include "submit/validation.h"
@@ -19,6 +20,7 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
       std::max(std::llround(manifest.estimated_row_count() / clock_row_count), 1LL));
   spec.set_clock_count(spec.clock_count() + spec.validation_clock_count());
   (*spec.mutable_settings())["validation"] = describe_input(manifest);
+  RETURN_IF_ERROR(models::get_field_count(manifest).status());
   RETURN_IF_ERROR(data::add_fingerprints(manifest));
   *workload.mutable_validation_manifest() = std::move(manifest);
   spec.set_workload(workload.SerializeAsString());

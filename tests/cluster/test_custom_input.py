@@ -30,7 +30,7 @@ def count_features(unit):
     unit.update("sums", examples.keys, np.column_stack([np.ones_like(labels), labels]))
 
 
-@pytest.mark.parametrize("input_format", ["criteo", "libsvm", "csv"])
+@pytest.mark.parametrize("input_format", ["criteo", "libsvm", "csv", "gzip"])
 def test_units_have_every_row_once_in_each_epoch(tmp_path, input_format):
     path = tmp_path / "clicks"
     text = run_spotps("generate", "--rows", 700, "--format",

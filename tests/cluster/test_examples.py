@@ -76,3 +76,12 @@ def test_cpp_worker_builds_against_the_installed_package(start_train, tmp_path):
                         "--clocks", 20, "--worker-command", build_directory / "counting_worker")
     train.wait_for_success()
     assert train.read_export() == {"counts": {partition: (20,) for partition in range(8)}}
+    train = start_train(
+        "--model=custom", "--table=weights:float32:1:damped-adagrad",
+        "--table=bias:float32:1:damped-adagrad", "--admission-count=2",
+        "--data=synthetic:rows=2e5", "--validation=synthetic:rows=2e4,held_out",
+        "--worker-command", build_directory / "logistic_worker", output_directory=tmp_path / "lr")
+    train.wait_for_success()
+    report = train.read_report()
+    assert (report["example_count"], report["validation_example_count"]) == (200_000, 20_000)
+    assert report["validation_log_loss"] < 0.9 * report["validation_base_log_loss"]

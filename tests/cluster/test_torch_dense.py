@@ -111,6 +111,18 @@ def test_default_optimizer_follows_the_documented_rule(tmp_path):
                                reference.state_dict(), atol=1e-4, rtol=0)
 
 
+def test_default_optimizer_changes_only_values_with_gradients(tmp_path):
+    network = spotps_torch.Dense("dense", StatefulModule())
+    network.module.layers[0].weight.data[0] = 0.5  # The padding vector.
+    network.module.layers[3].bias.requires_grad_(False)
+    initial_module = copy.deepcopy(network.module)
+    job = spotps.Job(spotps_torch.make_tables(network), 2, 3)
+    module = load_module(train_network(network, job, tmp_path / "out"), StatefulModule())
+    for name, parameter in initial_module.named_parameters():
+        assert torch.equal(module.get_parameter(name), parameter) != parameter.requires_grad, name
+    assert module.layers[0].weight[0].tolist() == [0.5] * 3
+
+
 def test_the_first_commit_decides_the_initial_values(tmp_path):
     networks = [spotps_torch.Dense("dense", StatefulModule()) for _ in range(2)]
     expected_state = copy.deepcopy(networks[1].module.state_dict())

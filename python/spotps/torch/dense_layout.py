@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from spotps._native import max_row_matrix_count
 from spotps.torch.matrix_packing import list_matrices, pack_blocks
 
+Keys = NDArray[np.uint64]
 Values = NDArray[np.float32]
 
 HEADER_MAGIC = b"SPD\x02"  # The last byte is the format version.
@@ -23,7 +24,7 @@ WINDOWED_OPTIMIZERS = ("muon", "adam")
 STORED_INFINITY = 2.0**127  # Tables hold only finite values.
 
 
-def make_keys(first_key: int, value_count: int, dimension: int) -> NDArray[np.uint64]:
+def make_keys(first_key: int, value_count: int, dimension: int) -> Keys:
     return np.arange(first_key, first_key + -(-value_count // dimension), dtype=np.uint64)
 
 
@@ -88,8 +89,8 @@ class DenseLayout:
         self.parameter_keys = make_keys(FIRST_PARAMETER_KEY, len(self._descriptors), 1)
         self.buffer_keys = make_keys(FIRST_BUFFER_KEY, sum(self._buffer_sizes), dimension)
         self.header_keys = make_keys(FIRST_HEADER_KEY, len(self._header), dimension)
-        self.tensor_keys = np.concatenate([self.parameter_keys, self.buffer_keys])
-        self.keys = np.concatenate([self.tensor_keys, self.header_keys])
+        self.tensor_keys: Keys = np.concatenate([self.parameter_keys, self.buffer_keys])
+        self.keys: Keys = np.concatenate([self.tensor_keys, self.header_keys])
 
     def list_parameters(self) -> list[torch.Tensor]:
         return [operator.attrgetter(name)(self._module) for name in self._parameter_names]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -77,7 +78,7 @@ class Embedding(SparseModule):
             is_stored = keys != self.padding_idx
             values[~is_stored] = 0
         rows = torch.from_numpy(values).to(ids.device)
-        self._record_lookup(keys[is_stored], rows, lambda gradient: gradient[is_stored])
+        self._record_lookup(keys[is_stored], rows, operator.itemgetter(is_stored))
         indexes = torch.from_numpy(row_indexes).to(ids.device)
         return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
 

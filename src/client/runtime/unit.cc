@@ -158,6 +158,23 @@ Status Unit::set_metrics(const UnitMetrics& metrics) {
   return {};
 }
 
+Status Unit::set_loss(double loss_sum) {
+  if (!state_->examples) {
+    return {ErrorCode::kFailedPrecondition,
+            "set_loss requires the unit's examples; without --data, use set_metrics"};
+  }
+  const Examples& examples = *state_->examples;
+  double weight_sum = 0;
+  double label_sum = 0;
+  for (size_t row = 0; row < examples.get_row_count(); ++row) {
+    weight_sum += examples.weights[row];
+    label_sum += examples.weights[row] * examples.labels[row];
+  }
+  // The job's means divide by the row count, so the weights are scaled to a mean of 1.
+  const double scale = weight_sum > 0 ? examples.get_row_count() / weight_sum : 0;
+  return set_metrics({examples.get_row_count(), scale * loss_sum, scale * label_sum});
+}
+
 Result<PushOutcome> Unit::push() {
   ASSIGN_OR_RETURN(const PendingPush push, start_push());
   return push.wait();

@@ -1,9 +1,7 @@
 #include "models/custom/custom_manifest.h"
 
 #include <algorithm>
-#include <mutex>
 
-#include "base/ordered_tasks.h"
 #include "models/input_sample.h"
 
 namespace spotps::models {
@@ -34,30 +32,12 @@ Result<pb::Manifest> make_manifest_with_detected_labels(
   return is_real ? real_manifest : binary_manifest;
 }
 
-Result<uint32_t> count_fields(const pb::Manifest& manifest) {
-  constexpr uint64_t kProbeCount = 32;
-  const uint64_t probe_length = estimate_position_count(manifest, /*row_count=*/1024);
-  std::mutex mutex;
-  uint32_t field_count = std::max(manifest.schema().feature_columns_size(), 1);
-  const auto add_batch = [&](const data::ExampleBatch& batch) {
-    const std::lock_guard lock(mutex);
-    for (const uint32_t field : batch.fields) field_count = std::max(field_count, field + 1);
-    return check_has_fields(batch);
-  };
-  RETURN_IF_ERROR(base::run_parallel_tasks(kProbeCount, base::kIoThreadCount, [&](uint64_t probe) {
-    const uint64_t begin = get_part_offset(manifest.position_count(), probe, kProbeCount);
-    const uint64_t end = get_part_offset(manifest.position_count(), probe + 1, kProbeCount);
-    return data::make_example_reader(manifest, {.includes_fields = true})
-        ->read_range(begin, std::min(begin + probe_length, end), add_batch);
-  }));
-  return field_count;
-}
-
-Status check_has_fields(const data::ExampleBatch& batch) {
-  if (batch.fields.size() == batch.keys.size()) return {};
-  return {ErrorCode::kInvalidArgument,
-          "a binary input file has format version 1, which lacks the fields that a custom model "
-          "gets; convert its text again"};
+Result<uint32_t> get_field_count(const pb::Manifest& manifest) {
+  if (manifest.field_count() > 0) return manifest.field_count();
+  return Status(
+      ErrorCode::kInvalidArgument,
+      "a binary input file has format version 1, which lacks the fields that a custom model "
+      "gets; convert its text again");
 }
 
 }  // namespace spotps::models

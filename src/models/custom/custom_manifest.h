@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "data/example_batch.h"
 #include "data/manifest.h"
 
 namespace spotps::models {
@@ -12,10 +11,7 @@ namespace spotps::models {
 Result<pb::Manifest> make_manifest_with_detected_labels(
     absl::FunctionRef<Result<pb::Manifest>(pb::LabelType)> make_manifest);
 
-// Returns the number of feature columns; for a format without columns, that of a sample's fields.
-Result<uint32_t> count_fields(const pb::Manifest& manifest);
-
-// Requires a batch of a reader with includes_fields.
-Status check_has_fields(const data::ExampleBatch& batch);
+// Returns kInvalidArgument if a file stores no fields.
+Result<uint32_t> get_field_count(const pb::Manifest& manifest);
 
 }  // namespace spotps::models

@@ -1,6 +1,5 @@
 #include "models/custom/examples_builder.h"
 
-#include "models/custom/custom_manifest.h"
 #include "models/training/unit_examples.h"
 
 namespace spotps::models {
@@ -22,7 +21,7 @@ Status append_batch(const data::ExampleBatch& batch, Examples& examples) {
                       "a unit has more than {} features; use a smaller --unit-size",
                       kMaxUnitFeatureCount);
   }
-  RETURN_IF_ERROR(check_has_fields(batch));
+  SPOTPS_CHECK(batch.fields.size() == batch.keys.size());
   examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
   append_values(batch.weights, batch.get_row_count(), 1.0F, examples.weights);
   for (const uint32_t offset : batch.row_offsets.subspan(1)) {

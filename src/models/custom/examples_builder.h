@@ -12,11 +12,11 @@ namespace spotps::models {
 // Reads ranges of an input as the public Examples. Not thread-safe.
 class ExamplesBuilder {
  public:
-  // manifest must outlive the builder.
+  // manifest must have fields, and outlive the builder.
   ExamplesBuilder(const pb::Manifest& manifest, uint32_t field_count);
 
   // Adds the number of skipped rows to bad_row_count. Fails as ExampleReader does, or with
-  // kInvalidArgument if the ranges have too many features or a file stores no fields.
+  // kInvalidArgument if the ranges have too many features.
   Result<Examples> read_ranges(std::span<const PositionRange> ranges, uint64_t& bad_row_count);
 
  private:

@@ -1,7 +1,5 @@
 // The part of the public Unit that reads input, on which src/client does not depend.
 
-#include <numeric>
-
 #include "client/runtime/unit_state.h"
 #include "models/custom/examples_builder.h"
 #include "models/workload.h"
@@ -62,14 +60,6 @@ Status read_unit_examples(client::UnitState& state) {
   }
   ASSIGN_OR_RETURN(Examples examples,
                    input->read_unit(state.attempt->grant.unit, state.skipped_row_count));
-  state.metrics.example_count = examples.get_row_count();
-  if (const double weight_sum =
-          std::accumulate(examples.weights.begin(), examples.weights.end(), 0.0);
-      weight_sum > 0) {
-    state.metrics.label_sum = examples.get_row_count() / weight_sum *
-                              std::inner_product(examples.labels.begin(), examples.labels.end(),
-                                                 examples.weights.begin(), 0.0);
-  }
   state.examples = std::make_shared<const Examples>(std::move(examples));
   return {};
 }
@@ -82,6 +72,7 @@ Result<std::shared_ptr<const Examples>> Unit::read_examples() {
     fail(status);
     return status;
   }
+  RETURN_IF_ERROR(set_loss(0));
   return state_->examples;
 }
 

@@ -73,7 +73,7 @@ Status add_manifest(const JobOptions& options, const std::string& scratch_direct
                    options.label_type ? make_manifest(*options.label_type)
                                       : models::make_manifest_with_detected_labels(make_manifest));
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
-  ASSIGN_OR_RETURN(const uint32_t field_count, models::count_fields(workload.manifest()));
+  ASSIGN_OR_RETURN(const uint32_t field_count, models::get_field_count(workload.manifest()));
   workload.mutable_model()->set_field_count(field_count);
   return {};
 }
