@@ -44,7 +44,7 @@ def run_worker() -> None:
                     network(examples), torch.from_numpy(examples.labels),
                     torch.from_numpy(examples.weights), reduction="sum")
                 if not unit.is_validation:
-                    loss.backward()
+                    (loss / (examples.weights.mean() or 1)).backward()
             unit.set_loss(loss.item())
             unit.start_push()
 

@@ -22,6 +22,8 @@ constexpr double kMaxRoundCount = 3000;
 // Below this size, a unit's fixed cost in a framework exceeds that of its rows.
 constexpr double kMinUnitRowCount = 512;
 constexpr double kMaxUnitFeatureCount = 1 << 18;
+constexpr double kRowLearningRate = 2.3;
+constexpr double kMaxLearningRate = 0.3;
 
 bool takes_gradients(const pb::TableSpec& table) { return table.optimizer() != pb::OPTIMIZER_ADD; }
 
@@ -36,9 +38,12 @@ double choose_round_count(double row_count) {
 void scale_defaults_to_input(const std::string& text, const pb::Manifest& manifest,
                              pb::TableSpec& table) {
   if (table.optimizer() != pb::OPTIMIZER_DAMPED_ADAGRAD) return;
-  const double feature_count = std::max(manifest.mean_feature_count(), 2.0);
+  const double feature_count = std::max(manifest.mean_feature_count(), 1.0);
   pb::ColumnGroup& group = *table.mutable_column_groups(0);
-  if (!absl::StrContains(text, ":learning_rate=")) group.set_learning_rate(0.8 / feature_count);
+  if (!absl::StrContains(text, ":learning_rate=")) {
+    group.set_learning_rate(std::min(
+        kRowLearningRate / feature_count / std::sqrt(table.dimension()), kMaxLearningRate));
+  }
   if (!absl::StrContains(text, ":damping=")) {
     group.set_damping(feature_count * std::max(table.dimension() / 8.0, 1.0));
   }
