@@ -74,8 +74,8 @@ Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
                                         const std::string& scratch_directory) {
   data::InputOptions input = options.input;
   if (!options.model_directory.empty()) {
-    ASSIGN_OR_RETURN(const auto model, models::StoredModel::open(options.model_directory));
-    input.model_schema = model.get_metadata().input_schema();
+    ASSIGN_OR_RETURN(const auto metadata, models::read_model_metadata(options.model_directory));
+    input.model_schema = metadata.input_schema();
   }
   ASSIGN_OR_RETURN(const pb::Manifest manifest, data::make_manifest(input, scratch_directory));
   return data::convert_input(manifest, options.output_path);

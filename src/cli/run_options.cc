@@ -19,18 +19,38 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
   command
       .add_option("--output", options.output_directory,
                   "Directory for model/, report.json and commits.tsv")
-      ->type_name("DIRECTORY")
       ->required()
+      ->type_name("DIRECTORY")
+      ->group(kGroup);
+  auto* validation =
+      command
+          .add_option("--validation", options.validation_paths,
+                      "Held-out files, directories or globs, in the format of --data")
+          ->type_name("LOCATION")
+          ->group(kGroup);
+  submit::QualityLimits& limits = options.quality_limits;
+  command
+      .add_option("--max-validation-loss", limits.max_validation_loss,
+                  "Reject a model with a higher log-loss, or for mf RMSE")
+      ->check(make_number_validator(0))
+      ->needs(validation)
       ->group(kGroup);
   command
-      .add_option("--validation", options.validation_paths,
-                  "Held-out files, directories or globs, in the format of --data")
-      ->type_name("LOCATION")
+      .add_option("--max-calibration-error", limits.max_calibration_error,
+                  "Reject a model whose predicted/actual clicks differ more from 1")
+      ->check(make_number_validator(0))
+      ->needs(validation)
+      ->group(kGroup);
+  command
+      .add_option("--max-loss-growth", limits.max_loss_growth,
+                  "Reject a custom model whose reported loss has grown by a higher factor")
+      ->check(make_number_validator(1) | CLI::IsMember({"inf"}).description(""))
+      ->capture_default_str()
       ->group(kGroup);
   command
       .add_option("--init-model", options.init_model_directory,
                   "Exported model to continue from, optimizer state included")
-      ->type_name("DIRECTORY")
+      ->type_name("LOCATION")
       ->group(kGroup);
   auto* spot_price =
       command

@@ -70,8 +70,9 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
 
 Result<ServerReply> OperatorClient::call_server(const std::string& address, pb::Message request,
                                                 pb::Message::BodyCase reply_type,
-                                                base::Duration timeout) {
-  ASSIGN_OR_RETURN(ServerReply reply, exchange_messages(address, request, timeout));
+                                                base::Duration timeout,
+                                                const base::Buffer& payload) {
+  ASSIGN_OR_RETURN(ServerReply reply, exchange_messages(address, request, timeout, payload));
   RETURN_IF_ERROR(check_reply_type(reply.message, reply_type));
   return reply;
 }
@@ -108,14 +109,14 @@ Status OperatorClient::sleep_for(base::Duration duration) {
 }
 
 Result<ServerReply> OperatorClient::exchange_messages(const std::string& address,
-                                                      pb::Message& request,
-                                                      base::Duration timeout) {
+                                                      pb::Message& request, base::Duration timeout,
+                                                      const base::Buffer& payload) {
   const auto [entry, is_new] = connections_.try_emplace(address);
   if (is_new) entry->second = transport_->connect(address, net::PeerRole::kServer);
   const net::ConnectionId connection = entry->second;
   pending_connection_ = connection;
   request.set_request_id(++pending_request_id_);
-  protocol::send_message(*transport_, connection, request);
+  protocol::send_message(*transport_, connection, request, {payload});
 
   const Status interruption = run_until(loop_.now() + timeout);
   pending_connection_ = 0;

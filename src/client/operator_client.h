@@ -46,7 +46,8 @@ class OperatorClient final : private net::TransportHandler, private rpc::LeaderL
 
   // Sends request once. Returns kDeadlineExceeded if timeout expires.
   Result<ServerReply> call_server(const std::string& address, pb::Message request,
-                                  pb::Message::BodyCase reply_type, base::Duration timeout);
+                                  pb::Message::BodyCase reply_type, base::Duration timeout,
+                                  const base::Buffer& payload = {});
 
   Result<pb::JobStatus> fetch_status(bool detailed, base::Duration timeout);
 
@@ -68,7 +69,7 @@ class OperatorClient final : private net::TransportHandler, private rpc::LeaderL
   }
   void handle_link_failure(Status error) override { outcome_.emplace(std::move(error)); }
   Result<ServerReply> exchange_messages(const std::string& address, pb::Message& request,
-                                        base::Duration timeout);
+                                        base::Duration timeout, const base::Buffer& payload = {});
   Status run_until(base::TimePoint deadline);
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
   void handle_close(net::ConnectionId connection, const Status& reason) override;

@@ -3,23 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "models/input_sample.h"
-
 namespace spotps::models {
 namespace {
 
 // Bounds the values that are looked up at once, except for a single longer row.
 constexpr size_t kMaxLookupValueCount = 16384;
-
-// Input that is trained in order may drift, so only its end shows what the final model should fit.
-PositionRange choose_convergence_range(const pb::Workload& workload, double min_row_count) {
-  constexpr uint64_t kEndFractionDivisor = 20;
-  const uint64_t position_count = workload.manifest().position_count();
-  if (workload.layout().shuffle_block_size() > 0) return {0, position_count};
-  const uint64_t length = std::max(position_count / kEndFractionDivisor,
-                                   estimate_position_count(workload.manifest(), min_row_count));
-  return {position_count - std::min(length, position_count), position_count};
-}
 
 }  // namespace
 
@@ -80,46 +68,6 @@ double compute_loss(pb::ModelKind kind, double prediction, double label) {
   constexpr double kMinProbability = 1e-7;  // About the resolution of a float32 near 1.
   const double probability = std::clamp(prediction, kMinProbability, 1 - kMinProbability);
   return -label * std::log(probability) - (1 - label) * std::log1p(-probability);
-}
-
-Status check_convergence(const pb::JobSpec& spec, RowLookup look_up_rows) {
-  constexpr size_t kProbeCount = 32;
-  constexpr size_t kRowsPerProbe = 512;
-  constexpr double kMaxLossRatio = 1.05;
-  constexpr double kLossSumTolerance = 5;  // Covers the noise of a sample of few rows or clicks.
-  ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  const pb::ModelKind kind = workload.model().kind();
-  if (!is_predictive(kind)) return {};
-
-  Predictor predictor(workload.model());
-  std::vector<float> predictions;
-  double loss_sum = 0;
-  double baseline_sum = 0;
-  size_t row_count = 0;
-  const auto score_batch = [&](const data::ExampleBatch& batch) {
-    predictions.clear();
-    predictor.predict(batch, look_up_rows, predictions);
-    for (size_t row = 0; row < batch.get_row_count(); ++row, ++row_count) {
-      loss_sum += compute_loss(kind, predictions[row], batch.labels[row]);
-      baseline_sum += compute_loss(kind, workload.training().label_mean(), batch.labels[row]);
-    }
-  };
-  RETURN_IF_ERROR(read_probes(workload.manifest(),
-                              choose_convergence_range(workload, kProbeCount * kRowsPerProbe),
-                              kProbeCount, kRowsPerProbe, score_batch));
-  const double loss_scale =
-      kind == pb::MODEL_MF ? std::pow(workload.training().label_stddev(), 2) : 1;
-  if (loss_sum <= kMaxLossRatio * baseline_sum + kLossSumTolerance * loss_scale) return {};
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "training diverged: on {} of its training rows the model's mean loss is {:.5g}, "
-      "and that of the constant prediction {:.5g} is {:.5g}; {}use the default "
-      "optimizer, a lower --learning-rate or a higher --damping",
-      row_count, loss_sum / row_count, workload.training().label_mean(), baseline_sum / row_count,
-      workload.manifest().has_values()
-          ? "scale feature values to about [-1, 1], pass CSV columns of counts or prices as "
-            "--numeric-columns instead of --real-columns, or "
-          : "");
 }
 
 }  // namespace spotps::models

@@ -40,9 +40,4 @@ class Predictor {
 // Returns the log-loss of a probability, or for mf the squared error.
 double compute_loss(pb::ModelKind kind, double prediction, double label);
 
-// Scores a sample of the job's training input with its final model. Returns kFailedPrecondition,
-// with the figures and a remedy, if training diverged: the job must then fail without an export.
-// Other errors are the input's. Succeeds without a lookup unless the model is predictive.
-Status check_convergence(const pb::JobSpec& spec, RowLookup look_up_rows);
-
 }  // namespace spotps::models

@@ -11,7 +11,8 @@
 
 namespace spotps::object_store {
 
-// Writes one file in bounded memory. Destruction before finish discards the file.
+// Writes one file in bounded memory. Destruction before finish_file discards the file, and may
+// block unless the directory's stop token has been stopped.
 class FileWriter {
  public:
   virtual ~FileWriter() = default;

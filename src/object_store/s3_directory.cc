@@ -58,7 +58,8 @@ class S3Writer final : public FileWriter {
   ~S3Writer() override {
     if (upload_id_.empty()) return;
     HttpRequest request = object_.make_request("DELETE", "?uploadId=" + upload_id_);
-    request.retry = {};
+    if (request.retry.stop_token.stop_requested()) return;
+    request.retry.timeout = {};
     static_cast<void>(object_.send_request(request));
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/loss_trend.h"
 #include "protocol/shard_map.h"
 #include "protocol/training_clocks.h"
 
@@ -148,6 +149,9 @@ void JobState::apply_record(const pb::LogRecord& record) {
     case pb::LogRecord::kJobResumed:
       resume_job(record.job_resumed());
       break;
+    case pb::LogRecord::kPublishingStarted:
+      fields_.set_is_publishing(true);
+      break;
     case pb::LogRecord::kModelExported:
       end_job(pb::PHASE_EXPORTED, "");
       break;
@@ -262,9 +266,11 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
   }
   if (commit.clock() == kLoadClock) return;
   fields_.set_committed_unit_count(get_committed_unit_count() + 1);
-  add_metrics(commit.metrics(), commit.clock() < get_training_clock_count(get_spec())
-                                    ? *fields_.mutable_totals()
-                                    : *fields_.mutable_validation_totals());
+  if (commit.clock() >= get_training_clock_count(get_spec())) {
+    return add_metrics(commit.metrics(), *fields_.mutable_validation_totals());
+  }
+  add_metrics(commit.metrics(), *fields_.mutable_totals());
+  update_loss_trend(commit.metrics(), *fields_.mutable_loss_trend());
 }
 
 void JobState::mark_committed(UnitId unit) {

@@ -56,6 +56,8 @@ class JobState {
   const pb::ShardMap& get_shard_map() const { return fields_.shard_map(); }
   const pb::UnitMetrics& get_totals() const { return fields_.totals(); }
   const pb::UnitMetrics& get_validation_totals() const { return fields_.validation_totals(); }
+  const pb::LossTrend& get_loss_trend() const { return fields_.loss_trend(); }
+  bool is_publishing() const { return fields_.is_publishing(); }
   const pb::JobCounters& get_counters() const { return fields_.counters(); }
 
   // The lowest incomplete clock: kLoadClock during a warm start, clock_count at the end.

@@ -2,13 +2,10 @@
 
 #include <iterator>
 
-#include "base/file_system.h"
-
 namespace spotps::submit {
 
-Status write_commit_history(client::OperatorClient& client, uint64_t job_id,
-                            uint64_t expected_unit_count, base::Duration timeout,
-                            const std::string& path) {
+Result<std::string> fetch_commit_history(client::OperatorClient& client, uint64_t job_id,
+                                         uint64_t expected_unit_count, base::Duration timeout) {
   std::string text;
   uint64_t unit_count = 0;
   pb::Message request;
@@ -31,7 +28,7 @@ Status write_commit_history(client::OperatorClient& client, uint64_t job_id,
     return make_error(ErrorCode::kDataLoss, "the commit history has {} units; expected {}",
                       unit_count, expected_unit_count);
   }
-  return base::get_posix_file_system().write_file_atomically(path, text);
+  return text;
 }
 
 }  // namespace spotps::submit

@@ -17,11 +17,11 @@ Result<JobOptions> add_model_input_options(JobOptions options,
   }
   schema.set_reserves_intercept_key(models::is_predictive(kind));
   if (init_model_directory.empty() || options.input.locations.empty()) return options;
-  const Result<models::StoredModel> model = models::StoredModel::open(init_model_directory);
-  RETURN_IF_ERROR(name_option("--init-model " + init_model_directory, model.status()));
+  const Result<pb::ModelMetadata> metadata = models::read_model_metadata(init_model_directory);
+  RETURN_IF_ERROR(name_option("--init-model " + init_model_directory, metadata.status()));
   // prepare_job refuses a model of another type.
-  if (model->get_metadata().model() == options.model) {
-    options.input.model_schema = model->get_metadata().input_schema();
+  if (metadata->model() == options.model) {
+    options.input.model_schema = metadata->input_schema();
   }
   return options;
 }

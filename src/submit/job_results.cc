@@ -1,6 +1,5 @@
 #include "submit/job_results.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdio>
@@ -9,10 +8,11 @@
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/commit_history.h"
-#include "submit/custom_validation.h"
+#include "submit/job_output.h"
 #include "submit/prepare_job.h"
+#include "submit/quality_gate.h"
 #include "submit/shard_export.h"
-#include "submit/validation.h"
+#include "submit/shard_holders.h"
 
 namespace spotps::submit {
 namespace {
@@ -21,11 +21,9 @@ constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
 
 class ResultWriter {
  public:
-  ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job)
-      : options_(options),
-        client_(client),
-        job_(job),
-        partial_directory_(get_model_directory(options.output_directory) + ".partial") {}
+  ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job,
+               JobOutput& output)
+      : options_(options), client_(client), job_(job), output_(output) {}
 
   Status write_results(RunMeasurements measurements) {
     const base::TimePoint export_start_time = std::chrono::steady_clock::now();
@@ -34,22 +32,24 @@ class ResultWriter {
                      client_.fetch_status(false, options_.outage_timeout));
     RETURN_IF_ERROR(fail_job_if_invalid(check_has_rows(status)));
 
-    RETURN_IF_ERROR(files_.remove_path(partial_directory_));
-    RETURN_IF_ERROR(files_.create_directories(partial_directory_));
-    const absl::Cleanup remove_partial_model = [this] {
-      static_cast<void>(files_.remove_path(partial_directory_));
-    };
-    ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_model(status));
-    RETURN_IF_ERROR(write_commit_history(client_, status.job_id(), status.committed_unit_count(),
-                                         options_.outage_timeout,
-                                         options_.output_directory + "/commits.tsv"));
+    ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
+    ASSIGN_OR_RETURN(const std::string history,
+                     fetch_commit_history(client_, job_.spec().job_id(),
+                                          status.committed_unit_count(), options_.outage_timeout));
     measurements.export_seconds = get_seconds_since(export_start_time);
 
     const base::TimePoint evaluation_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(const protocol::Json validation, evaluate_model(status));
+    ASSIGN_OR_RETURN(const Evaluation evaluation,
+                     evaluate_model(options_, job_.spec(), status,
+                                    [this](RowScan scan) { return get_scorer(scan); }));
     measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
     measurements.wall_seconds = get_seconds_since(options_.start_time);
-    return publish_results(make_report(status, metadata, measurements, validation));
+    protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
+    const bool is_rejected = !evaluation.rejection_reason.empty();
+    if (is_rejected) report["rejection_reason"] = evaluation.rejection_reason;
+    RETURN_IF_ERROR(write_report(report, history));
+    return is_rejected ? reject_model(metadata, evaluation.rejection_reason)
+                       : publish_model(metadata);
   }
 
  private:
@@ -73,13 +73,14 @@ class ResultWriter {
     return status;
   }
 
-  Result<pb::ModelMetadata> write_model(const pb::JobStatus& status) {
+  Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
     const pb::JobSpec& spec = job_.spec();
-    if (models::is_predictive(workload_.model().kind()))
+    RETURN_IF_ERROR(output_.begin_export());
+    if (options_.output_url.empty() && models::is_predictive(workload_.model().kind())) {
       index_.emplace(spec.tables(0), job_.shard_map().shards_size());
-    const auto tables =
-        export_shards(options_, job_, partial_directory_,
-                      [this](const pb::ModelPart& part) { return index_part(part); });
+    }
+    const auto tables = export_shards(options_, job_, output_.get_part_directory(),
+                                      std::bind_front(&ResultWriter::verify_part, this));
     RETURN_IF_ERROR(fail_job_if_invalid(tables.status()));
     pb::ModelMetadata metadata;
     metadata.set_job_id(spec.job_id());
@@ -90,65 +91,65 @@ class ResultWriter {
     *metadata.mutable_job_settings() = spec.settings();
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());
-    // Also syncs the directory, and with it the parts' names.
-    RETURN_IF_ERROR(models::write_model_metadata(partial_directory_, metadata));
     return metadata;
   }
 
-  // Runs while other shards are being transferred. It reads the file as written, so the evaluation
-  // is that of the exported model.
-  Status index_part(const pb::ModelPart& part) {
-    if (!index_) return {};
-    ASSIGN_OR_RETURN(models::MappedPart mapped_part,
-                     models::map_part(partial_directory_, job_.spec().tables(0), part));
+  // Runs while other shards are being transferred.
+  Status verify_part(const pb::TableSpec& spec, const pb::ModelPart& part) {
+    object_store::Directory& directory = output_.get_part_directory();
+    if (!index_)
+      return directory.check_file_size(part.file(), models::get_part_file_size(spec, part));
+    ASSIGN_OR_RETURN(models::MappedPart mapped_part, models::map_part(directory, spec, part));
     index_->add_part(part.shard(), std::move(mapped_part));
     return {};
   }
 
-  Result<protocol::Json> evaluate_model(const pb::JobStatus& status) {
-    if (!index_) return make_custom_validation(workload_, status);
-    const models::ModelScorer scorer(workload_.model(), *std::move(index_));
-    RETURN_IF_ERROR(fail_job_if_invalid(models::check_convergence(job_.spec(), scorer)));
-    if (options_.validation_paths.empty()) return protocol::Json::object();
-    const auto manifest = make_validation_manifest(options_, job_.spec());
-    RETURN_IF_ERROR(name_option("--validation", manifest.status()));
-    auto validation = validate_model(scorer, *manifest);
-    RETURN_IF_ERROR(name_option("--validation", validation.status()));
-    return validation;
+  Result<const models::ModelScorer*> get_scorer(RowScan /*scan*/) {
+    if (!scorer_) {
+      scorer_.emplace(workload_.model(), *std::move(index_));
+    }
+    return &*scorer_;
   }
 
-  Status publish_results(const protocol::Json& report) {
-    const std::string& output_directory = options_.output_directory;
-    const std::string model_directory = get_model_directory(output_directory);
-    RETURN_IF_ERROR(files_.remove_path(get_validation_scratch_directory(options_)));
-    RETURN_IF_ERROR(files_.write_file_atomically(output_directory + "/report.json",
-                                                 protocol::format_json(report)));
-    RETURN_IF_ERROR(files_.rename_path(partial_directory_, model_directory));
-    RETURN_IF_ERROR(files_.sync_directory(output_directory));
-    const std::string summary =
-        fmt::format("{}Model: {}\n", format_report_summary(report), model_directory);
-    std::fputs(summary.c_str(), stderr);
+  Status write_report(const protocol::Json& report, const std::string& history) {
+    // The files beside a model describe that model.
+    ASSIGN_OR_RETURN(const bool has_model, output_.has_model());
+    if (!has_model) {
+      RETURN_IF_ERROR(output_.get_directory().write_file("commits.tsv", history));
+      RETURN_IF_ERROR(
+          output_.get_directory().write_file("report.json", protocol::format_json(report)));
+    }
+    std::fputs(format_report_summary(report).c_str(), stderr);
+    return base::get_posix_file_system().remove_path(get_validation_scratch_directory(options_));
+  }
+
+  Status publish_model(const pb::ModelMetadata& metadata) {
+    ASSIGN_OR_RETURN(const std::string location, output_.publish_model(metadata));
+    std::fputs(fmt::format("Model: {}\n", location).c_str(), stderr);
     return {};
   }
 
-  base::FileSystem& files_ = base::get_posix_file_system();
+  Status reject_model(const pb::ModelMetadata& metadata, const std::string& reason) {
+    ASSIGN_OR_RETURN(const std::string location, output_.keep_rejected_model(metadata));
+    return fail_job_if_invalid(make_error(ErrorCode::kFailedPrecondition,
+                                          "{}. The rejected model is {}", reason, location));
+  }
+
   const RunOptions& options_;
   client::OperatorClient& client_;
   const pb::JobReply& job_;
-  const std::string partial_directory_;
+  JobOutput& output_;
   pb::Workload workload_;
-  std::optional<models::TableIndex> index_;  // Of a predictive model's only table.
+  std::optional<models::TableIndex> index_;  // Of a local predictive model's only table.
+  std::optional<models::ModelScorer> scorer_;
 };
 
 }  // namespace
 
-std::string get_model_directory(const std::string& output_directory) {
-  return output_directory + (output_directory.ends_with('/') ? "model" : "/model");
-}
-
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, RunMeasurements measurements) {
-  return ResultWriter(options, client, job).write_results(measurements);
+  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
+  return ResultWriter(options, client, job, *output).write_results(measurements);
 }
 
 Status finish_job(client::OperatorClient& client, uint64_t job_id,

@@ -7,13 +7,12 @@
 
 namespace spotps::submit {
 
-std::string get_model_directory(const std::string& output_directory);
-
 // Writes commits.tsv, report.json and then model/ for the sealed job, durably, and prints a
 // summary. It starts over after a crash, and leaves no partial model after an error.
 //
-// If the job must not be exported, because it diverged or had no rows, it logs the job as failed
-// and returns the reason. After any other error the job stays sealed.
+// If the quality gate rejects the model, it is kept under another name. Then, and if the job has no
+// rows or values that are not finite, the job is logged as failed and the reason is returned. After
+// any other error the job stays sealed.
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, RunMeasurements measurements);
 

@@ -8,6 +8,7 @@
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/custom_validation.h"
+#include "submit/quality_gate.h"
 #include "submit/warm_start.h"
 
 namespace spotps::submit {
@@ -24,11 +25,10 @@ Status add_validation(const RunOptions& options, pb::JobSpec& spec) {
 }
 
 Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(model_directory));
-  RETURN_IF_ERROR(plan_warm_start(model, spec));
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::inspect_model(model_directory));
+  RETURN_IF_ERROR(plan_warm_start(metadata, spec));
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-  return models::check_same_keys(model.get_metadata().input_schema(),
-                                 models::get_model_schema(workload));
+  return models::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
 }
 
 std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
@@ -60,6 +60,7 @@ Status name_option(std::string_view option, const Status& status) {
 }
 
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
+  RETURN_IF_ERROR(validate_quality_limits(options.quality_limits, spec));
   if (!options.validation_paths.empty()) {
     RETURN_IF_ERROR(name_option("--validation", add_validation(options, spec)));
   }

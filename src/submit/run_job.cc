@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <filesystem>
 #include <future>
 
 #include "base/file_system.h"
 #include "client/job_status.h"
+#include "models/workload.h"
 #include "protocol/job_state.h"
+#include "submit/divergence.h"
+#include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_resume.h"
 #include "submit/progress_display.h"
@@ -47,9 +49,8 @@ class JobRunner {
     return {};
   }
 
-  // Completes a run that crashed between the model's rename and the log record.
-  Status finish_exported_job() {
-    const std::string model_directory = get_model_directory(options_.output_directory);
+  // Completes a run that crashed between the model's publication and the log record.
+  Status finish_exported_job(const std::string& model_directory) {
     const auto metadata = models::read_model_metadata(model_directory);
     if (metadata.ok()) {
       const auto job = client_.fetch_job(0, kVisibleTimeout);
@@ -116,6 +117,7 @@ class JobRunner {
   }
 
   Status wait_until_sealed(const pb::JobSpec& spec) {
+    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
     ProgressDisplay display;
     std::stop_source loader_stop_source;
     std::future<Status> loader;
@@ -135,6 +137,7 @@ class JobRunner {
           RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader.get()));
         }
       }
+      RETURN_IF_ERROR(stop_if_diverged(workload, status));
       display.show_status(status);
       RETURN_IF_ERROR(client_.sleep_for(kPollInterval));
     }
@@ -150,6 +153,13 @@ class JobRunner {
                             kVisibleTimeout);
     if (job.ok()) RETURN_IF_ERROR(check_job_phase(*job));
     return status;
+  }
+
+  Status stop_if_diverged(const pb::Workload& workload, const pb::JobStatus& status) {
+    const std::string reason = find_stop_reason(options_.quality_limits, workload, status);
+    if (reason.empty()) return {};
+    const auto request = client::make_control_request(pb::ControlRequest::SEAL, reason);
+    return client_.control_job(status.job_id(), request, options_.outage_timeout).status();
   }
 
   // Fails unless the job is running or sealed.
@@ -211,11 +221,6 @@ class JobRunner {
 
 }  // namespace
 
-bool has_exported_model(const std::string& output_directory) {
-  std::error_code ignored_error;
-  return std::filesystem::exists(get_model_directory(output_directory), ignored_error);
-}
-
 Result<pb::JobReply> fetch_latest_job(const RunOptions& options) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
@@ -226,8 +231,10 @@ Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   JobRunner runner(options, *client);
-  return has_exported_model(options.output_directory) ? runner.finish_exported_job()
-                                                      : runner.run_new_or_unfinished_job(spec);
+  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
+  ASSIGN_OR_RETURN(const bool has_model, output->has_model());
+  return has_model ? runner.finish_exported_job(output->get_model_location())
+                   : runner.run_new_or_unfinished_job(spec);
 }
 
 }  // namespace spotps::submit

@@ -8,12 +8,17 @@
 
 #include "client/operator_client.h"
 #include "protocol/job.pb.h"
+#include "submit/quality_limits.h"
 
 namespace spotps::submit {
 
 struct RunOptions {
   client::ClusterAccess cluster;
+  // After resolve_output, always local. It receives the results unless output_url is set.
   std::string output_directory;
+  std::string output_url;
+  std::string work_directory;  // For resolve_output.
+  QualityLimits quality_limits;
   // Files, directories or globs in the format of the training data.
   std::vector<std::string> validation_paths;
   std::string init_model_directory;
@@ -30,8 +35,6 @@ struct RunOptions {
   std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
 };
 
-// Returns whether output_directory holds a model. The model is renamed into place after
-// commits.tsv and report.json are durable, so it implies both.
 bool has_exported_model(const std::string& output_directory);
 
 // Checks the validation input and the warm-start model, and returns spec with the warm start and

@@ -1,121 +1,91 @@
 #include "submit/shard_export.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <condition_variable>
 #include <mutex>
 #include <set>
 #include <utility>
 
 #include "base/hash.h"
-#include "base/ordered_tasks.h"
+#include "base/random.h"
 #include "base/record_codec.h"
-#include "models/store/shard_writer.h"
-#include "protocol/shard_map.h"
+#include "object_store/s3_requests.h"
+#include "submit/shard_holders.h"
 #include "table/part_format.h"
+#include "table/shard_writer.h"
 
 namespace spotps::submit {
 namespace {
 
-using namespace std::chrono_literals;
-
-// The threads mostly wait for servers and for fdatasync, so their number does not follow the CPUs.
-constexpr int kThreadCount = 24;
-// The timeout of one chunk doubles with each round over a shard's holders.
-constexpr base::Duration kFirstChunkTimeout = 3s;
-constexpr base::Duration kMaxChunkTimeout = 60s;
-constexpr base::Duration kMinRetryDelay = 5ms;
-constexpr base::Duration kMaxRetryDelay = 500ms;
-constexpr base::Duration kWarningInterval = 5s;
+// The threads mostly wait for servers and for storage, so their numbers do not follow the CPUs.
+constexpr int kMaxCopyCount = 24;
+constexpr int kMaxUploadCount = 96;
 
 using ShardParts = std::vector<pb::ModelPart>;
 
-// Marks an error as a holder's, which another holder or a later try may not have.
-Status make_holder_error(const std::string& address, std::string_view reason) {
-  return make_error(ErrorCode::kUnavailable, "server {}: {}", address, reason);
-}
-
+// Thread-safe.
 class ShardExporter {
  public:
-  ShardExporter(const RunOptions& options, const pb::JobReply& job, const std::string& directory)
-      : options_(options), job_(job), directory_(directory), shard_map_(job.shard_map()) {}
+  ShardExporter(const RunOptions& options, const pb::JobReply& job,
+                object_store::Directory& directory)
+      : options_(options), job_(job), directory_(directory) {}
 
-  // Thread-safe, with one client for each thread.
-  Result<ShardParts> export_shard(client::OperatorClient& client, protocol::ShardId shard) {
-    const base::TimePoint start_time = std::chrono::steady_clock::now();
-    for (base::Duration timeout = kFirstChunkTimeout;;) {
-      Status error = make_error(ErrorCode::kUnavailable, "it has no holder");
-      const base::TimePoint round_start_time = std::chrono::steady_clock::now();
-      for (const std::string& address : list_holder_addresses(shard)) {
-        auto parts = copy_snapshot(client, address, shard, timeout);
-        if (parts.status().code() != ErrorCode::kUnavailable) return parts;
-        error = parts.status();
-      }
-      const base::TimePoint now = std::chrono::steady_clock::now();
-      error = make_error(error.code(), "cannot export shard {} yet: {}", shard, error.message());
-      if (now - start_time > options_.outage_timeout) return error;
-      if (now - start_time > kWarningInterval) log_warning(now, error);
-      if (now - round_start_time >= timeout) timeout = std::min(2 * timeout, kMaxChunkTimeout);
-      RETURN_IF_ERROR(
-          client.sleep_for(std::clamp((now - start_time) / 4, kMinRetryDelay, kMaxRetryDelay)));
-      RETURN_IF_ERROR(refresh_shard_map(client));
-    }
+  bool is_remote() const { return object_store::is_s3_url(directory_.locate_file("")); }
+
+  Result<ShardParts> export_shard(ShardHolder& holder) {
+    acquire_copy_slot();
+    const absl::Cleanup release_slot = [this] { release_copy_slot(); };
+    return copy_snapshot(holder);
   }
 
  private:
-  // A server that has timed out comes last, so that it delays few shards.
-  std::vector<std::string> list_holder_addresses(protocol::ShardId shard) {
+  bool may_upload(const std::string& address) {
     const std::lock_guard lock(mutex_);
-    std::vector<std::string> addresses;
-    for (const protocol::ServerId server_id : protocol::list_holders(shard_map_.shards(shard))) {
-      addresses.push_back(shard_map_.servers(server_id).address());
-    }
-    std::stable_partition(addresses.begin(), addresses.end(),
-                          [&](const auto& address) { return !silent_servers_.contains(address); });
-    return addresses;
+    return !servers_without_storage_.contains(address);
   }
 
-  Status refresh_shard_map(client::OperatorClient& client) {
-    ASSIGN_OR_RETURN(const pb::JobReply job,
-                     client.fetch_job(job_.spec().job_id(), options_.outage_timeout));
-    if (job.spec().job_id() != job_.spec().job_id() || job.phase() != pb::PHASE_SEALED) {
-      return make_error(ErrorCode::kAborted, "the job ended during the export: {}",
-                        job.failure_reason().empty() ? "another submitter has exported it"
-                                                     : job.failure_reason());
-    }
+  void disable_uploads(const std::string& address, const std::string& reason) {
     const std::lock_guard lock(mutex_);
-    if (job.shard_map().version() >= shard_map_.version()) shard_map_ = job.shard_map();
-    return {};
+    if (!servers_without_storage_.insert(address).second) return;
+    spdlog::warn("the shards of server {} pass through this machine: {}", address, reason);
   }
 
-  void log_warning(base::TimePoint now, const Status& error) {
-    const std::lock_guard lock(mutex_);
-    if (now < next_warning_time_) return;
-    next_warning_time_ = now + kWarningInterval;
-    spdlog::warn("{}", error.message());
+  void acquire_copy_slot() {
+    std::unique_lock lock(mutex_);
+    copy_finished_.wait(lock, [this] { return copy_count_ < kMaxCopyCount; });
+    ++copy_count_;
   }
 
-  Result<ShardParts> copy_snapshot(client::OperatorClient& client, const std::string& address,
-                                   protocol::ShardId shard, base::Duration timeout) {
+  void release_copy_slot() {
+    const std::lock_guard lock(mutex_);
+    --copy_count_;
+    copy_finished_.notify_one();
+  }
+
+  Result<ShardParts> copy_snapshot(ShardHolder& holder) const {
     pb::Message request;
-    request.set_job_id(job_.spec().job_id());
     pb::SnapshotRequest& position = *request.mutable_snapshot_request();
-    position.set_shard(shard);
+    position.set_shard(holder.shard);
     position.set_min_applied_index(job_.sealed_index());
     // Other machines require TLS, and the link to them limits the export.
     position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
-    models::ShardWriter writer(directory_, job_.spec().tables(), shard);
+    const std::string name_suffix = is_remote()
+                                        ? table::make_part_suffix(job_.spec().job_id(), "submitter",
+                                                                  base::generate_system_random())
+                                        : "";
+    table::ShardWriter writer(directory_, job_.spec().tables(), holder.shard, name_suffix);
     std::vector<uint64_t> byte_counts(job_.spec().tables_size());
     while (true) {
-      ASSIGN_OR_RETURN(const client::ServerReply reply,
-                       fetch_chunk(client, address, request, timeout));
+      ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
       const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
       if (!reply.payload.empty()) {
         RETURN_IF_ERROR(writer.append_records(chunk.table(), reply.payload.span()));
         byte_counts[chunk.table()] += reply.payload.size();
       }
       if (chunk.is_last_chunk()) {
-        if (!is_complete(chunk, byte_counts)) return make_holder_error(address, "rows are missing");
+        if (!is_complete(chunk, byte_counts)) return holder.report_failure("rows are missing");
         return writer.finish();
       }
       position.set_snapshot_id(chunk.snapshot_id());
@@ -123,31 +93,22 @@ class ShardExporter {
     }
   }
 
-  Result<client::ServerReply> fetch_chunk(client::OperatorClient& client,
-                                          const std::string& address, const pb::Message& request,
-                                          base::Duration timeout) {
-    auto reply = client.call_server(address, request, pb::Message::kSnapshotReply, timeout);
-    const Status error = reply.status();
-    if (error.code() == ErrorCode::kDeadlineExceeded) {
-      const std::lock_guard lock(mutex_);
-      silent_servers_.insert(address);
-    }
-    if (!reply.ok()) {
-      return client::is_transient(error) ? make_holder_error(address, error.message()) : error;
-    }
-    const pb::SnapshotReply& chunk = reply->message.snapshot_reply();
+  Result<client::ServerReply> fetch_chunk(ShardHolder& holder, const pb::Message& request) const {
+    ASSIGN_OR_RETURN(client::ServerReply reply,
+                     holder.call_server(request, pb::Message::kSnapshotReply));
+    const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
     const pb::SnapshotRequest& position = request.snapshot_request();
     if (!chunk.available() || chunk.applied_index() < job_.sealed_index() ||
         (position.chunk_index() > 0 && chunk.snapshot_id() != position.snapshot_id())) {
-      return make_holder_error(
-          address, fmt::format("it has no snapshot at log index {}", job_.sealed_index()));
+      return holder.report_failure(
+          fmt::format("it has no snapshot at log index {}", job_.sealed_index()));
     }
     if (chunk.sealed_hash() != job_.sealed_hash()) {
-      return make_holder_error(address, "its rows come from a log that etcd no longer holds");
+      return holder.report_failure("its rows come from a log that etcd no longer holds");
     }
-    if (!decompress_payload(*reply) ||
-        base::hash_bytes(reply->payload.span()) != chunk.payload_checksum()) {
-      return make_holder_error(address, "a chunk has a wrong checksum");
+    if (!decompress_payload(reply) ||
+        base::hash_bytes(reply.payload.span()) != chunk.payload_checksum()) {
+      return holder.report_failure("a chunk has a wrong checksum");
     }
     return reply;
   }
@@ -180,12 +141,12 @@ class ShardExporter {
 
   const RunOptions& options_;
   const pb::JobReply& job_;
-  const std::string& directory_;
+  object_store::Directory& directory_;
 
   std::mutex mutex_;
-  pb::ShardMap shard_map_;
-  std::set<std::string> silent_servers_;
-  base::TimePoint next_warning_time_;
+  std::set<std::string> servers_without_storage_;
+  std::condition_variable copy_finished_;
+  int copy_count_ = 0;
 };
 
 void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
@@ -200,45 +161,26 @@ void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
 
 Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const pb::JobReply& job,
-                                                  const std::string& directory,
+                                                  object_store::Directory& directory,
                                                   PartCallback on_part) {
   std::vector<pb::ModelTable> tables;
   for (const pb::TableSpec& spec : job.spec().tables())
     *tables.emplace_back().mutable_spec() = spec;
 
-  // The first error interrupts the other threads, which may be waiting for a server.
-  std::stop_source stop_source;
-  const std::stop_callback forward_stop(options.stop_token, [&] { stop_source.request_stop(); });
-  Status first_error;
-  std::vector<std::unique_ptr<client::OperatorClient>> clients(kThreadCount);
-  for (auto& client : clients) {
-    ASSIGN_OR_RETURN(client,
-                     client::OperatorClient::create(options.cluster, stop_source.get_token()));
-  }
   ShardExporter exporter(options, job, directory);
-  const auto export_and_report = [&](client::OperatorClient& client,
-                                     protocol::ShardId shard) -> Result<ShardParts> {
-    ASSIGN_OR_RETURN(ShardParts parts, exporter.export_shard(client, shard));
-    for (const pb::ModelPart& part : parts) {
-      if (part.row_count() > 0) RETURN_IF_ERROR(on_part(part));
+  std::vector<ShardParts> shards(job.shard_map().shards_size());
+  const auto export_shard = [&](ShardHolder& holder) -> Status {
+    ShardParts& parts = shards[holder.shard];
+    ASSIGN_OR_RETURN(parts, exporter.export_shard(holder));
+    for (size_t index = 0; index < parts.size(); ++index) {
+      if (parts[index].row_count() > 0)
+        RETURN_IF_ERROR(on_part(tables[index].spec(), parts[index]));
     }
-    return parts;
+    return {};
   };
-  const Status status =
-      base::run_ordered_tasks(job.shard_map().shards_size(), kThreadCount,
-                              [&](uint64_t shard, int thread_index) -> Result<base::Completion> {
-                                auto parts = export_and_report(*clients[thread_index], shard);
-                                if (!parts.ok()) {
-                                  if (stop_source.request_stop()) first_error = parts.status();
-                                  return parts.status();
-                                }
-                                return base::Completion([&tables, parts = *std::move(parts)] {
-                                  add_parts(parts, tables);
-                                  return Status();
-                                });
-                              });
-  RETURN_IF_ERROR(first_error);
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(process_shards(
+      options, job, exporter.is_remote() ? kMaxUploadCount : kMaxCopyCount, export_shard));
+  for (const ShardParts& parts : shards) add_parts(parts, tables);
   return tables;
 }
 

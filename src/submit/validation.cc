@@ -23,6 +23,7 @@ size_t get_bin_index(float probability) {
 struct ScoredChunk {
   std::vector<float> predictions;
   std::vector<float> labels;
+  std::vector<float> weights;
 };
 
 }  // namespace
@@ -33,34 +34,37 @@ double compute_entropy(double rate) {
 }
 
 void QualityMetrics::Bin::add_bin(const Bin& other) {
-  count += other.count;
+  row_count += other.row_count;
+  weight += other.weight;
   label_sum += other.label_sum;
   prediction_sum += other.prediction_sum;
 }
 
 QualityMetrics::QualityMetrics(pb::ModelKind kind)
-    : kind_(kind), bins_(kind == pb::MODEL_MF ? 0 : kBinCount) {}
+    : kind_(kind), losses_(kind), bins_(kind == pb::MODEL_MF ? 0 : kBinCount) {}
 
-void QualityMetrics::add_example(float prediction, float label) {
-  const Bin example{.count = 1, .label_sum = label, .prediction_sum = prediction};
+void QualityMetrics::add_example(float prediction, float label, float weight) {
+  const Bin example{.row_count = 1,
+                    .weight = weight,
+                    .label_sum = double{weight} * label,
+                    .prediction_sum = double{weight} * prediction};
   total_.add_bin(example);
-  loss_sum_ += models::compute_loss(kind_, prediction, label);
-  squared_label_sum_ += example.label_sum * example.label_sum;
+  losses_.add_example(prediction, label, weight);
   if (!bins_.empty()) bins_[get_bin_index(prediction)].add_bin(example);
 }
 
 protocol::Json QualityMetrics::convert_to_json() const {
-  const double mean_label = total_.label_sum / total_.count;
-  protocol::Json json = {{"validation_example_count", static_cast<uint64_t>(total_.count)},
+  const double mean_label = total_.label_sum / total_.weight;
+  protocol::Json json = {{"validation_example_count", total_.row_count},
                          {"validation_mean_label", mean_label},
-                         {"validation_mean_prediction", total_.prediction_sum / total_.count}};
+                         {"validation_mean_prediction", total_.prediction_sum / total_.weight}};
+  const LossComparison comparison = compare_with_constant();
   if (kind_ == pb::MODEL_MF) {
-    const double variance = squared_label_sum_ / total_.count - mean_label * mean_label;
-    json["validation_rmse"] = std::sqrt(loss_sum_ / total_.count);
-    json["validation_base_rmse"] = std::sqrt(std::max(variance, 0.0));
+    json["validation_rmse"] = std::sqrt(comparison.loss);
+    json["validation_base_rmse"] = std::sqrt(comparison.constant_loss);
     return json;
   }
-  json["validation_log_loss"] = loss_sum_ / total_.count;
+  json["validation_log_loss"] = comparison.loss;
   json["validation_base_log_loss"] = compute_entropy(mean_label);
   json["validation_auc"] = compute_auc();
   json["validation_calibration"] = total_.label_sum > 0
@@ -72,53 +76,55 @@ protocol::Json QualityMetrics::convert_to_json() const {
 
 // Returns null if all labels are equal.
 protocol::Json QualityMetrics::compute_auc() const {
-  double lower_negative_count = 0;
-  double ordered_pair_count = 0;
+  double lower_negative_weight = 0;
+  double ordered_pair_weight = 0;
   for (const Bin& bin : bins_) {
-    const double negative_count = bin.count - bin.label_sum;
-    ordered_pair_count += bin.label_sum * (lower_negative_count + negative_count / 2);
-    lower_negative_count += negative_count;
+    const double negative_weight = bin.weight - bin.label_sum;
+    ordered_pair_weight += bin.label_sum * (lower_negative_weight + negative_weight / 2);
+    lower_negative_weight += negative_weight;
   }
-  const double pair_count = total_.label_sum * lower_negative_count;
-  return pair_count > 0 ? protocol::Json(ordered_pair_count / pair_count) : protocol::Json();
+  const double pair_weight = total_.label_sum * lower_negative_weight;
+  return pair_weight > 0 ? protocol::Json(ordered_pair_weight / pair_weight) : protocol::Json();
 }
 
 protocol::Json QualityMetrics::make_calibration_table() const {
   protocol::Json table = protocol::Json::array();
   Bin group;
-  double cumulative_count = 0;
+  double cumulative_weight = 0;
   for (const Bin& bin : bins_) {
     group.add_bin(bin);
-    cumulative_count += bin.count;
-    if (group.count == 0 ||
-        cumulative_count * kCalibrationGroupCount < total_.count * (table.size() + 1)) {
+    cumulative_weight += bin.weight;
+    if (group.weight == 0 ||
+        cumulative_weight * kCalibrationGroupCount < total_.weight * (table.size() + 1)) {
       continue;
     }
-    table.push_back({{"example_count", static_cast<uint64_t>(group.count)},
-                     {"mean_prediction", group.prediction_sum / group.count},
-                     {"mean_label", group.label_sum / group.count}});
+    table.push_back({{"example_count", group.row_count},
+                     {"mean_prediction", group.prediction_sum / group.weight},
+                     {"mean_label", group.label_sum / group.weight}});
     group = {};
   }
   return table;
 }
 
-Result<protocol::Json> validate_model(const models::ModelScorer& scorer,
+Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
                                       const pb::Manifest& manifest) {
   QualityMetrics metrics(scorer.get_kind());
   const auto score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
     scorer.predict_batch(batch, chunk.predictions);
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      chunk.weights.push_back(batch.get_weight(row));
+    }
   };
   const auto add_chunk = [&](ScoredChunk& chunk) {
     for (size_t index = 0; index < chunk.labels.size(); ++index) {
-      metrics.add_example(chunk.predictions[index], chunk.labels[index]);
+      metrics.add_example(chunk.predictions[index], chunk.labels[index], chunk.weights[index]);
     }
     return Status();
   };
-  ASSIGN_OR_RETURN(const data::RowCounts counts,
-                   data::scan_rows<ScoredChunk>(manifest, score_batch, add_chunk));
-  if (counts.row_count == 0) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
-  return metrics.convert_to_json();
+  RETURN_IF_ERROR(data::scan_rows<ScoredChunk>(manifest, score_batch, add_chunk).status());
+  if (!metrics.has_weight()) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
+  return metrics;
 }
 
 }  // namespace spotps::submit

@@ -4,6 +4,7 @@
 
 #include "models/store/model_scorer.h"
 #include "protocol/message_json.h"
+#include "submit/loss_comparison.h"
 
 namespace spotps::submit {
 
@@ -15,15 +16,19 @@ class QualityMetrics {
  public:
   explicit QualityMetrics(pb::ModelKind kind);
 
-  void add_example(float prediction, float label);
+  void add_example(float prediction, float label, float weight = 1);
 
-  // Returns the validation_* fields of report.json. Requires at least one example.
+  bool has_weight() const { return total_.weight > 0; }
+  LossComparison compare_with_constant() const { return losses_.compare_with_constant(); }
+
+  // Returns the validation_* fields of report.json. Requires has_weight().
   protocol::Json convert_to_json() const;
 
  private:
   // The examples in a narrow interval of predictions.
   struct Bin {
-    double count = 0;
+    uint64_t row_count = 0;
+    double weight = 0;
     double label_sum = 0;
     double prediction_sum = 0;
 
@@ -35,13 +40,12 @@ class QualityMetrics {
 
   pb::ModelKind kind_;
   Bin total_;
-  double loss_sum_ = 0;
-  double squared_label_sum_ = 0;
+  LossAccumulator losses_;
   std::vector<Bin> bins_;  // Ascending; empty for mf.
 };
 
-// Scores every row of manifest and returns the validation_* fields of report.json.
-Result<protocol::Json> validate_model(const models::ModelScorer& scorer,
+// Scores every row of manifest.
+Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
                                       const pb::Manifest& manifest);
 
 }  // namespace spotps::submit

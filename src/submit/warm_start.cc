@@ -101,8 +101,7 @@ class Loader {
 
 }  // namespace
 
-Status plan_warm_start(const models::StoredModel& model, pb::JobSpec& spec) {
-  const pb::ModelMetadata& metadata = model.get_metadata();
+Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
   if (metadata.model() != spec.model()) {
     return make_error(ErrorCode::kInvalidArgument, "its model is {}, but --model is {}",
                       metadata.model(), spec.model());
@@ -112,7 +111,7 @@ Status plan_warm_start(const models::StoredModel& model, pb::JobSpec& spec) {
     RETURN_IF_ERROR(protocol::check_warm_start_compatible(table.spec(), spec.tables(table_id)));
     (*spec.mutable_initial_row_counts())[table.spec().name()] = table.row_count();
   }
-  spec.set_load_unit_count(make_load_units(model).size());
+  spec.set_load_unit_count(models::count_record_blocks(metadata, kLoadUnitBytes));
   adapt_to_warm_start(metadata.example_count(), spec);
   (*spec.mutable_settings())["init-model"] =
       fmt::format("the model with fingerprint {:016x}", compute_fingerprint(metadata));
@@ -124,7 +123,7 @@ Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec,
   ASSIGN_OR_RETURN(const models::StoredModel model,
                    models::StoredModel::open(options.init_model_directory));
   pb::JobSpec replanned_spec = spec;
-  RETURN_IF_ERROR(plan_warm_start(model, replanned_spec));
+  RETURN_IF_ERROR(plan_warm_start(model.get_metadata(), replanned_spec));
   RETURN_IF_ERROR(check_same_settings(spec, replanned_spec));
   const std::vector<models::RecordBlock> blocks = make_load_units(model);
   const int loader_count = std::min<size_t>({blocks.size(), kMaxLoaderCount});

@@ -5,9 +5,9 @@
 
 namespace spotps::submit {
 
-// Checks that model can start the job of spec, and sets the spec's load units, initial example
-// count and the setting that identifies model.
-Status plan_warm_start(const models::StoredModel& model, pb::JobSpec& spec);
+// Checks that a model can start the job of spec, and sets the spec's load units, initial example
+// count and the setting that identifies the model.
+Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec);
 
 // Runs the job's units of clock -1, which assign the rows of options.init_model_directory, and
 // returns when all are committed. A stop on stop_token ends it with kAborted.

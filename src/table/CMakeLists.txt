@@ -1,1 +1,1 @@
-spotps_add_library(table spotps_protocol)
+spotps_add_library(table spotps_protocol spotps_object_store)

@@ -169,6 +169,26 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
   return {};
 }
 
+std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
+                                                   std::span<const uint64_t> keys) const {
+  const RowTable& source = tables_[table];
+  const size_t row_bytes = source.get_kernel().get_layout().row_bytes;
+  std::vector<std::byte> packed_rows;
+  std::array<const std::byte*, RowTable::kMaxBatchSize> rows;
+  while (!keys.empty()) {
+    const size_t key_count = std::min(keys.size(), source.get_batch_size());
+    source.find_rows(keys.first(key_count), rows.data());
+    for (size_t index = 0; index < key_count; ++index) {
+      if (rows[index] == nullptr) continue;
+      const auto key_bytes = std::as_bytes(keys.subspan(index, 1));
+      packed_rows.insert(packed_rows.end(), key_bytes.begin(), key_bytes.end());
+      packed_rows.insert(packed_rows.end(), rows[index], rows[index] + row_bytes);
+    }
+    keys = keys.subspan(key_count);
+  }
+  return packed_rows;
+}
+
 std::vector<uint64_t> ShardRows::get_row_counts() const {
   std::vector<uint64_t> row_counts;
   row_counts.reserve(tables_.size());

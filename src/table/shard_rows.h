@@ -29,6 +29,9 @@ class ShardRows {
   // Inserts packed (key, row) pairs. Returns kDataLoss if table or the size is invalid.
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
+  // Returns the packed (key, row) pairs of those keys that have a row.
+  std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) const;
+
   std::vector<uint64_t> get_row_counts() const;
   uint64_t count_rows() const;
   uint64_t get_packed_bytes() const;

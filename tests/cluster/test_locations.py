@@ -13,7 +13,7 @@ SYNTHETIC_DATA = ["--data", "synthetic:rows=100"]
 
 
 @pytest.mark.parametrize("arguments", [
-    ["train", *SYNTHETIC_DATA, "--output", "s3://bucket/model"],
+    ["train", *SYNTHETIC_DATA, "--output", "file:///model"],
     ["train", *SYNTHETIC_DATA, "--output", "gs://bucket/model"],
     ["train", *SYNTHETIC_DATA, "--output", "s3:/bucket/model"],
     ["train", "--output", "out", "--data", "hdfs://clicks"],

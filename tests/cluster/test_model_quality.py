@@ -113,6 +113,7 @@ def test_divergence_on_unscaled_values_names_the_remedy(tmp_path):
 ], ids=["finite", "overflow"])
 def test_divergence_fails_the_job_without_a_model(tmp_path, arguments, expected_text):
     result = run_spotps("train", "--data", "synthetic:rows=20000,max_cardinality=50",
+                        "--max-loss-growth", "inf",
                         *SMALL_CLUSTER, "--output", tmp_path / "out", *arguments, check=False)
     assert result.returncode != 0
     assert "training diverged" in result.stderr and expected_text in result.stderr

@@ -1,21 +1,16 @@
 """HTTP(S) and S3 input, from a mock and, if `minio` is on PATH, from a real S3 server."""
 
-import contextlib
 import gzip
-import http.client
 import itertools
 import os
-import shutil
 import subprocess
-import time
-from urllib.parse import quote
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, allocate_port, run_spotps, wait_until
+from harness import REPOSITORY_DIRECTORY, run_spotps
 from input_files import check_feature_counts, count_features, generate_criteo_text
-from storage_server import (ACCESS_KEY_ID, REGION, SECRET_ACCESS_KEY, StorageServer,
-                            compute_signature, make_environment)
+from minio_server import MinioServer, requires_minio
+from storage_server import StorageServer, make_environment
 
 
 @pytest.fixture(scope="module")
@@ -173,42 +168,16 @@ def test_http_errors_name_the_cause(server, tmp_path, path, fault, expected_mess
     assert "secret" not in message
 
 
-def put_signed(host, path, contents):
-    """Returns whether the server accepted the request."""
-    headers = {"host": host, "x-amz-content-sha256": "UNSIGNED-PAYLOAD",
-               "x-amz-date": time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())}
-    signature = compute_signature("PUT", quote(path), headers, list(headers))
-    headers["authorization"] = \
-        f"AWS4-HMAC-SHA256 Credential={ACCESS_KEY_ID}/{headers['x-amz-date'][:8]}/{REGION}/s3/" \
-        f"aws4_request, SignedHeaders={';'.join(headers)}, Signature={signature}"
-    with contextlib.closing(http.client.HTTPConnection(host, timeout=30)) as connection:
-        with contextlib.suppress(ConnectionError):
-            connection.request("PUT", quote(path), contents, headers)
-            return connection.getresponse().status == 200
-    return False
-
-
-@pytest.mark.skipif(shutil.which("minio") is None, reason="requires the MinIO server on PATH")
+@requires_minio
 def test_training_from_minio_is_exact_across_its_restart(start_process, start_train, tmp_path,
                                                          criteo_text):
-    host = f"127.0.0.1:{allocate_port()}"
-
-    def start_minio():
-        return start_process(
-            ["minio", "server", "--address", host, "--certs-dir", tmp_path / "certificates",
-             tmp_path / "minio"],
-            {"MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
-             "MINIO_SITE_REGION": REGION, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off",
-             "MINIO_CALLHOME_ENABLE": "off"})
-    minio = start_minio()
-    wait_until(lambda: put_signed(host, "/bucket", b""), "MinIO creates the bucket")
+    minio = MinioServer(start_process, tmp_path)
     for key, contents in make_objects(criteo_text).items():
-        assert put_signed(host, f"/bucket/{key}", contents)
-    environment = make_environment(f"http://{host}", AWS_SESSION_TOKEN="")
+        assert minio.send_request("PUT", f"/bucket/{key}", contents)[0] == 200
+    environment = minio.environment
     check_s3_locations(tmp_path, environment)
     train = start_train("--data", "s3://bucket/clicks", "--model", "integer", "--workers", 2,
                         "--unit-size", 256, "--compute-time-ms", 100, environment=environment)
     train.wait_for_commits()
-    minio.kill()
-    start_minio()
+    minio.restart_process()
     check_feature_counts(train, count_features(criteo_text))

@@ -15,7 +15,7 @@ DEPENDENCIES = {
     "object_store": {"base"},
     "data": {"object_store"},
     "arrow_module": {"data"},
-    "table": {"protocol"},
+    "table": {"protocol", "object_store"},
     "etcd": {"net"},
     "client": {"rpc"},
     "models": {"client", "table", "data"},

@@ -1,5 +1,7 @@
 #include "coordinator/job/job_status.h"
 
+#include "protocol/loss_trend.h"
+
 namespace spotps::coordinator {
 namespace {
 
@@ -49,6 +51,8 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   if (spec.validation_clock_count() > 0) {
     *status.mutable_validation_totals() = state.get_validation_totals();
   }
+  status.set_initial_loss(protocol::get_initial_loss(state.get_loss_trend()));
+  status.set_smoothed_loss(protocol::get_recent_loss(state.get_loss_trend()));
   *status.mutable_counters() = state.get_counters();
   status.set_shard_count(spec.shard_count());
   status.set_under_replicated_shard_count(state.count_under_replicated_shards());

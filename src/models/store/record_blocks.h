@@ -18,4 +18,7 @@ struct RecordBlock {
 // record if that is larger.
 std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_block_bytes);
 
+// Returns the size of the result of cut_record_blocks.
+size_t count_record_blocks(const pb::ModelMetadata& metadata, size_t max_block_bytes);
+
 }  // namespace spotps::models

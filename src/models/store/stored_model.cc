@@ -1,17 +1,10 @@
 #include "models/store/stored_model.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <google/protobuf/util/json_util.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
-#include <filesystem>
-
-#include "base/file_system.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "object_store/s3_requests.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_json.h"
 #include "protocol/table_spec.h"
@@ -24,7 +17,8 @@ constexpr std::string_view kFormatName = "spotps-model";
 // ModelIndex stores a row's index in 32 bits.
 constexpr uint64_t kMaxPartRowCount = (uint64_t{1} << 31) - 1;
 
-std::string get_metadata_path(const std::string& directory) { return directory + "/model.json"; }
+// One connection to S3 delivers a small fraction of what a machine can receive.
+constexpr int kDownloadThreadCount = 64;
 
 // Runs before the strict parse, so that a newer model is not reported as corrupt.
 Status check_format(const std::string& text) {
@@ -72,69 +66,101 @@ Status parse_metadata(const std::string& text, pb::ModelMetadata& metadata) {
   return {};
 }
 
-Result<std::shared_ptr<const std::byte>> map_file(const std::string& path, size_t expected_bytes) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return make_errno_error("open", path);
-  const absl::Cleanup close_descriptor = [descriptor] { ::close(descriptor); };
-  struct stat attributes {};
-  if (::fstat(descriptor, &attributes) != 0) return make_errno_error("stat", path);
-  if (static_cast<size_t>(attributes.st_size) != expected_bytes) {
-    return make_error(ErrorCode::kDataLoss, "{} has {} bytes; expected {}", path,
-                      attributes.st_size, expected_bytes);
+struct ModelFiles {
+  std::unique_ptr<object_store::Directory> directory;
+  pb::ModelMetadata metadata;
+};
+
+Result<ModelFiles> read_manifest(const std::string& directory_location, const std::string& name) {
+  ModelFiles files;
+  ASSIGN_OR_RETURN(files.directory, object_store::open_directory(directory_location));
+  const Result<std::string> text = files.directory->read_file(name);
+  if (text.status().code() == ErrorCode::kNotFound &&
+      files.directory->get_file_size(fmt::format("model/{}", kManifestName)).ok()) {
+    return make_error(ErrorCode::kNotFound, "{} is a job's output directory; its model is {}",
+                      directory_location, files.directory->locate_file("model"));
   }
-  void* address = ::mmap(nullptr, expected_bytes, PROT_READ, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) return make_errno_error("map", path);
-  return std::shared_ptr<const std::byte>(
-      static_cast<const std::byte*>(address),
-      [address, expected_bytes](const std::byte*) { ::munmap(address, expected_bytes); });
+  RETURN_IF_ERROR(text.status());
+  const Status status = parse_metadata(*text, files.metadata);
+  if (status.ok()) return files;
+  return make_error(status.code(), "{}: {}", files.directory->locate_file(name), status.message());
+}
+
+Result<ModelFiles> find_model_files(const std::string& location) {
+  Result<ModelFiles> files = read_manifest(location, kManifestName);
+  if (files.ok() || !location.ends_with(".json")) return files;
+  const size_t name_index = location.rfind('/') + 1;
+  return read_manifest(name_index == 0 ? "." : location.substr(0, name_index),
+                       location.substr(name_index));
+}
+
+// Calls visit(table_index, part_index) for every part, in parallel.
+Status visit_parts(const std::string& location, const pb::ModelMetadata& metadata,
+                   absl::FunctionRef<Status(int, int)> visit) {
+  std::vector<std::pair<int, int>> indexes;
+  for (int table = 0; table < metadata.tables_size(); ++table) {
+    for (int part = 0; part < metadata.tables(table).parts_size(); ++part) {
+      indexes.emplace_back(table, part);
+    }
+  }
+  return base::run_parallel_tasks(
+      indexes.size(),
+      object_store::is_s3_url(location) ? kDownloadThreadCount : base::get_cpu_count(),
+      [&](uint64_t index) { return std::apply(visit, indexes[index]); });
 }
 
 }  // namespace
 
-Status write_model_metadata(const std::string& directory, pb::ModelMetadata metadata) {
+std::string format_model_metadata(pb::ModelMetadata metadata) {
   metadata.set_format(std::string(kFormatName));
   metadata.set_format_version(kModelFormatVersion);
-  return base::get_posix_file_system().write_file_atomically(
-      get_metadata_path(directory), protocol::format_json(protocol::convert_to_json(metadata)));
+  return protocol::format_json(protocol::convert_to_json(metadata));
 }
 
-Result<pb::ModelMetadata> read_model_metadata(const std::string& directory) {
-  const std::string path = get_metadata_path(directory);
-  const auto text = base::get_posix_file_system().read_file(path);
-  std::error_code ignored_error;
-  if (!text.ok() &&
-      std::filesystem::exists(get_metadata_path(directory + "/model"), ignored_error)) {
-    return make_error(ErrorCode::kNotFound, "{} is a job's output directory; its model is {}/model",
-                      directory, directory);
-  }
-  RETURN_IF_ERROR(text.status());
-  pb::ModelMetadata metadata;
-  const Status status = parse_metadata(*text, metadata);
-  if (!status.ok()) return make_error(status.code(), "{}: {}", path, status.message());
-  return metadata;
+Result<pb::ModelMetadata> read_model_metadata(const std::string& location) {
+  ASSIGN_OR_RETURN(ModelFiles files, find_model_files(location));
+  return std::move(files.metadata);
 }
 
-Result<StoredModel> StoredModel::open(const std::string& directory) {
+Result<pb::ModelMetadata> inspect_model(const std::string& location) {
+  ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location));
+  RETURN_IF_ERROR(visit_parts(location, files.metadata, [&](int table_index, int part_index) {
+    const pb::ModelTable& table = files.metadata.tables(table_index);
+    const pb::ModelPart& part = table.parts(part_index);
+    return object_store::is_s3_url(location)
+               ? files.directory->check_file_size(part.file(),
+                                                  get_part_file_size(table.spec(), part))
+               : map_part(*files.directory, table.spec(), part).status();
+  }));
+  return files.metadata;
+}
+
+uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part) {
+  return table::kPartHeaderBytes +
+         part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
+}
+
+Result<StoredModel> StoredModel::open(const std::string& location) {
+  ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location));
   StoredModel model;
-  ASSIGN_OR_RETURN(model.metadata_, read_model_metadata(directory));
-  for (const pb::ModelTable& table : model.metadata_.tables()) {
-    auto& parts = model.parts_.emplace_back(table.parts_size());
-    RETURN_IF_ERROR(
-        base::run_parallel_tasks(parts.size(), base::get_cpu_count(), [&](uint64_t part_index) {
-          ASSIGN_OR_RETURN(parts[part_index],
-                           map_part(directory, table.spec(), table.parts(part_index)));
-          return Status();
-        }));
+  model.metadata_ = files.metadata;
+  for (const pb::ModelTable& table : files.metadata.tables()) {
+    model.parts_.emplace_back(table.parts_size());
   }
+  RETURN_IF_ERROR(visit_parts(location, files.metadata, [&](int table_index, int part_index) {
+    const pb::ModelTable& table = files.metadata.tables(table_index);
+    ASSIGN_OR_RETURN(model.parts_[table_index][part_index],
+                     map_part(*files.directory, table.spec(), table.parts(part_index)));
+    return Status();
+  }));
   return model;
 }
 
-Result<MappedPart> map_part(const std::string& directory, const pb::TableSpec& spec,
+Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part) {
-  const std::string path = directory + "/" + part.file();
-  const size_t data_bytes =
-      part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
-  ASSIGN_OR_RETURN(auto mapping, map_file(path, table::kPartHeaderBytes + data_bytes));
+  const std::string path = directory.locate_file(part.file());
+  const size_t data_bytes = get_part_file_size(spec, part) - table::kPartHeaderBytes;
+  ASSIGN_OR_RETURN(auto mapping, directory.map_file(part.file(), get_part_file_size(spec, part)));
   const std::string expected_header = table::make_part_header(spec, part.row_count());
   if (std::memcmp(mapping.get(), expected_header.data(), table::kPartHeaderBytes) != 0) {
     return make_error(ErrorCode::kDataLoss,

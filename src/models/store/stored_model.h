@@ -7,16 +7,25 @@
 
 #include "base/errors.h"
 #include "models/store/model.pb.h"
+#include "object_store/directory.h"
 
 namespace spotps::models {
 
 constexpr uint32_t kModelFormatVersion = 1;
 
-// Writes model.json durably. The parts must already be durable.
-Status write_model_metadata(const std::string& directory, pb::ModelMetadata metadata);
+constexpr const char* kManifestName = "model.json";
 
-// Reads and validates model.json only.
-Result<pb::ModelMetadata> read_model_metadata(const std::string& directory);
+// Returns the contents of model.json.
+std::string format_model_metadata(pb::ModelMetadata metadata);
+
+// Reads and validates the manifest only. A model's location is a local path or an s3:// URL, of its
+// directory or of its manifest.
+Result<pb::ModelMetadata> read_model_metadata(const std::string& location);
+
+// Also verifies a local model's parts, and the sizes of a remote model's.
+Result<pb::ModelMetadata> inspect_model(const std::string& location);
+
+uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part);
 
 struct MappedPart {
   std::shared_ptr<const std::byte> mapping;
@@ -24,14 +33,14 @@ struct MappedPart {
 };
 
 // Maps a part into memory and verifies its header, size and checksum. Errors name the file.
-Result<MappedPart> map_part(const std::string& directory, const pb::TableSpec& spec,
+Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part);
 
-// An exported model whose parts are mapped into memory. Immutable and thread-safe.
+// An exported model whose parts are mapped or downloaded into memory. Immutable and thread-safe.
 class StoredModel {
  public:
   // Verifies every part's header, size and checksum, in parallel. Errors name the file.
-  static Result<StoredModel> open(const std::string& directory);
+  static Result<StoredModel> open(const std::string& location);
 
   const pb::ModelMetadata& get_metadata() const { return metadata_; }
 

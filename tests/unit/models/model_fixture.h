@@ -5,10 +5,10 @@
 #include <map>
 #include <vector>
 
-#include "models/store/shard_writer.h"
 #include "models/store/stored_model.h"
 #include "protocol/table_spec.h"
 #include "table/part_format.h"
+#include "table/shard_writer.h"
 #include "unit/server/test_helpers.h"
 
 namespace spotps::models {
@@ -29,7 +29,8 @@ class ModelTest : public DirectoryTest {
   template <typename Value>
   void write_model(const std::string& table_text, uint32_t shard_count,
                    const std::map<uint64_t, std::vector<Value>>& rows) {
-    ShardWriter::TableSpecs specs;
+    const auto directory = *object_store::open_directory(directory_);
+    table::ShardWriter::TableSpecs specs;
     *specs.Add() = *protocol::parse_table_spec(table_text);
     std::vector<std::vector<std::byte>> shard_records(shard_count);
     for (const auto& [key, values] : rows) {
@@ -42,12 +43,12 @@ class ModelTest : public DirectoryTest {
     *table.mutable_spec() = specs[0];
     table.set_row_count(rows.size());
     for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
-      ShardWriter writer(directory_, specs, shard);
+      table::ShardWriter writer(*directory, specs, shard);
       ASSERT_TRUE(writer.append_records(0, shard_records[shard]).ok());
       const pb::ModelPart part = writer.finish()->front();
       if (part.row_count() > 0) *table.add_parts() = part;
     }
-    ASSERT_TRUE(write_model_metadata(directory_, metadata).ok());
+    ASSERT_TRUE(directory->write_file(kManifestName, format_model_metadata(metadata)).ok());
   }
 };
 

@@ -151,11 +151,12 @@ TEST_F(ModelTest, RefusesInvalidMetadata) {
 }
 
 TEST_F(ModelTest, WriterRefusesValuesAndStateThatAreNotFinite) {
-  ShardWriter::TableSpecs specs;
+  const auto directory = *object_store::open_directory(directory_);
+  table::ShardWriter::TableSpecs specs;
   *specs.Add() = *protocol::parse_table_spec("w:float32:1:adagrad");
   for (const std::vector<float>& row : {std::vector{NAN, 0.0F}, {-INFINITY, 0}, {1, INFINITY}}) {
     {
-      ShardWriter writer(directory_, specs, 0);
+      table::ShardWriter writer(*directory, specs, 0);
       auto finite_record = make_record<float>(specs[0], 1, {1, 1});
       ASSERT_TRUE(writer.append_records(0, finite_record).ok());
       auto record = make_record(specs[0], 42, row);

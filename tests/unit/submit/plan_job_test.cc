@@ -186,20 +186,5 @@ TEST(PlanJobTest, ErrorsNameTheOption) {
   }
 }
 
-TEST(CheckConvergenceTest, AcceptsTheBaseRateAndRefusesWorseModels) {
-  const Plan plan = make_plan("rows=1e5,click_rate=0.03");
-  const auto check_intercept = [&](float intercept) {
-    return models::check_convergence(
-        plan.spec, [&](std::span<const uint64_t> keys, std::span<float> rows) {
-          for (size_t index = 0; index < keys.size(); ++index) {
-            rows[index] = keys[index] == models::kInterceptKey ? intercept : 0;
-          }
-        });
-  };
-  EXPECT_TRUE(check_intercept(-3.5).ok());
-  EXPECT_THAT(check_intercept(-2.5).message(), HasSubstr("training diverged"));
-  EXPECT_THAT(check_intercept(NAN).message(), HasSubstr("training diverged"));
-}
-
 }  // namespace
 }  // namespace spotps::submit

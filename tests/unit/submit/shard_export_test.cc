@@ -73,7 +73,8 @@ class ShardExportTest : public DirectoryTest {
     });
     return export_shards(
                {.cluster = {{coordinator.get_address()}}, .outage_timeout = outage_timeout}, job_,
-               directory_, [](const pb::ModelPart&) { return Status(); })
+               **object_store::open_directory(directory_),
+               [](const pb::TableSpec&, const pb::ModelPart&) { return Status(); })
         .status();
   }
 

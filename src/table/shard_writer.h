@@ -6,10 +6,24 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "models/store/model.pb.h"
+#include "object_store/directory.h"
+#include "protocol/export.pb.h"
 #include "protocol/identifiers.h"
+#include "protocol/table.pb.h"
 
-namespace spotps::models {
+namespace spotps::table {
+
+// Returns a name_suffix that no other write uses, so that a delayed writer cannot replace a part.
+std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce);
+
+// Whether file_name is that of a part with a suffix for job_id.
+bool is_part_of_job(const std::string& file_name, uint64_t job_id);
+
+// Moves the packed records that are admitted and have not expired to the front, and returns them.
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records);
+
+// The limit on the keys of one LookupRequest.
+size_t get_max_lookup_key_count(const pb::TableSpec& spec);
 
 // Writes the parts of one shard, one for each table that has rows there. Destruction before
 // finish removes the files, so that the shard can be written again from another replica.
@@ -17,8 +31,9 @@ class ShardWriter {
  public:
   using TableSpecs = google::protobuf::RepeatedPtrField<pb::TableSpec>;
 
-  // tables must outlive the writer.
-  ShardWriter(const std::string& directory, const TableSpecs& tables, protocol::ShardId shard);
+  // directory and tables must outlive the writer.
+  ShardWriter(object_store::Directory& directory, const TableSpecs& tables, protocol::ShardId shard,
+              const std::string& name_suffix = "");
   ~ShardWriter();
 
   // Appends packed records, without those that are not admitted or have expired; it overwrites
@@ -35,4 +50,4 @@ class ShardWriter {
   std::vector<std::unique_ptr<PartWriter>> parts_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::table

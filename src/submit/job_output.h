@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "models/store/model.pb.h"
+#include "object_store/directory.h"
+#include "submit/run_job.h"
+
+namespace spotps::submit {
+
+// The value of --output: a local directory or an S3 prefix, whose model is absent or complete.
+class JobOutput {
+ public:
+  // Performs no I/O.
+  static Result<std::unique_ptr<JobOutput>> open(const RunOptions& options);
+
+  virtual ~JobOutput() = default;
+
+  // For report.json and commits.tsv.
+  object_store::Directory& get_directory() { return *directory_; }
+  object_store::Directory& get_part_directory() { return *part_directory_; }
+  std::string get_model_location() const { return directory_->locate_file("model"); }
+
+  virtual Result<bool> has_model() = 0;
+
+  // Finds missing permissions before the training instead of after it.
+  virtual Status check_is_writable() = 0;
+
+  // Precedes the writing of parts.
+  virtual Status begin_export() = 0;
+
+  // Each makes the durable parts that metadata names into a model, atomically, and returns its
+  // location. The first never replaces a model.
+  virtual Result<std::string> publish_model(const pb::ModelMetadata& metadata) = 0;
+  virtual Result<std::string> keep_rejected_model(const pb::ModelMetadata& metadata) = 0;
+
+ private:
+  std::unique_ptr<object_store::Directory> directory_;
+  std::unique_ptr<object_store::Directory> part_directory_;
+};
+
+// Returns whether the output holds a model, which implies commits.tsv and report.json. If it does
+// not, checks that one can be written.
+Result<bool> inspect_output(RunOptions options);
+
+// If options.output_directory is a URL, moves it to output_url and chooses the local directory. The
+// default depends only on the URL and its endpoint, so that the same command resumes a job.
+Status resolve_output(RunOptions& options);
+
+}  // namespace spotps::submit

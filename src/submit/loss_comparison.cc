@@ -1,0 +1,84 @@
+#include "submit/loss_comparison.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "models/predictor.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr double kStandardErrorCount = 3;
+// ln(1000). With few rows or clicks the standard error is itself noise, so the likelihood ratio of
+// the two predictors must be this large too.
+constexpr double kMinLogLikelihoodRatio = 6.9;
+// Relative to the variance of the labels. Without this limit, one enormous squared error would
+// raise the standard error as much as the mean.
+constexpr double kMaxSquaredErrorStddev = 10;
+constexpr uint64_t kMinClickOnlyRowCount = 30;
+
+}  // namespace
+
+void LossAccumulator::add_example(float prediction, float label, float weight) {
+  const bool is_squared_loss = kind_ == pb::MODEL_MF;
+  if (row_count_++ == 0 && is_squared_loss) label_offset_ = label;
+  const double loss = models::compute_loss(kind_, prediction, label);
+  const double shifted_label = label - label_offset_;
+  const double squared_label = shifted_label * shifted_label;
+  weight_sum_ += weight;
+  loss_sum_ += weight * loss;
+  label_sum_ += weight * shifted_label;
+  squared_label_sum_ += weight * squared_label;
+  const double terms[3] = {weight, weight * shifted_label,
+                           weight * (is_squared_loss ? loss - squared_label : loss)};
+  for (int row = 0; row < 3; ++row) {
+    for (int column = 0; column < 3; ++column) moments_[row][column] += terms[row] * terms[column];
+  }
+}
+
+LossComparison LossAccumulator::compare_with_constant() const {
+  if (weight_sum_ == 0) return {.row_count = row_count_};
+  const bool is_squared_loss = kind_ == pb::MODEL_MF;
+  const double mean = label_sum_ / weight_sum_;
+  // The constant's loss is intercept + slope * label, plus the squared label if is_squared_loss.
+  const double intercept = models::compute_loss(kind_, mean, 0);
+  const double slope =
+      is_squared_loss ? -2 * mean : models::compute_loss(kind_, mean, 1) - intercept;
+  const double loss = loss_sum_ / weight_sum_;
+  const double constant_loss = std::max(
+      intercept + slope * mean + (is_squared_loss ? squared_label_sum_ / weight_sum_ : 0), 0.0);
+  if (!std::isfinite(loss)) return {row_count_, loss, constant_loss};
+
+  const double coefficients[3] = {constant_loss - loss - intercept, -slope, 1};
+  double squared_deviation_sum = 0;
+  for (int row = 0; row < 3; ++row) {
+    for (int column = 0; column < 3; ++column) {
+      squared_deviation_sum += coefficients[row] * coefficients[column] * moments_[row][column];
+    }
+  }
+  const double squared_weight_sum = moments_[0][0];
+  const double effective_row_count = weight_sum_ * weight_sum_ / squared_weight_sum;
+  double stddev = std::sqrt(std::max(squared_deviation_sum, 0.0) / squared_weight_sum);
+  if (is_squared_loss) stddev = std::min(stddev, kMaxSquaredErrorStddev * constant_loss);
+  // For normal errors, the log-likelihood is -ln(mean squared error) / 2 per degree of freedom.
+  const double min_difference =
+      is_squared_loss ? constant_loss * std::expm1(2 * kMinLogLikelihoodRatio /
+                                                   std::max(effective_row_count - 1, 1.0))
+                      : kMinLogLikelihoodRatio / effective_row_count;
+  double margin =
+      std::max(kStandardErrorCount * stddev / std::sqrt(effective_row_count), min_difference);
+  // Real labels that are all equal give no scale for the error, and a few clicks alone do not show
+  // the weight of the non-clicks.
+  const bool is_inconclusive =
+      is_squared_loss ? squared_label_sum_ == 0 : mean == 1 && row_count_ < kMinClickOnlyRowCount;
+  if (is_inconclusive) margin = INFINITY;
+  return {row_count_, loss, constant_loss, margin};
+}
+
+LossComparison compare_mean_log_losses(uint64_t row_count, double loss, double constant_loss) {
+  const double standard_error = 2 * std::sqrt(constant_loss / row_count);
+  return {row_count, loss, constant_loss,
+          std::max(kStandardErrorCount * standard_error, kMinLogLikelihoodRatio / row_count)};
+}
+
+}  // namespace spotps::submit

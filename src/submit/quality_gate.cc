@@ -1,0 +1,204 @@
+#include "submit/quality_gate.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "data/parallel_scan.h"
+#include "models/input_sample.h"
+#include "submit/custom_validation.h"
+#include "submit/divergence.h"
+#include "submit/prepare_job.h"
+#include "submit/validation.h"
+
+namespace spotps::submit {
+namespace {
+
+struct SampleSize {
+  size_t probe_count = 0;
+  size_t rows_per_probe = 0;
+};
+
+// The small sample can only accept a model. It does so for nearly every job.
+constexpr SampleSize kSmallSample = {64, 256};
+constexpr SampleSize kLargeSample = {1024, 256};
+
+// Returns "" unless the model is significantly worse.
+std::string describe_excess_loss(const LossComparison& comparison, std::string_view row_source,
+                                 const pb::Workload& workload) {
+  if (!comparison.is_significantly_worse()) return "";
+  return fmt::format(
+      "the model is worse than a constant prediction: on {} {} rows its mean loss is {:.5g}, "
+      "against {:.5g}; check the labels and the order of the input; if training diverged, {}",
+      comparison.row_count, row_source, comparison.loss, comparison.constant_loss,
+      describe_remedy(workload));
+}
+
+// Returns the first of these fields that is a number, or else NaN.
+double find_number(const protocol::Json& json, std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (json.contains(name) && json.at(name).is_number()) return json.at(name).get<double>();
+  }
+  return NAN;
+}
+
+// A figure that could not be measured violates its limit.
+std::string find_violated_limit(const QualityLimits& limits, const protocol::Json& validation) {
+  const double loss =
+      find_number(validation, {"validation_log_loss", "validation_rmse", "validation_loss"});
+  if (limits.max_validation_loss && !(loss <= *limits.max_validation_loss)) {
+    return fmt::format("the validation loss is {:.5g}; --max-validation-loss is {}", loss,
+                       *limits.max_validation_loss);
+  }
+  const double calibration = find_number(validation, {"validation_calibration"});
+  if (limits.max_calibration_error &&
+      !(std::abs(calibration - 1) <= *limits.max_calibration_error)) {
+    return fmt::format("predicted over actual clicks is {:.4f}; --max-calibration-error is {}",
+                       calibration, *limits.max_calibration_error);
+  }
+  return "";
+}
+
+class QualityGate {
+ public:
+  QualityGate(const RunOptions& options, const pb::JobSpec& spec, const pb::Workload& workload,
+              const pb::JobStatus& status, ScorerSource get_scorer)
+      : options_(options),
+        spec_(spec),
+        workload_(workload),
+        status_(status),
+        get_scorer_(get_scorer) {}
+
+  Evaluation evaluate_custom_model() const {
+    Evaluation evaluation{make_custom_validation(workload_, status_),
+                          find_final_divergence(options_.quality_limits, workload_, status_)};
+    const protocol::Json& validation = evaluation.validation;
+    if (evaluation.rejection_reason.empty() && validation.contains("validation_base_log_loss")) {
+      const LossComparison comparison = compare_mean_log_losses(
+          status_.validation_totals().example_count(), validation.at("validation_log_loss"),
+          validation.at("validation_base_log_loss"));
+      evaluation.rejection_reason = describe_excess_loss(comparison, "validation", workload_);
+    }
+    return evaluation;
+  }
+
+  Result<Evaluation> evaluate_predictive_model() const {
+    Evaluation evaluation;
+    if (!options_.validation_paths.empty()) {
+      const Result<QualityMetrics> metrics = score_validation_rows();
+      RETURN_IF_ERROR(name_option("--validation", metrics.status()));
+      const LossComparison comparison = metrics->compare_with_constant();
+      evaluation = {metrics->convert_to_json(),
+                    describe_excess_loss(comparison, "validation", workload_)};
+      // If the model looks worse on too few rows to be sure, the training rows decide.
+      if (comparison.is_significantly_worse() || comparison.loss <= comparison.constant_loss) {
+        return evaluation;
+      }
+    }
+    ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows());
+    evaluation.rejection_reason = describe_excess_loss(comparison, "of its training", workload_);
+    return evaluation;
+  }
+
+ private:
+  Result<QualityMetrics> score_validation_rows() const {
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options_, spec_));
+    const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
+      return data::scan_rows<bool>(
+                 manifest, [&](const data::ExampleBatch& batch, bool&) { consume(batch); },
+                 [](bool&) { return Status(); })
+          .status();
+    };
+    ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
+    return validate_model(*scorer, manifest);
+  }
+
+  Result<LossComparison> compare_on_training_rows() const {
+    Result<LossComparison> comparison = compare_on_sample(kSmallSample);
+    if (comparison.ok() && !comparison->is_significantly_better() &&
+        comparison->row_count < workload_.manifest().estimated_row_count()) {
+      comparison = compare_on_sample(kLargeSample);
+    }
+    const Status error = comparison.status();
+    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kFailedPrecondition) {
+      return comparison;
+    }
+    // The input has been deleted or replaced since the training.
+    if (const LossComparison reported = compare_reported_loss();
+        !reported.is_significantly_worse()) {
+      spdlog::warn("the model is judged by its training loss alone: {}", error.message());
+      return reported;
+    }
+    return make_error(error.code(),
+                      "cannot check the model: {}; restore the input or add --validation",
+                      error.message());
+  }
+
+  Result<LossComparison> compare_on_sample(SampleSize size) const {
+    const pb::Manifest& manifest = workload_.manifest();
+    const size_t probe_count = std::min<size_t>(
+        size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
+    const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
+      return models::read_probes(manifest, {0, manifest.position_count()}, probe_count,
+                                 size.rows_per_probe, consume);
+    };
+    ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
+    LossAccumulator losses(workload_.model().kind());
+    std::vector<float> predictions;
+    RETURN_IF_ERROR(scan_rows([&](const data::ExampleBatch& batch) {
+      predictions.clear();
+      scorer->predict_batch(batch, predictions);
+      for (size_t row = 0; row < batch.get_row_count(); ++row) {
+        losses.add_example(predictions[row], batch.labels[row], batch.get_weight(row));
+      }
+    }));
+    return losses.compare_with_constant();
+  }
+
+  LossComparison compare_reported_loss() const {
+    const pb::UnitMetrics& totals = status_.totals();
+    const uint64_t row_count = totals.example_count();
+    const double loss = totals.loss_sum() / row_count;
+    if (workload_.model().kind() == pb::MODEL_MF) {
+      return {row_count, loss, std::pow(workload_.training().label_stddev(), 2)};
+    }
+    return compare_mean_log_losses(row_count, loss,
+                                   compute_entropy(totals.label_sum() / row_count));
+  }
+
+  const RunOptions& options_;
+  const pb::JobSpec& spec_;
+  const pb::Workload& workload_;
+  const pb::JobStatus& status_;
+  const ScorerSource get_scorer_;
+};
+
+}  // namespace
+
+Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobSpec& spec,
+                                  const pb::JobStatus& status, ScorerSource get_scorer) {
+  // A job that was stopped early has not seen all of its input.
+  if (!status.failure_reason().empty())
+    return Evaluation{.rejection_reason = status.failure_reason()};
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  const QualityGate gate(options, spec, workload, status, get_scorer);
+  Evaluation evaluation;
+  if (models::is_predictive(workload.model().kind())) {
+    ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model());
+  } else {
+    evaluation = gate.evaluate_custom_model();
+  }
+  if (evaluation.rejection_reason.empty()) {
+    evaluation.rejection_reason =
+        find_violated_limit(options.quality_limits, evaluation.validation);
+  }
+  return evaluation;
+}
+
+Status validate_quality_limits(const QualityLimits& limits, const pb::JobSpec& spec) {
+  if (!limits.max_calibration_error || spec.model() == "lr" || spec.model() == "fm") return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--max-calibration-error requires --model lr or fm, not {}", spec.model());
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+
+namespace spotps::submit {
+
+// The user's settings of the quality gate. They may differ when a job is resumed.
+struct QualityLimits {
+  std::optional<double> max_validation_loss;    // The log-loss, or for mf the RMSE.
+  std::optional<double> max_calibration_error;  // Of predicted over actual clicks, from 1.
+  double max_loss_growth = 3;                   // The final training loss over the initial one.
+};
+
+}  // namespace spotps::submit

@@ -1,0 +1,141 @@
+#include "table/shard_writer.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "table/part_format.h"
+
+namespace spotps::table {
+namespace {
+
+bool are_floats_finite(const std::byte* floats, size_t float_count) {
+  constexpr uint32_t kExponentMask = 0x7f800000;
+  bool is_finite = true;
+  for (size_t index = 0; index < float_count; ++index) {
+    const auto bits = load_unaligned<uint32_t>(floats + index * sizeof(float));
+    is_finite &= (bits & kExponentMask) != kExponentMask;
+  }
+  return is_finite;
+}
+
+}  // namespace
+
+std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce) {
+  return fmt::format("-job{}-{}-{:016x}", job_id, writer_name, nonce);
+}
+
+bool is_part_of_job(const std::string& file_name, uint64_t job_id) {
+  return file_name.ends_with(".npy") &&
+         file_name.find(fmt::format("-job{}-", job_id)) != std::string::npos;
+}
+
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec,
+                                           std::span<std::byte> records) {
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  if (!layout.has_metadata) return records;
+  const size_t record_bytes = get_record_bytes(layout);
+  size_t kept_bytes = 0;
+  for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
+    if (!protocol::is_row_exported(spec, layout, &records[offset + kKeyBytes])) continue;
+    if (kept_bytes != offset) std::memcpy(&records[kept_bytes], &records[offset], record_bytes);
+    kept_bytes += record_bytes;
+  }
+  return records.first(kept_bytes);
+}
+
+size_t get_max_lookup_key_count(const pb::TableSpec& spec) {
+  constexpr size_t kMaxReplyBytes = 1 << 20;
+  return std::max<size_t>(kMaxReplyBytes / get_record_bytes(protocol::make_row_layout(spec)), 1);
+}
+
+class ShardWriter::PartWriter {
+ public:
+  PartWriter(object_store::Directory& directory, const pb::TableSpec& spec, const std::string& name,
+             protocol::ShardId shard)
+      : directory_(directory),
+        spec_(spec),
+        layout_(protocol::make_row_layout(spec)),
+        record_bytes_(get_record_bytes(layout_)) {
+    part_.set_shard(shard);
+    part_.set_file(name);
+    XXH3_64bits_reset(&checksum_state_);
+  }
+
+  Status append_records(std::span<std::byte> records) {
+    if (records.size() % record_bytes_ != 0) {
+      return make_error(ErrorCode::kDataLoss, "got {} bytes of table {}; expected a multiple of {}",
+                        records.size(), spec_.name(), record_bytes_);
+    }
+    records = keep_exported_records(spec_, records);
+    if (records.empty()) return {};
+    RETURN_IF_ERROR(check_finite(records));
+    if (!file_) {
+      ASSIGN_OR_RETURN(file_, directory_.create_file(part_.file()));
+      RETURN_IF_ERROR(file_->append_bytes(std::string(kPartHeaderBytes, '\0')));
+    }
+    RETURN_IF_ERROR(
+        file_->append_bytes({reinterpret_cast<const char*>(records.data()), records.size()}));
+    XXH3_64bits_update(&checksum_state_, records.data(), records.size());
+    part_.set_row_count(part_.row_count() + records.size() / record_bytes_);
+    return {};
+  }
+
+  Result<pb::ModelPart> finish() {
+    if (!file_) return pb::ModelPart();
+    RETURN_IF_ERROR(file_->finish_file(make_part_header(spec_, part_.row_count())));
+    file_.reset();
+    part_.set_checksum(XXH3_64bits_digest(&checksum_state_));
+    return part_;
+  }
+
+ private:
+  Status check_finite(std::span<const std::byte> records) const {
+    if (spec_.value_type() != pb::FLOAT32) return {};
+    const size_t float_count = layout_.dimension + layout_.state_count;
+    for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
+      if (are_floats_finite(&records[offset + kKeyBytes], float_count)) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "training diverged: key {} of table {} has a value or an optimizer state "
+                        "that is not finite",
+                        load_unaligned<uint64_t>(&records[offset]), spec_.name());
+    }
+    return {};
+  }
+
+  XXH3_state_t checksum_state_{};
+  object_store::Directory& directory_;
+  const pb::TableSpec& spec_;
+  protocol::RowLayout layout_;
+  size_t record_bytes_;
+  pb::ModelPart part_;
+  std::unique_ptr<object_store::FileWriter> file_;
+};
+
+ShardWriter::ShardWriter(object_store::Directory& directory, const TableSpecs& tables,
+                         protocol::ShardId shard, const std::string& name_suffix) {
+  for (const pb::TableSpec& spec : tables) {
+    const std::string name =
+        fmt::format("table{}-shard{:04}{}.npy", parts_.size(), shard, name_suffix);
+    parts_.push_back(std::make_unique<PartWriter>(directory, spec, name, shard));
+  }
+}
+
+ShardWriter::~ShardWriter() = default;
+
+Status ShardWriter::append_records(uint32_t table_index, std::span<std::byte> records) {
+  if (table_index >= parts_.size()) {
+    return make_error(ErrorCode::kDataLoss, "table_index is {}; expected less than {}", table_index,
+                      parts_.size());
+  }
+  return parts_[table_index]->append_records(records);
+}
+
+Result<std::vector<pb::ModelPart>> ShardWriter::finish() {
+  std::vector<pb::ModelPart> parts;
+  for (const auto& writer : parts_) {
+    ASSIGN_OR_RETURN(parts.emplace_back(), writer->finish());
+  }
+  return parts;
+}
+
+}  // namespace spotps::table

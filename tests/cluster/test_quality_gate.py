@@ -1,0 +1,96 @@
+"""A bad model is kept under another name, and its job ends with exit status 1."""
+
+import json
+import shlex
+import sys
+
+import numpy as np
+import pytest
+
+from harness import read_export
+
+SMALL_CLUSTER = ["--workers", 2, "--servers", 2, "--coordinator-count", 1]
+LOSS_REPORTER = """
+import sys
+import spotps
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.update("counts", [0], [[1]])
+        unit.set_metrics(100, 100 * (0.7 if unit.clock < 10 else float(sys.argv[1])))
+        unit.push()
+"""
+
+
+def write_clicks(path, row_count, seed, click_rates=(0.1, 0.4)):
+    """Ad i has the click rate click_rates[i]."""
+    generator = np.random.default_rng(seed)
+    ads = generator.integers(2, size=row_count)
+    labels = generator.random(row_count) < np.take(click_rates, ads)
+    path.write_text("".join(f"{int(label)} {ad + 1}:1\n" for label, ad in zip(labels, ads)))
+    return path
+
+
+def check_rejection(train, expected_text):
+    assert train.wait_for_exit() == 1
+    output = train.output_directory
+    assert expected_text in train.read_log()
+    assert expected_text in json.loads((output / "report.json").read_text())["rejection_reason"]
+    assert not (output / "model").exists()
+    assert not (output / "cluster").exists()
+    assert read_export(output / "rejected-model", float)
+
+
+def start_custom_job(start_train, later_loss, clock_count, *arguments):
+    command = shlex.join([sys.executable, "-c", LOSS_REPORTER, str(later_loss)])
+    return start_train("--model", "custom", "--table", "counts:int64:1:add", "--partitions", 2,
+                       "--clocks", clock_count, "--worker-command", command, *SMALL_CLUSTER,
+                       *arguments)
+
+
+def test_a_model_of_relabelled_clicks_is_rejected(start_train, tmp_path):
+    validation = ["--validation", write_clicks(tmp_path / "validation", 2000, 1), *SMALL_CLUSTER]
+    train = start_train("--data", write_clicks(tmp_path / "bad", 20000, 2, (0.01, 0.04)),
+                        *validation)
+    check_rejection(train, "worse than a constant prediction: on 2000 validation rows")
+    start_train("--data", write_clicks(tmp_path / "good", 20000, 2), *validation).wait_for_success()
+    assert "rejection_reason" not in train.read_report()
+
+
+def test_a_model_that_fits_only_the_end_of_its_input_is_rejected(start_train, tmp_path):
+    paths = [write_clicks(tmp_path / "day", 300_000, 1),
+             write_clicks(tmp_path / "night", 100_000, 2, (0.4, 0.1))]
+    # SGD forgets the earlier rows.
+    train = start_train("--data", *paths, "--optimizer", "sgd", *SMALL_CLUSTER)
+    check_rejection(train, "of its training rows")
+
+
+def test_a_few_unlucky_validation_rows_do_not_reject_a_model(start_train, tmp_path):
+    (tmp_path / "validation").write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 2)
+    train = start_train("--data", write_clicks(tmp_path / "clicks", 20000, 1), *SMALL_CLUSTER,
+                        "--validation", tmp_path / "validation")
+    train.wait_for_success()
+    report = train.read_report()
+    assert report["validation_log_loss"] > 1.3 * report["validation_base_log_loss"]
+
+
+@pytest.mark.parametrize("option, violated_limit, met_limit", [
+    ("--max-validation-loss", 0.5, 0.6), ("--max-calibration-error", 0.05, 0.3)])
+def test_a_limit_tightens_the_gate(start_train, tmp_path, option, violated_limit, met_limit):
+    arguments = ["--data", write_clicks(tmp_path / "clicks", 20000, 1), *SMALL_CLUSTER,
+                 "--validation", write_clicks(tmp_path / "validation", 5000, 2, (0.1, 0.5))]
+    check_rejection(start_train(*arguments, option, violated_limit), option)
+    start_train(*arguments, option, met_limit).wait_for_success()
+
+
+@pytest.mark.parametrize("later_loss", [5, 194])
+def test_a_custom_model_with_a_diverged_loss_is_rejected(start_train, later_loss):
+    check_rejection(start_custom_job(start_train, later_loss, 30), "training diverged")
+    start_custom_job(start_train, later_loss, 30, "--max-loss-growth", 1000).wait_for_success()
+
+
+def test_an_exploding_loss_stops_the_job_early(start_train):
+    train = start_custom_job(start_train, 3e6, 500, "--compute-time-ms", 10)
+    check_rejection(train, "training diverged")
+    unit_count = len(train.read_commits())
+    assert unit_count < 500
+    assert read_export(train.output_directory / "rejected-model") == {"counts": {0: (unit_count,)}}

@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+
+#include "protocol/loss_trend.h"
+#include "submit/divergence.h"
+#include "submit/validation.h"
+
+namespace spotps::submit {
+namespace {
+
+// Draws one row.
+using RowSource = std::function<void(std::mt19937_64&, LossAccumulator&)>;
+
+double measure_rejection_rate(pb::ModelKind kind, int row_count, const RowSource& add_row) {
+  const int trial_count = std::min(4000, 500'000 / row_count);
+  std::mt19937_64 generator(row_count);
+  int rejection_count = 0;
+  for (int trial = 0; trial < trial_count; ++trial) {
+    LossAccumulator losses(kind);
+    for (int row = 0; row < row_count; ++row) add_row(generator, losses);
+    rejection_count += losses.compare_with_constant().is_significantly_worse();
+  }
+  return static_cast<double>(rejection_count) / trial_count;
+}
+
+// Non-clicks are kept with probability 1 / negative_weight.
+RowSource make_click_source(double click_rate, float prediction, float negative_weight = 1) {
+  const double sampled_rate = click_rate / (click_rate + (1 - click_rate) / negative_weight);
+  return [=](std::mt19937_64& generator, LossAccumulator& losses) {
+    const bool is_click = std::bernoulli_distribution(sampled_rate)(generator);
+    losses.add_example(prediction, is_click, is_click ? 1 : negative_weight);
+  };
+}
+
+// Learns a signal of variance 1, and adds an error of variance 1.
+void add_noisy_rating(std::mt19937_64& generator, LossAccumulator& losses) {
+  std::normal_distribution<float> normal;
+  const float signal = 1000 + normal(generator);
+  const float prediction = signal + normal(generator);
+  losses.add_example(prediction, signal + normal(generator), 1);
+}
+
+// Right in 70% of the rows, but so overconfident that its expected loss is ln(2).
+void add_overconfident_click(std::mt19937_64& generator, LossAccumulator& losses) {
+  const bool is_click = std::bernoulli_distribution(0.5)(generator);
+  const bool is_right = std::bernoulli_distribution(0.7)(generator);
+  losses.add_example(is_click == is_right ? 0.8584F : 0.1416F, is_click, 1);
+}
+
+TEST(LossComparisonTest, RarelyRejectsAModelThatIsAsGoodAsTheConstant) {
+  const std::tuple<const char*, pb::ModelKind, RowSource> test_cases[] = {
+      {"frequent clicks", pb::MODEL_LR, make_click_source(0.25, 0.25)},
+      {"rare clicks", pb::MODEL_LR, make_click_source(0.003, 0.003)},
+      {"weighted rows", pb::MODEL_LR, make_click_source(0.03, 0.03, 10)},
+      {"overconfident", pb::MODEL_LR, add_overconfident_click},
+      {"ratings", pb::MODEL_MF, add_noisy_rating},
+  };
+  for (const auto& [name, kind, source] : test_cases) {
+    for (const int row_count : {1, 2, 3, 10, 30, 100, 1000}) {
+      const double rate = measure_rejection_rate(kind, row_count, source);
+      fmt::print("{}, {} rows: {:.3f}% rejected\n", name, row_count, 100 * rate);
+      EXPECT_LE(rate, 0.01);
+    }
+  }
+}
+
+TEST(LossComparisonTest, RejectsATenthOfTheClickRate) {
+  EXPECT_EQ(measure_rejection_rate(pb::MODEL_LR, 500, make_click_source(0.25, 0.025)), 1);
+}
+
+TEST(LossComparisonTest, RejectsASingleEnormousPrediction) {
+  for (const float prediction : {1e6F, INFINITY, NAN}) {
+    LossAccumulator losses(pb::MODEL_MF);
+    for (int row = 0; row < 1000; ++row) losses.add_example(row % 5, row % 5, 1);
+    losses.add_example(prediction, 1, 1);
+    EXPECT_TRUE(losses.compare_with_constant().is_significantly_worse()) << prediction;
+  }
+}
+
+TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
+  QualityMetrics weighted_metrics(pb::MODEL_LR);
+  QualityMetrics repeated_metrics(pb::MODEL_LR);
+  for (int weight = 0; weight < 8; ++weight) {
+    const float prediction = 0.1F * (weight + 1);
+    const float label = weight % 3 == 0;
+    weighted_metrics.add_example(prediction, label, weight);
+    for (int count = 0; count < weight; ++count) repeated_metrics.add_example(prediction, label);
+  }
+  for (const char* name : {"validation_log_loss", "validation_base_log_loss", "validation_auc",
+                           "validation_calibration"}) {
+    EXPECT_NEAR(weighted_metrics.convert_to_json()[name], repeated_metrics.convert_to_json()[name],
+                1e-12)
+        << name;
+  }
+}
+
+TEST(DivergenceTest, JudgesTheRecentLossAgainstTheInitialOne) {
+  const struct {
+    const char* name;
+    std::vector<std::pair<double, int>> losses_and_unit_counts;
+    double label_sum;
+    bool is_stopped;
+    bool is_rejected;
+  } test_cases[] = {
+      {"no loss", {{0, 50}}, 0, false, false},
+      {"large squared errors", {{1e6, 1}, {5e5, 50}}, 0, false, false},
+      {"warm start on rows without clicks", {{0.001, 1}, {0.4, 50}}, 10, false, false},
+      {"one outlier at the end", {{1, 50}, {1000, 1}}, 0, false, false},
+      {"recovery", {{0.7, 1}, {30, 20}, {0.5, 50}}, 10, false, false},
+      {"moderate divergence", {{0.7, 1}, {2.8, 50}}, 10, false, true},
+      {"binary labels, high from the start", {{194, 50}}, 10, false, true},
+      {"explosion", {{0.7, 1}, {3e6, 3}}, 0, true, true},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    pb::LossTrend trend;
+    pb::JobStatus status;
+    pb::UnitMetrics& metrics = *status.mutable_totals();
+    metrics.set_example_count(100);
+    metrics.set_label_sum(test_case.label_sum);
+    for (const auto& [loss, unit_count] : test_case.losses_and_unit_counts) {
+      metrics.set_loss_sum(100 * loss);
+      for (int count = 0; count < unit_count; ++count) protocol::update_loss_trend(metrics, trend);
+    }
+    status.set_initial_loss(protocol::get_initial_loss(trend));
+    status.set_smoothed_loss(protocol::get_recent_loss(trend));
+    EXPECT_EQ(!find_stop_reason({}, {}, status).empty(), test_case.is_stopped);
+    EXPECT_EQ(!find_final_divergence({}, {}, status).empty(), test_case.is_rejected);
+  }
+}
+
+}  // namespace
+}  // namespace spotps::submit
