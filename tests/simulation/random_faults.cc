@@ -31,6 +31,8 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
     if (event == client::AttemptEvent::kGranted) {
       held_attempts_[grant.attempt_id] = {&host, grant.unit};
       last_grants_[grant.unit] = std::max(last_grants_[grant.unit], grant.attempt_id);
+    } else if (event == client::AttemptEvent::kStarted) {
+      unit_faults_.handle_start(host, grant);
     } else if (event >= client::AttemptEvent::kRevoked) {
       held_attempts_.erase(grant.attempt_id);
     }
@@ -45,7 +47,8 @@ void RandomFaults::draw_background_faults() {
         &RandomFaults::crash_all_machines, &RandomFaults::crash_during_disk_operation,
         &RandomFaults::pause_process, &RandomFaults::isolate_process, &RandomFaults::cut_link,
         &RandomFaults::lose_disk, &RandomFaults::lose_disk, &RandomFaults::hang_disk,
-        &RandomFaults::cut_store, &RandomFaults::degrade_machine}) {
+        &RandomFaults::cut_store, &RandomFaults::degrade_machine,
+        &RandomFaults::inject_unit_fault}) {
     if (simulator_.draw_boolean(0.5)) injections_.push_back(injection);
   }
   NetworkFaults& faults = cluster_.network.faults;
@@ -61,6 +64,7 @@ void RandomFaults::schedule_next_fault() {
     return simulator_.schedule(simulator_.draw_duration(10ms, max_fault_duration_), [this] {
       has_stopped_ = true;
       for (DegradedMachine& machine : degraded_machines_) machine.repair();
+      unit_faults_.heal_all_faults();
       cluster_.heal_all_faults();
     });
   }

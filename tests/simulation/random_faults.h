@@ -1,6 +1,8 @@
 #pragma once
 
 #include "simulation/degraded_machine.h"
+#include "simulation/simulated_cluster.h"
+#include "simulation/unit_faults.h"
 
 namespace spotps::simulation {
 
@@ -39,6 +41,7 @@ class RandomFaults {
   void cut_store();
   void degrade_machine();
   void inject_worker_fault();
+  void inject_unit_fault() { schedule_undo(unit_faults_.inject_fault()); }
 
   void crash_and_restart(Host& host, bool is_power_loss);
   void pause_host(Host& host);
@@ -47,6 +50,7 @@ class RandomFaults {
 
   SimulatedCluster& cluster_;
   Simulator& simulator_;
+  UnitFaults unit_faults_{cluster_};
   const bool is_workers_only_;
   std::vector<Injection> injections_;
   uint64_t remaining_fault_count_;

@@ -42,6 +42,7 @@ void SimulatedWorker::start(std::function<void(const Status&)> on_exit) {
 
 void SimulatedWorker::start_next_attempt() {
   if (is_busy_) return;
+  attempt_failure.reset();
   const std::optional<client::Grant> grant = session_.start_next_attempt();
   if (!grant) return;
   is_busy_ = true;
@@ -93,6 +94,11 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
 void SimulatedWorker::finish_computing(const client::Grant& grant) {
   if (is_compute_hung)
     return executor_.post_after(100ms, [this, grant] { finish_computing(grant); });
+  if (attempt_failure) {
+    session_.fail_attempt(grant.attempt_id, "injected failure", *attempt_failure);
+    is_busy_ = false;
+    return start_next_attempt();
+  }
   session_.push(
       grant.attempt_id, encode_update(grant), {.example_count = 1},
       [this, grant](const Result<PushOutcome>& outcome) {

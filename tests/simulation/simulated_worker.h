@@ -19,6 +19,8 @@ class SimulatedWorker {
 
   // While set, no computation finishes, and heartbeats continue.
   bool is_compute_hung = false;
+  // If set, the running attempt fails instead of pushing.
+  std::optional<pb::FailureKind> attempt_failure;
   std::function<void(const client::Grant&, client::AttemptEvent)> on_attempt_event;
 
  private:
