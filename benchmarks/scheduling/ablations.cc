@@ -1,6 +1,7 @@
 // Prints what each scheduling mechanism gains, in an event simulation of the production scheduler
 // with 800 workers, 250 ms units and bound 3. A cell is: efficiency / repeated work / longest stall
-// of min_clock. Usage: scheduling_ablations [SUBSTRING OF A VARIANT'S NAME]
+// of min_clock / longest reassignment.
+// Usage: scheduling_ablations [SUBSTRING OF A VARIANT'S NAME]
 
 #include <future>
 
@@ -90,8 +91,9 @@ std::string run_cell(const Variant& variant, const Scenario& scenario) {
   scenario.inject_faults(fleet);
   fleet.run_for(scenario.duration);
   const coordinator::FleetSimulation::Measurements result = fleet.take_measurements();
-  return fmt::format("{:.3f} / {:.2f}% / {:.1f} s", result.efficiency,
-                     100 * result.repeated_fraction, result.counters.max_clock_stall_seconds());
+  return fmt::format("{:.3f} / {:.2f}% / {:.1f} s / {:.1f} s", result.efficiency,
+                     100 * result.repeated_fraction, result.counters.max_clock_stall_seconds(),
+                     result.counters.max_reassignment_seconds());
 }
 
 void print_table(std::string_view name_filter) {

@@ -37,8 +37,9 @@ double BackupBudget::charge_backup(const Prediction& prediction, base::Duration 
                                    base::TimePoint now) {
   if (prediction.is_uncertain) probed_at_ = now;
   if (prediction.is_uncertain || prediction.remaining_time == Prediction::kInfinite) return 0;
-  const double amount = std::min(
-      kMaxCharge, base::to_seconds(prediction.remaining_time) / base::to_seconds(unit_time));
+  // The backup loses if the unit is long on every worker; assume that it is halfway.
+  const double amount = std::min(kMaxCharge, 2 * base::to_seconds(unit_time + prediction.overrun) /
+                                                 base::to_seconds(unit_time));
   balance_ -= amount;
   return amount;
 }

@@ -39,7 +39,7 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
 }
 
 void Scheduler::update_readiness(WorkerState& worker) {
-  worker.next_check_at = now_;
+  worker_checks_[worker.check_index].due_at = now_;
   const bool takes_work = is_available(worker) && now_ >= worker.suspended_until;
   const std::optional<uint32_t> busy_count = takes_work ? count_busy_slots(worker) : std::nullopt;
   if (!busy_count) return remove_from_ready_set(worker);
@@ -67,7 +67,7 @@ void Scheduler::grant_units() {
     if (!unit && pending_units_.empty() && !fixed_assignment_) return;
     // A worker that cannot take any of the open units is considered again at the next tick.
     remove_from_ready_set(worker);
-    worker.next_check_at = now_;
+    worker_checks_[worker.check_index].due_at = now_;
     if (!unit) continue;
     grant_unit(worker, *unit);
     update_readiness(worker);

@@ -74,6 +74,8 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   if (!is_new) return;
   WorkerState& worker = entry->second;
   worker.id = worker_id;
+  worker.check_index = worker_checks_.size();
+  worker_checks_.push_back({now_, &worker});
   worker.name = hello.name();
   worker.is_loader = hello.is_loader();
   worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U,
@@ -246,6 +248,9 @@ void Scheduler::erase_worker(WorkerState& worker) {
     --trainer_count_;
     if (min_clock_ < clock_count_) counters_.set_revocation_count(counters_.revocation_count() + 1);
   }
+  worker_checks_.back().worker->check_index = worker.check_index;
+  worker_checks_[worker.check_index] = worker_checks_.back();
+  worker_checks_.pop_back();
   const WorkerId worker_id = worker.id;
   effects_.updates.erase(worker_id);
   workers_.erase(worker_id);

@@ -108,6 +108,11 @@ class Scheduler {
     }
   };
 
+  struct WorkerCheck {
+    base::TimePoint due_at;
+    WorkerState* worker;
+  };
+
   // scheduler.cc: events.
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
@@ -196,6 +201,8 @@ class Scheduler {
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
 
   std::map<WorkerId, WorkerState> workers_;
+  // One for each worker. Contiguous, so that a tick skips most of a large fleet cheaply.
+  std::vector<WorkerCheck> worker_checks_;
   absl::btree_map<ReadyKey, WorkerState*> ready_workers_;
   uint64_t ready_sequence_ = 0;
   uint32_t trainer_count_ = 0;

@@ -9,9 +9,10 @@ namespace spotps::coordinator {
 void Scheduler::tick(base::TimePoint now) {
   advance_time(now);
   size_t computing_backup_count = 0;
-  for (auto entry = workers_.begin(); entry != workers_.end();) {
-    WorkerState& worker = (entry++)->second;
-    if (now_ < worker.next_check_at) continue;
+  // Backwards, because erase_worker moves the last entry.
+  for (size_t index = worker_checks_.size(); index-- > 0;) {
+    if (now_ < worker_checks_[index].due_at) continue;
+    WorkerState& worker = *worker_checks_[index].worker;
     worker.is_silent = worker.failure_detector.is_suspected(now_);
     if (worker.is_silent && worker.failure_detector.has_failed(now_)) {
       effects_.timed_out_worker_ids.push_back(worker.id);
@@ -20,7 +21,7 @@ void Scheduler::tick(base::TimePoint now) {
     }
     if (!fixed_assignment_) check_worker(worker);
     update_readiness(worker);
-    worker.next_check_at = get_next_check_time(worker);
+    worker_checks_[index].due_at = get_next_check_time(worker);
     computing_backup_count += std::ranges::count_if(worker.attempts, [](const auto& attempt) {
       return attempt.is_backup() && attempt.phase == pb::ATTEMPT_COMPUTING;
     });
@@ -31,14 +32,22 @@ void Scheduler::tick(base::TimePoint now) {
   check_for_hang();
 }
 
-// Returns when the passage of time alone may next change the worker's state.
+// Returns when to look at the worker again if no event concerns it. A delay is polled with a
+// resolution in proportion to its length.
 base::TimePoint Scheduler::get_next_check_time(const WorkerState& worker) const {
-  if (now_ < worker.suspended_until || timing_.is_slow(worker)) return now_;
-  base::TimePoint check_time = worker.reported_at + kSuspicionTimeout;
+  const base::TimePoint poll_time =
+      now_ + std::min((now_ - worker.progressed_at) / 16, rpc::kWorkerHeartbeatInterval / 2);
+  base::TimePoint check_time =
+      worker.is_silent ? poll_time : worker.reported_at + kSuspicionTimeout;
+  if (now_ < worker.suspended_until) check_time = std::min(check_time, worker.suspended_until);
   for (const AttemptState& attempt : worker.attempts) {
-    if (attempt.phase != pb::ATTEMPT_COMPUTING || attempt.is_backup()) return now_;
-    const auto time_to_grant = timing_.get_time_to_next_grant(worker, attempt, now_);
-    check_time = std::min(check_time, now_ + time_to_grant.value_or(base::Duration{0}));
+    if (attempt.is_backup()) return now_;  // Each tick counts them.
+    const base::Duration time_to_grant =
+        timing_.get_time_to_next_grant(worker, attempt, now_).value_or(base::Duration{0});
+    const bool is_on_time =
+        attempt.phase == pb::ATTEMPT_COMPUTING && time_to_grant > base::Duration{0};
+    if (is_on_time) check_time = std::min(check_time, now_ + time_to_grant);
+    if (!is_on_time || timing_.is_slow(worker)) check_time = std::min(check_time, poll_time);
   }
   return check_time;
 }

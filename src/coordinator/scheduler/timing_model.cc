@@ -113,8 +113,9 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
   }
   const base::Duration planned_time =
       attempt.phase == pb::ATTEMPT_PUSHING ? kZero : std::max(kZero, expected_time - compute_time);
+  prediction.overrun = std::max(kZero, overrun);
   prediction.remaining_time =
-      is_silent ? Prediction::kInfinite : planned_time + kOverrunRatio * std::max(kZero, overrun);
+      is_silent ? Prediction::kInfinite : planned_time + kOverrunRatio * prediction.overrun;
   prediction.misses_deadline |= is_silent;
   return prediction;
 }

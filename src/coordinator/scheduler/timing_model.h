@@ -29,6 +29,7 @@ struct Prediction {
   static constexpr base::Duration kInfinite = base::Duration::max();
 
   base::Duration remaining_time{0};
+  base::Duration overrun{0};  // The time that it has taken beyond the expected.
   // When the attempt started the computation or the wait that delays it.
   base::TimePoint delayed_since;
   // It will finish more than kReassignmentDeadline late, and later than recent attempts did.

@@ -57,7 +57,6 @@ struct AttemptState {
 using ReadyKey = std::tuple<uint32_t, bool, uint64_t>;
 
 struct WorkerState {
-  base::TimePoint next_check_at;  // Earlier ticks skip this worker.
   WorkerId id = kNoWorker;
   std::string name;
   bool is_loader = false;
@@ -91,6 +90,7 @@ struct WorkerState {
   bool has_reassigned_units = false;  // Since its last commit.
 
   std::optional<ReadyKey> ready_key;
+  size_t check_index = 0;  // In Scheduler::worker_checks_.
 
   // The minimum, so that it takes three long units in a row to make a worker slow.
   base::Duration get_compute_time() const { return std::ranges::min(recent_compute_times); }
