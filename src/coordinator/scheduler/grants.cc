@@ -81,8 +81,8 @@ bool Scheduler::has_pending_backup() const {
 }
 
 bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
-  return worker.fault_count == 0 && !worker.failures && !timing_.is_slow(worker) &&
-         !unit_state.has_failed_on(worker.id);
+  return worker.fault_count == 0 && !worker.failures && worker.displaced_unit_count == 0 &&
+         !timing_.is_slow(worker) && !unit_state.has_failed_on(worker.id);
 }
 
 bool Scheduler::holds_unit(const WorkerState& worker, protocol::UnitId unit) const {
