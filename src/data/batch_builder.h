@@ -63,6 +63,7 @@ class BatchBuilder {
     fields_.resize(std::min(fields_.size(), key_count_));
   }
 
+  bool includes_fields() const { return includes_fields_; }
   size_t get_row_count() const { return labels_.size(); }
   size_t get_key_count() const { return key_count_; }
 

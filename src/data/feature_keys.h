@@ -35,10 +35,6 @@ constexpr uint64_t make_hashed_key(uint64_t hash) {
   return kTopBit | (hash & (kTopBit - 1));
 }
 
-inline uint64_t make_text_key(uint64_t column_seed, std::string_view text) {
-  return make_hashed_key(base::hash_bytes(text, column_seed));
-}
-
 constexpr uint64_t make_bucket_key(uint64_t column_seed, float number, int shift = kBucketShift) {
   return make_hashed_key(base::mix64(column_seed + get_number_bucket(number, shift)));
 }

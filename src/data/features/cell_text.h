@@ -25,6 +25,17 @@ const BooleanSpelling* find_boolean_spelling(std::string_view text);
 // Returns the text that is hashed for a categorical cell; empty for a missing value.
 std::string_view normalize_category(std::string_view cell, uint32_t reading_version);
 
+// A test without branches that most cells pass: whether normalize_category certainly returns cell.
+// Requires !cell.empty().
+inline bool is_normal_category(std::string_view cell) {
+  const char second_last = cell[cell.size() - 1 - (cell.size() > 1)];
+  const bool may_have_zero_fraction =
+      (cell.back() == '0') & ((second_last == '.') | (second_last == '0'));
+  const char first = static_cast<char>(cell.front() | 0x20);
+  const bool may_be_keyword = (cell.size() <= 5) & (first >= 'f');
+  return !(may_have_zero_fraction | may_be_keyword);
+}
+
 bool is_missing_number(std::string_view cell);
 
 bool contains_digit(std::string_view cell);

@@ -16,6 +16,9 @@ constexpr std::string_view kWeightNames[] = {
     "weight",     "weights",        "sample_weight",   "sample_weights",   "sampling_weight",
     "row_weight", "example_weight", "instance_weight", "importance_weight"};
 
+// Bounds what the schema of a very wide table adds to the job's specification.
+constexpr int kMaxAlphabetCount = 256;
+
 Status make_column_error(const TableHeader& header, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "{}: {}", header.location, problem);
 }
@@ -253,6 +256,10 @@ class ColumnResolver {
         }
       }
     }
+    if (!numeric_names_.empty()) {
+      spdlog::info("columns with fractions are read as numeric: {}",
+                   quote_text(absl::StrJoin(numeric_names_, ", ")));
+    }
     return {};
   }
 
@@ -275,12 +282,12 @@ class ColumnResolver {
     if (!column || (column->mantissa_bit_count() == 0 && column->true_text().empty())) {
       pb::ColumnAlphabet alphabet = make_alphabet(sample->cells);
       alphabet.set_name(name);
-      if (!alphabet.in_any_cell().empty()) *schema_.add_alphabets() = std::move(alphabet);
+      if (!alphabet.in_any_cell().empty() && schema_.alphabets_size() < kMaxAlphabetCount) {
+        *schema_.add_alphabets() = std::move(alphabet);
+      }
     }
     if (!column) return {};
-    if (column->mantissa_bit_count() > 0) {
-      spdlog::info("column {} has fractions and is read as numeric", quote_text(name));
-    }
+    if (column->mantissa_bit_count() > 0) numeric_names_.push_back(name);
     column->set_name(name);
     *schema_.add_inferred_columns() = *std::move(column);
     return {};
@@ -346,6 +353,7 @@ class ColumnResolver {
   const InputOptions& options_;
   pb::InputSchema& schema_;
   std::optional<TableSample> sample_;
+  std::vector<std::string> numeric_names_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 
+#include "data/features/text_key.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -47,15 +48,23 @@ std::optional<float> get_number(const Cell& cell) {
       cell);
 }
 
+constexpr uint8_t kInvalidDigit = 16;
+constexpr auto kHexadecimalDigits = [] {
+  std::array<uint8_t, 256> values{};
+  values.fill(kInvalidDigit);
+  for (uint8_t value = 0; value < 16; ++value) values["0123456789abcdef"[value]] = value;
+  return values;
+}();
+
 uint64_t make_criteo_categorical_key(uint64_t field, std::string_view cell) {
   if (cell.size() != 8) return make_text_key(field, cell);
   uint32_t value = 0;
-  for (const char digit : cell) {
-    const bool is_decimal = digit >= '0' && digit <= '9';
-    if (!is_decimal && (digit < 'a' || digit > 'f')) return make_text_key(field, cell);
-    value = value << 4 | (is_decimal ? digit - '0' : digit - 'a' + 10);
+  uint8_t all_digits = 0;
+  for (const unsigned char character : cell) {
+    value = value << 4 | kHexadecimalDigits[character];
+    all_digits |= kHexadecimalDigits[character];
   }
-  return make_field_key(field, value);
+  return all_digits < kInvalidDigit ? make_field_key(field, value) : make_text_key(field, cell);
 }
 
 std::string_view respell_boolean(std::string_view text, const BooleanSpelling& target) {
@@ -63,6 +72,12 @@ std::string_view respell_boolean(std::string_view text, const BooleanSpelling& t
   const BooleanSpelling* spelling = find_boolean_spelling(text);
   if (spelling == nullptr) return text;
   return equals_ignoring_case(text, spelling->true_text) ? target.true_text : target.false_text;
+}
+
+inline std::string_view get_category_text(const Column& column, std::string_view cell,
+                                          uint32_t reading_version) {
+  if (!is_normal_category(cell)) cell = normalize_category(cell, reading_version);
+  return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
 }
 
 Status make_number_error(const Column& column, std::string_view text, bool has_decimal_comma) {
@@ -106,7 +121,14 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
                               index);
     }
   }
-  if (schema.crosses().empty()) return;
+  if (!schema.crosses().empty()) resolve_crosses(schema);
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    is_plain_category_.push_back(has_single_keys(index) &&
+                                 columns_[index].type == ColumnType::kCategorical);
+  }
+}
+
+void FeatureEncoder::resolve_crosses(const pb::InputSchema& schema) {
   uint32_t field_index = make_feature_columns(schema).size();
   for (const pb::ColumnCross& names : schema.crosses()) {
     Cross cross = {{}, field_index++};
@@ -161,19 +183,31 @@ Status FeatureEncoder::finish_row(BatchBuilder& builder) {
 Status FeatureEncoder::add_text_row(std::span<const std::string_view> cells,
                                     BatchBuilder& builder) {
   start_row();
+  // Plain categories are written through a local pointer, which stays in a register.
+  uint64_t* first_key = builder.reserve_keys(cells.size());
+  uint64_t* next_key = first_key;
+  const bool includes_fields = builder.includes_fields();
   for (size_t index = 0; index < cells.size(); ++index) {
     const Column& column = columns_[index];
-    if (cells[index].empty() || column.type == ColumnType::kIgnored) continue;
-    if (column.type != ColumnType::kCategorical || column.is_list || is_crossed_[index] ||
-        column.boolean_spelling != nullptr) {
-      RETURN_IF_ERROR(add_cell(index, cells[index], builder));
-    } else if (const auto text = normalize_category(cells[index], reading_version_);
-               !text.empty()) {
-      builder.add_feature(make_text_key(column.seed, text));
-      builder.assign_field(column.field_index);
+    const std::string_view cell = cells[index];
+    if (cell.empty() || column.type == ColumnType::kIgnored) continue;
+    if (is_plain_category_[index] && !includes_fields) {
+      const std::string_view text = get_category_text(column, cell, reading_version_);
+      if (!text.empty()) *next_key++ = make_text_key(column.seed, text);
+      continue;
     }
+    builder.commit_keys(next_key - first_key);
+    RETURN_IF_ERROR(add_cell(index, cell, builder));
+    first_key = next_key = builder.reserve_keys(cells.size());
   }
+  builder.commit_keys(next_key - first_key);
   return finish_row(builder);
+}
+
+bool FeatureEncoder::has_single_keys(size_t column_index) const {
+  const Column& column = columns_[column_index];
+  return column.is_feature() && column.type != ColumnType::kReal && !column.is_list &&
+         !is_crossed_[column_index];
 }
 
 Status FeatureEncoder::encode_cell(size_t column_index, const Cell& cell,
@@ -219,8 +253,7 @@ Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
     case ColumnType::kIgnored:
       return {};
     case ColumnType::kCategorical:
-      text = normalize_category(text, reading_version_);
-      if (column.boolean_spelling) text = respell_boolean(text, *column.boolean_spelling);
+      text = get_category_text(column, text, reading_version_);
       if (!text.empty()) features.push_back({make_text_key(column.seed, text), 1});
       return {};
     case ColumnType::kCriteoCategorical:

@@ -69,12 +69,17 @@ class FeatureEncoder {
                         std::vector<Feature>& features) const;
   void add_features(size_t column_index, std::span<const Feature> features, BatchBuilder& builder);
 
+  // Whether a cell has at most one feature, of value 1 and in no cross. The caller may then add its
+  // key and field index to the builder without add_features.
+  bool has_single_keys(size_t column_index) const;
+
  private:
   struct Cross {
     std::vector<size_t> column_indexes;
     uint32_t field_index;
   };
 
+  void resolve_crosses(const pb::InputSchema& schema);
   Status encode_text(const Column& column, std::string_view text,
                      std::vector<Feature>& features) const;
   Status encode_number_text(const Column& column, std::string_view text,
@@ -86,6 +91,7 @@ class FeatureEncoder {
   absl::flat_hash_map<std::string, size_t> column_indexes_;
   std::vector<Cross> crosses_;
   std::vector<uint8_t> is_crossed_;  // By column index.
+  std::vector<uint8_t> is_plain_category_;
   pb::LabelType label_type_;
   uint32_t reading_version_;
   char list_separator_;

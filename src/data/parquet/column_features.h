@@ -16,9 +16,15 @@ using RowErrors = std::map<size_t, Status>;
 // when a row first has it.
 class ColumnFeatures {
  public:
+  // No column has this key.
+  static constexpr uint64_t kNoKey = 0;
+
   // has_elements says that the file's column is a list, so that its values are not split again.
   ColumnFeatures(const FeatureEncoder& encoder, size_t column_index, bool has_elements)
-      : encoder_(encoder), column_index_(column_index), has_elements_(has_elements) {}
+      : encoder_(encoder),
+        column_index_(column_index),
+        has_elements_(has_elements),
+        has_single_keys_(!has_elements && encoder.has_single_keys(column_index)) {}
 
   size_t get_column_index() const { return column_index_; }
 
@@ -27,23 +33,32 @@ class ColumnFeatures {
 
   Status read_rows(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
 
+  // As FeatureEncoder::has_single_keys. It selects get_key rather than get_features.
+  bool has_single_keys() const { return has_single_keys_; }
+
+  // Returns kNoKey if the row has no feature.
+  uint64_t get_key(size_t row) const { return keys_[row]; }
+
   std::span<const Feature> get_features(size_t row) const {
     return std::span(features_).subspan(offsets_[row], offsets_[row + 1] - offsets_[row]);
   }
 
  private:
-  struct DictionaryEntry {
-    uint64_t key = 0;
-    float value = 0;
-    bool is_encoded = false;  // Only a value with exactly one feature is kept.
-  };
+  uint64_t find_key(const ColumnCursor& cursor, size_t index) const {
+    return cursor.get_dictionary_size() > 0 && index < dictionary_.size() ? dictionary_[index]
+                                                                          : kNoKey;
+  }
 
+  Status read_keys(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
   void encode_value(ColumnCursor& cursor, size_t row, size_t index, RowErrors& errors);
 
   const FeatureEncoder& encoder_;
   size_t column_index_;
   bool has_elements_;
-  std::vector<DictionaryEntry> dictionary_;
+  bool has_single_keys_;
+  // The key of each value that was found to have one feature of value 1, else kNoKey.
+  std::vector<uint64_t> dictionary_;
+  std::vector<uint64_t> keys_;
   std::vector<Feature> features_;
   std::vector<size_t> offsets_;
 };

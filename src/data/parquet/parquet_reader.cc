@@ -122,7 +122,14 @@ class ParquetReader final : public FileReader {
     const size_t first_key_index = builder_.get_key_count();
     encoder_.start_row();
     for (const ColumnFeatures& column : columns_) {
-      encoder_.add_features(column.get_column_index(), column.get_features(row), builder_);
+      if (!column.has_single_keys()) {
+        encoder_.add_features(column.get_column_index(), column.get_features(row), builder_);
+        continue;
+      }
+      // Without a branch, because nulls are unpredictable.
+      const uint64_t key = *builder_.reserve_keys(1) = column.get_key(row);
+      builder_.commit_keys(key != ColumnFeatures::kNoKey);
+      builder_.assign_field(encoder_.get_columns()[column.get_column_index()].field_index);
     }
     for (const PartitionColumn& column : partition_columns_) {
       encoder_.add_features(column.column_index, column.features, builder_);

@@ -103,7 +103,8 @@ class DelimitedParser final : public RowParser {
       return {};
     }
     return {ErrorCode::kFailedPrecondition,
-            "found a second header that differs from the first; pass its rows as another file"};
+            "the row looks like a second header that differs from the first; if so, pass its rows "
+            "as another file"};
   }
 
   Status explain_split_error(std::string_view row, const Status& status) const {

@@ -4,11 +4,13 @@
 #include <absl/strings/match.h>
 #include <fast_float/fast_float.h>
 
+#include <charconv>
 #include <cmath>
 
 namespace spotps::data {
 
 std::optional<float> parse_number(std::string_view text) {
+  if (text.size() == 1 && text[0] >= '0' && text[0] <= '9') return text[0] - '0';  // Most labels.
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   float number = 0;
   const char* text_end = text.data() + text.size();
@@ -17,6 +19,18 @@ std::optional<float> parse_number(std::string_view text) {
     return std::nullopt;
   }
   return number;
+}
+
+std::optional<uint64_t> parse_feature_index(std::string_view text) {
+  const bool is_negative = text.starts_with('-');
+  const char* text_end = text.data() + text.size();
+  uint64_t magnitude = 0;
+  const auto [parse_end, error] = std::from_chars(text.data() + is_negative, text_end, magnitude);
+  if (error != std::errc() || parse_end != text_end ||
+      (is_negative && magnitude > uint64_t{1} << 63)) {
+    return std::nullopt;
+  }
+  return is_negative ? -magnitude : magnitude;
 }
 
 std::optional<float> convert_label(float number, pb::LabelType label_type) {

@@ -49,6 +49,10 @@ constexpr std::string_view take_token(std::string_view& text) {
 // Parses all of text as a decimal number. The result is infinite on overflow and never NaN.
 std::optional<float> parse_number(std::string_view text);
 
+// Parses a LIBSVM index. A negative one, as Java and SQL hash functions return, is taken modulo
+// 2^64.
+std::optional<uint64_t> parse_feature_index(std::string_view text);
+
 // Returns the label as label_type defines it, or nullopt if label_type does not admit it.
 std::optional<float> convert_label(float number, pb::LabelType label_type);
 

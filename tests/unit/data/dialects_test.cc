@@ -117,11 +117,11 @@ TEST_F(HeaderTest, ASecondHeaderIsSkippedOnlyIfItHasTheSameOrder) {
     EXPECT_THAT(read_text("label,ad,site\n1,x,y\nLabel,AD,Site\n0,x,y\n"), SizeIs(2));
     for (const std::string header : {"label,site,ad", "label,ad,site,hour", "click,adid,host"}) {
       EXPECT_THAT(get_text_error("label,ad,site\n1,x,y\n" + header + "\n0,y,x\n"),
-                  HasSubstr(":3: found a second header"));
+                  HasSubstr(":3: the row looks like a second header"));
     }
   }
   EXPECT_THAT(get_text_error("ad,site\nx,y\nsite,ad\ny,x\n"),
-              HasSubstr(":3: found a second header"));
+              HasSubstr(":3: the row looks like a second header"));
 }
 
 TEST_F(HeaderTest, SkipsTitlesAboveTheHeader) {

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "data/feature_keys.h"
+#include "data/features/text_key.h"
 #include "data/parallel_scan.h"
 
 namespace spotps::data {

@@ -1,5 +1,5 @@
-#include "data/feature_keys.h"
 #include "data/features/columns.h"
+#include "data/features/text_key.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
