@@ -8,6 +8,9 @@ target_link_libraries(etcd_latency PRIVATE spotps_etcd)
 add_executable(input_speed input_speed.cc)
 target_link_libraries(input_speed PRIVATE spotps_cli)
 
+add_executable(predictor_speed predictor_speed.cc)
+target_link_libraries(predictor_speed PRIVATE spotps_models)
+
 add_executable(server_stages server_stages.cc)
 target_link_libraries(server_stages PRIVATE spotps_server)
 

@@ -36,5 +36,6 @@ std::span<const Value> view_array(const Array<Value>& array) {
 }
 
 void bind_examples(py::module_& module);
+void bind_predictor(py::module_& module);
 
 }  // namespace spotps

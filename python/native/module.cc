@@ -219,6 +219,7 @@ PYBIND11_MODULE(_native, module) {
   bind_requests(module);
   bind_examples(module);
   bind_unit(module);
+  bind_predictor(module);
   bind_worker(module);
   module.def("verify_model", &verify_model);
 }

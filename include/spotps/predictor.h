@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "spotps/status.h"
+
+namespace spotps {
+
+// Scores rows of raw values with an lr, fm or mf model, as `spotps predict` scores a file.
+// Thread-safe. Copies share the model, whose files must not be modified while it is open.
+class Predictor {
+ public:
+  // std::monostate is null. A typed value means the same as its text.
+  using Value =
+      std::variant<std::monostate, std::string_view, bool, int64_t, uint64_t, float, double>;
+
+  struct Cell {
+    std::string_view column;  // In any letter case. For a model of LIBSVM input, a decimal index.
+    Value value = {};
+    std::span<const Value> elements = {};  // Of a list, in place of value.
+  };
+
+  using Row = std::vector<Cell>;
+
+  // Verifies and indexes the model at this location, as --model names it.
+  static Result<Predictor> open(const std::string& model_location);
+
+  // Returns a probability, or for mf a rating. row is not retained.
+  //
+  // An omitted column is null, and a column that the model lacks is ignored. A row with both may
+  // have a misspelled name, and gives kInvalidArgument, as does a value that does not fit its
+  // column.
+  Result<float> predict(std::span<const Cell> row) const;
+
+  // Faster for many rows. An error names the row's index.
+  Result<std::vector<float>> predict(std::span<const Row> rows) const;
+
+ private:
+  class Model;
+
+  explicit Predictor(std::shared_ptr<Model> model) : model_(std::move(model)) {}
+
+  std::shared_ptr<Model> model_;
+};
+
+}  // namespace spotps

@@ -1,0 +1,85 @@
+#include "spotps/predictor.h"
+
+#include <deque>
+
+#include "binding_support.h"
+
+namespace spotps {
+namespace {
+
+// Views Python's rows as Predictor rows. It holds a reference to every text, so that the views stay
+// valid without the GIL.
+class RowConverter {
+ public:
+  // convert_other turns a value of any other type into None, bool, int, float, str or list.
+  explicit RowConverter(py::function convert_other) : convert_other_(std::move(convert_other)) {}
+
+  Predictor::Row convert_row(const py::dict& cells) {
+    Predictor::Row row;
+    row.reserve(cells.size());
+    for (const auto& [name, value] : cells) {
+      Predictor::Cell& cell = row.emplace_back();
+      cell.column = view_text(py::str(name));
+      if (const std::optional<Predictor::Value> scalar = convert_scalar(value)) {
+        cell.value = *scalar;
+      } else if (const py::object other = convert_other_(value); py::isinstance<py::list>(other)) {
+        std::vector<Predictor::Value>& elements = lists_.emplace_back();
+        for (const py::handle element : other) elements.push_back(convert_scalar(element).value());
+        cell.elements = elements;
+      } else {
+        cell.value = convert_scalar(other).value();
+      }
+    }
+    return row;
+  }
+
+ private:
+  std::optional<Predictor::Value> convert_scalar(py::handle value) {
+    if (PyUnicode_Check(value.ptr()) || PyBytes_Check(value.ptr())) return view_text(value);
+    if (value.is_none()) return Predictor::Value();
+    if (PyBool_Check(value.ptr())) return value.ptr() == Py_True;
+    if (PyFloat_Check(value.ptr())) return PyFloat_AsDouble(value.ptr());
+    if (!PyLong_Check(value.ptr())) return std::nullopt;
+    int overflow = 0;
+    const int64_t number = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+    return overflow == 0 ? Predictor::Value(number) : view_text(py::str(value));
+  }
+
+  std::string_view view_text(py::handle text) {
+    texts_.push_back(py::reinterpret_borrow<py::object>(text));
+    if (PyBytes_Check(text.ptr())) return py::reinterpret_borrow<py::bytes>(text);
+    Py_ssize_t size = 0;
+    const char* bytes = PyUnicode_AsUTF8AndSize(text.ptr(), &size);
+    if (bytes == nullptr) throw py::error_already_set();
+    return {bytes, static_cast<size_t>(size)};
+  }
+
+  py::function convert_other_;
+  std::vector<py::object> texts_;
+  std::deque<std::vector<Predictor::Value>> lists_;
+};
+
+Array<float> predict_rows(const Predictor& predictor, const py::list& dictionaries,
+                          py::function convert_other) {
+  RowConverter converter(std::move(convert_other));
+  std::vector<Predictor::Row> rows;
+  rows.reserve(dictionaries.size());
+  for (const py::handle cells : dictionaries) {
+    rows.push_back(converter.convert_row(py::reinterpret_borrow<py::object>(cells)));
+  }
+  const std::vector<float> predictions =
+      unwrap_result(call_without_gil([&] { return predictor.predict(rows); }));
+  return Array<float>(predictions.size(), predictions.data());
+}
+
+}  // namespace
+
+void bind_predictor(py::module_& module) {
+  py::class_<Predictor>(module, "Predictor")
+      .def(py::init([](const std::string& location) {
+        return unwrap_result(call_without_gil([&] { return Predictor::open(location); }));
+      }))
+      .def("predict", &predict_rows);
+}
+
+}  // namespace spotps

@@ -1,0 +1,120 @@
+#include "models/serving/named_row_encoder.h"
+
+#include <cmath>
+
+#include "data/features/text_key.h"
+#include "data/text/tokens.h"
+#include "models/workload.h"
+
+namespace spotps::models {
+namespace {
+
+Status add_indexed_feature(uint64_t index, const NamedRowEncoder::Cell& cell,
+                           data::BatchBuilder& builder) {
+  if (index == kInterceptKey) {
+    return make_error(ErrorCode::kInvalidArgument, "index {} is reserved for the intercept",
+                      cell.column);
+  }
+  const std::string text = cell.elements.empty() ? data::format_cell(cell.value) : "[...]";
+  if (text.empty() || data::is_missing_number(text)) return {};
+  const std::optional<float> value = data::parse_number(text);
+  if (!value || std::abs(*value) > data::kMaxFeatureValue) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "index {} has the value {}; expected a number of magnitude at most {}",
+                      cell.column, data::quote_text(text), data::kMaxFeatureValue);
+  }
+  builder.add_feature(index, *value);
+  return {};
+}
+
+// Reading version 0 does not list the columns that only later training files had.
+void add_unlisted_category(const NamedRowEncoder::Cell& cell, data::BatchBuilder& builder) {
+  const std::string text = data::format_cell(cell.value);
+  if (text.empty()) return;
+  builder.add_feature(data::make_text_key(base::hash_bytes(data::convert_to_lowercase(cell.column)),
+                                          data::normalize_category(text, 0)));
+}
+
+}  // namespace
+
+NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema)
+    : encoder_(schema),
+      format_(schema.format()),
+      is_version_0_csv_(format_ == pb::FORMAT_CSV && schema.reading_version() == 0),
+      unused_names_(schema.ignored_columns()) {
+  for (const std::string& name : {schema.label_column(), schema.weight_column(), {}})
+    unused_names_.insert(name);
+}
+
+Status NamedRowEncoder::add_row(std::span<const Cell> row, data::BatchBuilder& builder) {
+  // Synthetic data has the same keys as Criteo and as LIBSVM.
+  const bool accepts_indexes = format_ != pb::FORMAT_CRITEO && format_ != pb::FORMAT_CSV;
+  std::string_view unknown_name;
+  encoder_.start_row();
+  for (size_t cell_index = 0; cell_index < row.size(); ++cell_index) {
+    const Cell& cell = row[cell_index];
+    if (const auto index =
+            accepts_indexes ? data::parse_feature_index(cell.column) : std::nullopt) {
+      RETURN_IF_ERROR(add_indexed_feature(*index, cell, builder));
+    } else if (const ResolvedName& name = resolve_name(cell_index, cell.column);
+               name.column_index) {
+      RETURN_IF_ERROR(add_column_cell(*name.column_index, cell, builder));
+    } else if (!name.is_known) {
+      unknown_name = cell.column;
+      if (is_version_0_csv_) add_unlisted_category(cell, builder);
+    }
+  }
+  if (!unknown_name.empty()) RETURN_IF_ERROR(check_no_column_is_omitted(row, unknown_name));
+  return encoder_.finish_row(builder);
+}
+
+const NamedRowEncoder::ResolvedName& NamedRowEncoder::resolve_name(size_t cell_index,
+                                                                   std::string_view name) {
+  if (cell_index >= previous_names_.size()) previous_names_.resize(cell_index + 1);
+  ResolvedName& resolved = previous_names_[cell_index];
+  if (resolved.name == name) return resolved;
+  resolved.name = name;
+  resolved.column_index = encoder_.find_column(name);
+  resolved.is_known =
+      resolved.column_index || unused_names_.contains(name) || data::is_customary_label_name(name);
+  return resolved;
+}
+
+Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
+                                        data::BatchBuilder& builder) {
+  if (is_version_0_csv_ && std::holds_alternative<bool>(cell.value)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column {} is a boolean; a model of reading version 0 expects the text that "
+                      "its training input had",
+                      data::quote_text(cell.column));
+  }
+  for (const data::Cell& element : cell.elements) {
+    RETURN_IF_ERROR(encoder_.add_element(column_index, element, builder));
+  }
+  return encoder_.add_cell(column_index, cell.value, builder);
+}
+
+Status NamedRowEncoder::check_no_column_is_omitted(std::span<const Cell> row,
+                                                   std::string_view unknown_name) const {
+  if (format_ == pb::FORMAT_LIBSVM) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column is {}; a model of LIBSVM input expects a 64-bit integer index",
+                      data::quote_text(unknown_name));
+  }
+  const std::vector<data::Column>& columns = encoder_.get_columns();
+  std::vector<bool> is_present(columns.size());
+  for (size_t index = 0; index < std::min(row.size(), previous_names_.size()); ++index) {
+    const ResolvedName& resolved = previous_names_[index];
+    if (resolved.column_index && resolved.name == row[index].column)
+      is_present[*resolved.column_index] = true;
+  }
+  const auto omitted = std::ranges::find(is_present, false);
+  if (omitted == is_present.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the model has no column {}, and its column {} is missing; correct the name, "
+                    "or pass a null value",
+                    data::quote_text(unknown_name),
+                    data::quote_text(columns[omitted - is_present.begin()].name));
+}
+
+}  // namespace spotps::models

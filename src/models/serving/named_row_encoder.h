@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "data/features/feature_encoder.h"
+#include "spotps/predictor.h"
+
+namespace spotps::models {
+
+// Encodes rows whose cells carry their column names, for a model of any input format. Not
+// thread-safe.
+class NamedRowEncoder {
+ public:
+  using Cell = spotps::Predictor::Cell;
+
+  explicit NamedRowEncoder(const pb::InputSchema& schema);
+
+  // After an error, builder has an unfinished row.
+  Status add_row(std::span<const Cell> row, data::BatchBuilder& builder);
+
+ private:
+  struct ResolvedName {
+    std::string name;
+    std::optional<size_t> column_index;
+    bool is_known = true;
+  };
+
+  const ResolvedName& resolve_name(size_t cell_index, std::string_view name);
+  Status add_column_cell(size_t column_index, const Cell& cell, data::BatchBuilder& builder);
+  Status check_no_column_is_omitted(std::span<const Cell> row, std::string_view unknown_name) const;
+
+  data::FeatureEncoder encoder_;
+  pb::InputFormat format_;
+  bool is_version_0_csv_;
+  data::NameSet unused_names_;
+  std::vector<ResolvedName> previous_names_;  // Consecutive rows usually have the same order.
+};
+
+}  // namespace spotps::models
