@@ -1,12 +1,21 @@
 #include "protocol/in_flight_limit.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "protocol/window_state.h"
 
 namespace spotps::protocol {
 namespace {
 
 // Early updates are large, and no later update corrects the last ones.
 constexpr double kRampAndTaperFraction = 1.0 / 4;
+
+bool ignores_delay(const pb::TableSpec& table) {
+  return table.optimizer() != pb::OPTIMIZER_ADD && !is_windowed(table.optimizer()) &&
+         !table.blends_updates() &&
+         std::ranges::count(table.column_groups(), 0, &pb::ColumnGroup::damping) > 0;
+}
 
 }  // namespace
 
@@ -31,6 +40,14 @@ void limit_units_in_flight(double max_fraction, pb::JobSpec& spec) {
   scheduling.set_max_units_in_flight(
       static_cast<uint64_t>(std::max(unit_count * max_fraction, 1.0)));
   scheduling.set_taper_fraction(kRampAndTaperFraction);
+  if (std::ranges::none_of(spec.tables(), ignores_delay)) return;
+  // AdaGrad's step n has length 1 / sqrt(n), so the steps in flight stay bounded only if there are
+  // at most sqrt(n) of them. See journal/dense-optimizer.md.
+  const double max_count =
+      std::clamp<double>(std::sqrt(unit_count) / 4, 1, scheduling.max_units_in_flight());
+  scheduling.set_max_units_in_flight(static_cast<uint64_t>(max_count));
+  scheduling.set_ramp_fraction(std::min(kRampAndTaperFraction, 1 / max_count));
+  scheduling.set_taper_fraction(scheduling.ramp_fraction());
 }
 
 }  // namespace spotps::protocol

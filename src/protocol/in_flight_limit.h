@@ -15,8 +15,8 @@ uint64_t get_in_flight_limit(const pb::SchedulingSpec& scheduling, uint64_t comm
                              uint64_t unit_count);
 
 // Limits the units in flight to max_fraction of all units, with the default ramp and taper. A job
-// of fewer than 2 / max_fraction units runs them one at a time. Requires that partition_count and
-// clock_count are set.
+// of fewer than 2 / max_fraction units runs them one at a time. The limit is stricter if a table's
+// optimizer ignores delay. Requires that the tables, partition_count and clock_count are set.
 void limit_units_in_flight(double max_fraction, pb::JobSpec& spec);
 
 }  // namespace spotps::protocol

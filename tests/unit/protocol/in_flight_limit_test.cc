@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/table_spec.h"
+
 namespace spotps::protocol {
 namespace {
 
@@ -38,6 +40,22 @@ TEST(InFlightLimitTest, UnsetTermsDoNotApply) {
   scheduling.set_ramp_fraction(0.125);
   EXPECT_EQ(get_in_flight_limit(scheduling, 0, 100), 4);
   EXPECT_EQ(get_in_flight_limit(scheduling, 96, 100), 12);
+}
+
+TEST(InFlightLimitTest, UndampedTablesAllowOnlyTheSquareRootOfTheCommittedUnits) {
+  for (const std::string optimizer : {"sgd", "adagrad", "ftrl", "damped-adagrad", "muon"}) {
+    SCOPED_TRACE(optimizer);
+    pb::JobSpec spec;
+    spec.set_partition_count(1024);
+    spec.set_clock_count(1024);
+    *spec.add_tables() = *parse_table_spec("w:float32:1:" + optimizer);
+    limit_units_in_flight(1.0 / 1024, spec);
+    const bool tolerates_delay = optimizer == "damped-adagrad" || optimizer == "muon";
+    EXPECT_EQ(get_in_flight_limit(spec.scheduling(), 1 << 14, 1 << 20),
+              tolerates_delay ? 1024 : 64);
+    EXPECT_EQ(get_in_flight_limit(spec.scheduling(), 1 << 19, 1 << 20),
+              tolerates_delay ? 1024 : 256);
+  }
 }
 
 }  // namespace
