@@ -4,7 +4,12 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright COMPONENT program)
 install(FILES spotps.conf TYPE DOC COMPONENT program)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/python/spotps DESTINATION lib/python3/dist-packages
-        COMPONENT python PATTERN __pycache__ EXCLUDE)
+        COMPONENT python PATTERN __pycache__ EXCLUDE PATTERN parquet EXCLUDE)
+if(TARGET spotps_parquet)
+  file(CREATE_LINK ../../../spotps/parquet ${CMAKE_CURRENT_BINARY_DIR}/parquet SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/parquet DESTINATION lib/python3/dist-packages/spotps
+          COMPONENT python)
+endif()
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system COMPONENT services)
 
 set(CPACK_GENERATOR DEB)

@@ -46,6 +46,8 @@ struct WorkerOptions {
   // Called about every 100 ms by a blocked call, on its thread. An error ends the wait and is
   // returned by that call.
   std::function<Status()> check_interrupt;
+  // Called on another thread when the spot notice arrives, before the worker drains.
+  std::function<void()> on_spot_notice;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.

@@ -34,6 +34,13 @@ spec:
           envFrom: [{configMapRef: {name: spotps}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          # Restarts and evictions wait until this pod's etcd member votes again.
+          readinessProbe:
+            exec: {command: [sh, -c, "exec spotps ready --etcd-member=$POD_NAME.spotps:7400"]}
+            periodSeconds: 5
+            timeoutSeconds: 4
+            failureThreshold: 1
+            successThreshold: 2
           resources:
             requests: {cpu: "1", memory: 2Gi}
           volumeMounts:

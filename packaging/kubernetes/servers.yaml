@@ -35,6 +35,13 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # Restarts and evictions wait until every shard has two synced replicas again.
+          readinessProbe:
+            exec: {command: [sh, -c, "exec spotps ready --server=$POD_NAME.spotps:7401"]}
+            periodSeconds: 5
+            timeoutSeconds: 4
+            failureThreshold: 1
+            successThreshold: 2
           resources:
             requests: {cpu: "4", memory: 8Gi}
           volumeMounts:

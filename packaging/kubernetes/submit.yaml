@@ -4,9 +4,14 @@ kind: Job
 metadata:
   name: spotps-submit
 spec:
+  # Status 1 is a paused, cancelled or rejected job. A retry after a cancel would start a new one.
+  podFailurePolicy:
+    rules:
+      - {action: Ignore, onPodConditions: [{type: DisruptionTarget, status: "True"}]}
+      - {action: FailJob, onExitCodes: {operator: In, values: [1]}}
   template:
     spec:
-      restartPolicy: OnFailure
+      restartPolicy: Never
       nodeSelector: {spotps/pool: reliable}
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001}

@@ -15,8 +15,10 @@ spec:
       nodeSelector: {spotps/pool: spot}
       tolerations:
         - {key: spotps/pool, value: spot, effect: NoSchedule}
-      # SIGTERM makes a worker commit its running units; the shortest cloud warning is 30 s.
-      terminationGracePeriodSeconds: 25
+        - {key: kubernetes.azure.com/scalesetpriority, value: spot, effect: NoSchedule}
+        - {key: cloud.google.com/gke-spot, value: "true", effect: NoSchedule}
+      # SIGTERM makes a worker commit its running units. GKE gives a pod on a spot node 15 s.
+      terminationGracePeriodSeconds: 15
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:

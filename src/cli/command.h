@@ -15,6 +15,7 @@ void add_train_command(CLI::App& app);
 void add_worker_command(CLI::App& app);
 void add_coordinator_command(CLI::App& app);
 void add_init_command(CLI::App& app);
+void add_ready_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
 void add_server_command(CLI::App& app);
 void add_submit_command(CLI::App& app);

@@ -10,9 +10,11 @@
 #include "cli/command.h"
 #include "cli/configuration_file.h"
 #include "cli/heap_retention.h"
+#include "cli/init_process.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  spotps::cli::emulate_default_signal_actions();
   // Servers and coordinators hold a connection to every worker.
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
@@ -33,6 +35,7 @@ int main(int argc, char** argv) {
   spotps::cli::add_worker_command(app);
   spotps::cli::add_coordinator_command(app);
   spotps::cli::add_init_command(app);
+  spotps::cli::add_ready_command(app);
   spotps::cli::add_recover_command(app);
   spotps::cli::add_server_command(app);
   spotps::cli::add_submit_command(app);

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <memory>
 
 #include "cli/command.h"
@@ -12,11 +13,13 @@ struct WorkerArguments {
   ConnectionOptions connection;
   WorkerOptions worker{.pipeline_depth = models::kBuiltinPipelineDepth};
   std::optional<uint32_t> compute_time_ms;
+  int spot_notice_exit_status = 0;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());
 };
 
-Status run_worker(const WorkerArguments& arguments) {
+Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_notice) {
   WorkerOptions options = arguments.worker;
+  options.on_spot_notice = [&has_spot_notice] { has_spot_notice = true; };
   options.coordinators = fmt::to_string(fmt::join(arguments.connection.coordinator_addresses, ","));
   options.credentials_directory = arguments.connection.credentials_directory;
   options.coordinator_timeout = std::chrono::milliseconds(arguments.coordinator_timeout_ms);
@@ -53,7 +56,17 @@ void add_worker_command(CLI::App& app) {
                      "Drain on the revocation notice of this cloud: aws, gcp or azure");
   command.add_option("--spot-notice-address", arguments->worker.spot_notice_address,
                      "Base URL of the metadata service (default: the provider's own)");
-  set_command_action(command, [arguments] { return run_worker(*arguments); });
+  command
+      .add_option("--spot-notice-exit-status", arguments->spot_notice_exit_status,
+                  "Exit status after a notice, so that a service manager does not restart it")
+      ->check(CLI::Range(0, 255))
+      ->capture_default_str();
+  set_command_action(command, [arguments] {
+    std::atomic<bool> has_spot_notice = false;
+    Status status = run_worker(*arguments, has_spot_notice);
+    if (status.ok() && has_spot_notice) throw CLI::RuntimeError(arguments->spot_notice_exit_status);
+    return status;
+  });
 }
 
 }  // namespace spotps::cli

@@ -16,9 +16,11 @@ constexpr time_t kTimeoutSeconds = 2;
 // Stops accepting at kMaxConnectionCount, so that idle connections wait in the kernel's backlog.
 class BoundedThreadPool final : public httplib::TaskQueue {
  public:
-  void enqueue(std::function<void()> task) override {
+  // The result is void in older releases of httplib, and bool in newer ones.
+  auto enqueue(std::function<void()> task)
+      -> decltype(std::declval<TaskQueue&>().enqueue({})) override {
     free_slots_.acquire();
-    pool_.enqueue([this, task = std::move(task)] {
+    return pool_.enqueue([this, task = std::move(task)] {
       task();
       free_slots_.release();
     });

@@ -113,9 +113,9 @@ class ConnectionPool {
   // One check per connection suffices: the voter count falls below 2 only when every member has
   // been stopped (see MemberSupervisor), which closes the connection.
   Status check_membership(EtcdClient& client, const std::string& endpoint) const {
-    ASSIGN_OR_RETURN(const auto records, read_records(client));
+    RETURN_IF_ERROR(read_records(client).status());
     ASSIGN_OR_RETURN(const auto list, client.list_members());
-    const int voter_count = records.is_initialized() ? count_voters(list) : 0;
+    const int voter_count = count_voters(list);
     const int required_count = std::min(options_.supervised_member_count, 2);
     if (voter_count >= required_count) return {};
     return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",

@@ -40,7 +40,6 @@ bool is_local_fault(const Status& status) {
 // unless the cluster has a quorum and is initialized.
 Result<std::optional<uint64_t>> fetch_single_voter_term(EtcdClient& client) {
   ASSIGN_OR_RETURN(const auto records, read_records(client));
-  if (!records.is_initialized()) return Status(ErrorCode::kUnavailable, "the seed is starting");
   ASSIGN_OR_RETURN(const auto list, client.list_members());
   return count_voters(list) == 1 ? std::optional(records.seed_term()) : std::nullopt;
 }
@@ -258,6 +257,9 @@ Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id)
     if (status.code() != ErrorCode::kFailedPrecondition || steady_clock::now() > deadline) {
       return status;
     }
+    // A linearizable read sends a heartbeat, and so starts the learner's catch-up before the next
+    // tick.
+    static_cast<void>(read_records(quorum));
     ASSIGN_OR_RETURN(const auto list, quorum.list_members());
     if (std::ranges::any_of(list.members(), is_promoted)) return {};
     RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));

@@ -18,6 +18,7 @@ std::string make_voter_key(std::string_view peer_url) {
 Status replace_value(EtcdClient& client, const std::string& key, const std::string& value) {
   etcd_pb::RangeRequest request;
   request.set_key(key);
+  request.set_is_serializable(true);
   ASSIGN_OR_RETURN(const auto current, client.read_range(request));
   const Transaction transaction{
       .condition = {key, current.entries().empty() ? "" : current.entries(0).value()},
@@ -58,6 +59,13 @@ pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response) {
 }
 
 Result<pb::MembershipRecords> read_records(EtcdClient& client) {
+  // A linearizable read during the removal of the first leader would block all reads for 500 ms.
+  etcd_pb::RangeRequest local_request = make_records_request();
+  local_request.set_is_serializable(true);
+  ASSIGN_OR_RETURN(const auto local_response, client.read_range(local_request));
+  if (!parse_records(local_response).is_initialized()) {
+    return Status(ErrorCode::kUnavailable, "no etcd member has registered yet");
+  }
   ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
   return parse_records(response);
 }

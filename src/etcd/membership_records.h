@@ -16,7 +16,8 @@ constexpr std::string_view kRecordPrefix = "_etcd/v1/";
 etcd_pb::RangeRequest make_records_request();
 pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response);
 
-// Linearizable, so success also shows that the member is a voter in a quorum.
+// Linearizable, so success also shows that the member is a voter in a quorum. Fails until the
+// cluster is initialized.
 Result<pb::MembershipRecords> read_records(EtcdClient& client);
 
 // These are idempotent, and flush the commit index.

@@ -32,7 +32,7 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kReplicaQuery:
       return is_server || is_operator;
     case Message::kStatusRequest:
-      return is_operator || is_coordinator;
+      return is_operator || is_coordinator || is_server;
     case Message::kSubmitRequest:
     case Message::kJobRequest:
     case Message::kHistoryRequest:

@@ -112,7 +112,7 @@ def test_coordinator_port_checks_roles(cluster):
     assert b"integer" in send_request(address, cluster.credentials / "operator",
                                       encode_request(STATUS_REQUEST))
     for request_type, permitted_roles in [
-            (STATUS_REQUEST, ["operator", "coordinator"]), (SUBMIT_REQUEST, ["operator"]),
+            (STATUS_REQUEST, ["operator", "coordinator", "server"]), (SUBMIT_REQUEST, ["operator"]),
             (CONTROL_REQUEST, ["operator"]), (HISTORY_REQUEST, ["operator"]),
             (WORKER_HELLO, ["worker", "operator"]), (COMMIT_REQUEST, ["worker", "operator"]),
             (SERVER_HELLO, ["server"]), (COORDINATOR_PING, ["coordinator"])]:

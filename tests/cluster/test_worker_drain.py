@@ -1,5 +1,6 @@
 """A warned worker finishes its running unit and exits 0. Spot notices come from a loopback mock."""
 
+import configparser
 import http.server
 import signal
 import sys
@@ -8,7 +9,8 @@ import time
 
 import pytest
 
-from harness import read_trace_events, allocate_loopback_host, allocate_port, run_spotps, wait_until
+from harness import (REPOSITORY_DIRECTORY, allocate_loopback_host, allocate_port,
+                     read_trace_events, run_spotps, wait_until)
 
 # The job never finishes within a test, and its own worker is slow enough not to run backups.
 INTEGER_JOB = ["--model", "integer", "--workers", 1, "--partitions", 64, "--clocks", 10_000,
@@ -49,6 +51,26 @@ def test_warned_worker_wastes_no_work(start_train, start_spotps, metadata_server
     assert read_trace_events(trace_directory, "started").keys() == \
         read_trace_events(trace_directory, "committed").keys()
     assert train.is_running()
+
+
+@pytest.mark.parametrize("has_job", [True, False])
+def test_systemd_unit_does_not_restart_a_worker_during_its_notice(start_train, start_spotps,
+                                                                  metadata_server, tmp_path,
+                                                                  has_job):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(REPOSITORY_DIRECTORY / "packaging" / "systemd" / "spotps-worker@.service")
+    coordinators = start_train(*INTEGER_JOB).get_coordinators() if has_job else \
+        f"{allocate_loopback_host()}:7001"
+    (tmp_path / "spotps.conf").write_text(
+        f"coordinators = {coordinators}\nspot-notice = gcp\n"
+        f"spot-notice-address = 127.0.0.1:{metadata_server.server_port}\n")
+    arguments = unit["Service"]["ExecStart"].replace("/etc/spotps", str(tmp_path)).split()[1:]
+    worker = start_spotps(*arguments, environment={"SPOTPS_TRACE_DIRECTORY": str(tmp_path / "t")})
+    wait_until(lambda: not has_job or read_trace_events(tmp_path / "t", "committed"))
+    metadata_server.is_preempted = True
+    exit_status = worker.wait_for_exit()
+    assert exit_status == int(unit["Service"]["RestartPreventExitStatus"]) != 0
+    assert exit_status == int(unit["Service"]["SuccessExitStatus"])
 
 
 def test_python_worker_drains_and_keeps_its_own_sigterm_handler(start_train, start_process):

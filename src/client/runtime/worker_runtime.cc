@@ -199,9 +199,13 @@ Status WorkerRuntime::start_thread() {
     ASSIGN_OR_RETURN(sigterm_watcher_, SigtermWatcher::create(loop_, [this] { begin_drain(); }));
   }
   if (!options_.spot_notice.empty()) {
-    ASSIGN_OR_RETURN(notice_poller_,
-                     start_notice_poller({options_.spot_notice, options_.spot_notice_address},
-                                         [this] { drain(); }));
+    const auto handle_notice = [this] {
+      if (options_.on_spot_notice) options_.on_spot_notice();
+      drain();
+    };
+    ASSIGN_OR_RETURN(
+        notice_poller_,
+        start_notice_poller({options_.spot_notice, options_.spot_notice_address}, handle_notice));
   }
   session_->start({.on_joined = [this] { handle_joined(); },
                    .on_granted = [this] { serve_waiters(); },
