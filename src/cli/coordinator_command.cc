@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ctime>
 
 #include "base/directory_lock.h"
 #include "base/file_system.h"
@@ -57,6 +58,7 @@ Result<coordinator::CoordinatorOptions> make_node_options(const CoordinatorArgum
       .address = address,
       .coordinator_addresses = addresses,
       .key_prefix = arguments.etcd_key_prefix,
+      .get_cpu_time = [] { return base::from_seconds(1.0 * std::clock() / CLOCKS_PER_SEC); },
       .scheduler = {.outage_timeout = std::chrono::milliseconds(arguments.outage_timeout_ms)}};
 }
 

@@ -13,7 +13,8 @@ namespace {
 // Spreads a fleet's first connections over the coordinators.
 std::vector<std::string> rotate_randomly(std::vector<std::string> addresses,
                                          base::Executor& executor) {
-  std::ranges::rotate(addresses, addresses.begin() + executor.generate_random() % addresses.size());
+  const auto offset = static_cast<ptrdiff_t>(executor.generate_random() % addresses.size());
+  std::rotate(addresses.begin(), addresses.begin() + offset, addresses.end());
   return addresses;
 }
 

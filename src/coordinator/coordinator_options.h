@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,9 @@ struct CoordinatorOptions {
   // The period at which counters are logged. A failover loses at most this much of them.
   base::Duration counter_interval = std::chrono::seconds(1);
   uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;
+  std::function<base::Duration()> get_cpu_time = [] {
+    return base::Duration();
+  };  // Of the process.
   // No more is queued for a peer that has not read this much.
   size_t max_queued_bytes = size_t{8} << 20;
 

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 
 namespace spotps::net {
@@ -47,7 +46,9 @@ Result<std::shared_ptr<asio::ssl::context>> make_tls_context(
 }
 
 bool requests_priority(std::span<const std::byte> client_hello) {
-  return !std::ranges::search(client_hello, std::as_bytes(std::span(kPriorityProtocols))).empty();
+  const std::string_view bytes(reinterpret_cast<const char*>(client_hello.data()),
+                               client_hello.size());
+  return bytes.find(kPriorityProtocols) != std::string_view::npos;
 }
 
 std::optional<PeerRole> get_peer_role(const SSL* session) {

@@ -135,6 +135,10 @@ class LoadedClusterTest : public testing::Test {
       simulator.run_for(10ms);
       gap = count_units() == unit_count ? gap + 10ms : 0ms;
       max_gap = std::max(max_gap, gap);
+      if (gap == 4s && cluster.find_active_coordinator()->coordinator != nullptr) {
+        spdlog::info("{}; {}", get_status().wait_reason(),
+                     cluster.get_job_state().get_shard_map().ShortDebugString());
+      }
       if (elapsed_time % 1s != 0s) continue;
       spdlog::info("{} units/s", count_units() - std::exchange(logged_unit_count, count_units()));
     }
@@ -227,6 +231,77 @@ TEST_F(LoadedClusterTest, ASilentMachineWithTheActiveCoordinatorIsReplacedQuickl
   cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
   cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
   EXPECT_LE(measure_throughput(20s).max_gap_seconds, 3);
+}
+
+// Keeps up to one coordinator and half of the servers faulty, but never both copies of a shard.
+class OverlappingFaultsTest : public LoadedClusterTest {
+ protected:
+  void inject_faults() {
+    simulator.schedule(simulator.draw_duration(100ms, 4s), [this] { inject_faults(); });
+    if (simulator.draw_boolean(0.3)) return fail_active_coordinator();
+    const size_t index = simulator.draw_integer(0, cluster.servers.size() - 1);
+    Host& server = cluster.servers[index];
+    if (!can_fail(server)) return;
+    if (index < cluster.coordinators.size()) return fail_host(server);
+    const Degradation degradation{
+        .kind = kDegradationKinds[simulator.draw_integer(0, kDegradationKinds.size() - 1)],
+        .bytes_per_second = link_bytes_per_second / 4,
+        .period = simulator.draw_duration(500ms, 3s)};
+    schedule_repair(server, [&machine = machines.emplace_back(cluster, index, degradation)] {
+      machine.repair();
+    });
+  }
+
+  void fail_active_coordinator() {
+    if (std::ranges::none_of(cluster.coordinators,
+                             [&](const Host& host) { return faulty_hosts.contains(&host); })) {
+      fail_host(*cluster.find_active_coordinator());
+    }
+  }
+
+  bool can_fail(const Host& server) {
+    const pb::ShardMap& map = cluster.get_job_state().get_shard_map();
+    const auto is_other_copy = [&](const pb::ShardMap::Replica& replica) {
+      const Host& holder = cluster.get_server(replica.server_id());
+      return replica.synced() && &holder != &server && !faulty_hosts.contains(&holder) &&
+             holder.process_nonce == map.servers(replica.server_id()).process_nonce();
+    };
+    return !faulty_hosts.contains(&server) && 2 * faulty_hosts.size() < cluster.servers.size() &&
+           std::ranges::all_of(map.shards(), [&](const auto& shard) {
+             return std::ranges::any_of(shard.replicas(), is_other_copy);
+           });
+  }
+
+  void fail_host(Host& host) {
+    if (simulator.draw_boolean(0.5)) {
+      host.process->set_paused(true);
+      return schedule_repair(host, [&host] { host.process->set_paused(false); });
+    }
+    cluster.crash_host(host, /*is_power_loss=*/simulator.draw_boolean(0.5));
+    schedule_repair(host, [this, &host] { cluster.start_host(host); });
+  }
+
+  void schedule_repair(const Host& host, base::Task repair) {
+    faulty_hosts.insert(&host);
+    overlap_count += faulty_hosts.size() > 1 ? 1 : 0;
+    spdlog::info("fault of {}", host.name);
+    simulator.schedule(simulator.draw_duration(1s, 20s),
+                       [this, &host, repair = std::move(repair)]() mutable {
+                         spdlog::info("repair of {}", host.name);
+                         repair();
+                         faulty_hosts.erase(&host);
+                       });
+  }
+
+  std::set<const Host*> faulty_hosts;
+  std::deque<DegradedMachine> machines;
+  int overlap_count = 0;
+};
+
+TEST_F(OverlappingFaultsTest, CommitsNeverStopForTheReassignmentDeadline) {
+  inject_faults();
+  EXPECT_LT(measure_throughput(90s).max_gap_seconds, base::to_seconds(rpc::kReassignmentDeadline));
+  EXPECT_GT(overlap_count, 5);
 }
 
 TEST_F(LoadedClusterTest, SaturatedLinksLoseNoPeer) {

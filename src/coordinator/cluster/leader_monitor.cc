@@ -68,6 +68,7 @@ void LeaderMonitor::handle_ping_reply(const pb::CoordinatorPing& reply) {
   refusal_time_.reset();
   if (reply.is_active()) {
     has_leader_replied_ = true;
+    if (reply.is_busy()) late_duration_ = {};
     last_reply_time_ = context_.get_running_time();
     detector_.record_heartbeat(last_reply_time_);
   } else if (reply.term() == term_.term()) {

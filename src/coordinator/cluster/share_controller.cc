@@ -23,6 +23,12 @@ base::Duration get_probation(int fault_count) {
   return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
 }
 
+double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts) {
+  const int max_count = std::ranges::max(replica_counts);
+  const int count = replica_counts[server_id];
+  return count > 0 && count + 1 >= max_count ? 1 : static_cast<double>(count) / max_count;
+}
+
 template <typename Predicate>
 size_t count_machines(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                       Predicate is_counted) {
@@ -53,11 +59,13 @@ std::vector<ShareController::Reduction> ShareController::update(
   for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
     const ServerObservation& observation = observations[server_id];
     const uint64_t incarnation = map.servers(server_id).incarnation();
-    const bool is_holder = interval.is_holder[server_id];
+    const bool is_holder = interval.replica_counts[server_id] > 0;
     if (server_id == servers_.size()) {
-      servers_.push_back({.share = is_holder ? 1.0 : 0.0, .incarnation = incarnation});
-      // The previous coordinator may have had a reason to leave it without replicas.
-      if (is_first_update && !is_holder) {
+      servers_.push_back({.share = infer_share(server_id, interval.replica_counts),
+                          .incarnation = incarnation,
+                          .unhealthy_time = now});
+      // The previous coordinator may have had a reason to give it few replicas.
+      if (is_first_update && servers_.back().share < 1) {
         add_fault(servers_.back(), 1);
         servers_.back().healthy_duration = -get_probation(2);
       }
@@ -76,7 +84,9 @@ std::vector<ShareController::Reduction> ShareController::update(
                    server, observation.is_blocking && interval.has_outliers_only, interval)) {
       reductions.push_back({server_id, *std::move(description)});
     }
-    if (!server.is_lost) restore_share(server, observation, interval);
+    if (server.is_lost || observation.is_blocking || !observation.is_punctual)
+      server.unhealthy_time = now;
+    if (!server.is_lost) restore_share(server, interval);
   }
   limit_reductions(map, observations);
   update_normal_rate(interval);
@@ -90,13 +100,13 @@ ShareController::Interval ShareController::make_interval(
       .duration = now - std::exchange(update_time_, now),
       .unit_count = static_cast<double>(committed_unit_count -
                                         std::exchange(committed_unit_count_, committed_unit_count)),
-      .is_holder = std::vector<bool>(observations.size())};
+      .replica_counts = std::vector<int>(observations.size())};
   for (const auto& shard : map.shards()) {
     bool is_available = false;
     for (const auto& replica : shard.replicas()) {
-      interval.is_holder[replica.server_id()] = true;
+      ++interval.replica_counts[replica.server_id()];
       interval.is_fully_synced &= replica.synced();
-      is_available |= replica.synced() && !observations[replica.server_id()].is_lost;
+      is_available |= !observations[replica.server_id()].is_lost;
     }
     interval.is_shard_unavailable |= !is_available;
   }
@@ -148,15 +158,14 @@ std::optional<std::string> ShareController::reduce_share(Server& server, bool is
       100 * server.share);
 }
 
-void ShareController::restore_share(Server& server, const ServerObservation& observation,
-                                    const Interval& interval) const {
+void ShareController::restore_share(Server& server, const Interval& interval) const {
   if (server.fault_count > 0 && server.share == 1 &&
       update_time_ - server.fault_time >= 2 * get_probation(std::max(server.fault_count, 3))) {
     --server.fault_count;
     server.fault_time = update_time_;
   }
   if (server.share == 1) return;
-  if (!observation.is_punctual || observation.is_blocking) {
+  if (server.unhealthy_time == update_time_) {
     // A server that is unhealthy for a tenth of the time makes no progress.
     server.healthy_duration -= std::clamp(server.healthy_duration, kZero, 9 * interval.duration);
     return;
@@ -178,9 +187,8 @@ void ShareController::limit_reductions(const pb::ShardMap& map,
                               count_machines(map, observations, [](auto) { return true; }))) {
     Server* best = nullptr;
     for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-      const ServerObservation& observation = observations[server_id];
-      if (!is_reduced(server_id) || observation.is_lost || observation.is_blocking ||
-          !observation.is_punctual)
+      if (!is_reduced(server_id) ||
+          update_time_ - servers_[server_id].unhealthy_time < rpc::kNodeTimeout)
         continue;
       if (!best || servers_[server_id].fault_count < best->fault_count) best = &servers_[server_id];
     }

@@ -62,6 +62,7 @@ class ShareController {
     double share = 0;
     uint64_t incarnation = 0;
     bool is_lost = false;
+    base::TimePoint unhealthy_time;  // The latest.
     int fault_count = 0;
     base::TimePoint fault_time;         // When fault_count last changed.
     base::Duration healthy_duration{};  // Towards the next increase of the share.
@@ -74,9 +75,9 @@ class ShareController {
   struct Interval {
     base::Duration duration{};
     double unit_count = 0;
-    std::vector<bool> is_holder;
+    std::vector<int> replica_counts;
     bool is_fully_synced = true;
-    bool is_shard_unavailable = false;
+    bool is_shard_unavailable = false;  // Both servers of some shard are lost.
     bool has_outliers_only = false;  // Enough machines are not blocking to take over the replicas.
   };
 
@@ -85,8 +86,7 @@ class ShareController {
   void add_fault(Server& server, int min_fault_count) const;
   std::optional<std::string> reduce_share(Server& server, bool is_outlier,
                                           const Interval& interval);
-  void restore_share(Server& server, const ServerObservation& observation,
-                     const Interval& interval) const;
+  void restore_share(Server& server, const Interval& interval) const;
   void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
   void update_normal_rate(const Interval& interval);
 

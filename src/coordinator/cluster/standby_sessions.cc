@@ -9,10 +9,23 @@ void StandbySessions::handle_ping(net::ConnectionId connection, const pb::Coordi
   pb::Message reply;
   reply.mutable_coordinator_ping()->set_term(term_);
   reply.mutable_coordinator_ping()->set_is_active(true);
+  reply.mutable_coordinator_ping()->set_is_busy(is_busy_);
   protocol::send_message(context_.transport, connection, reply);
 }
 
+// Another coordinator would have the same work, and a failover adds to it.
+void StandbySessions::measure_load() {
+  constexpr double kMinBusyCpuFraction = 0.3;
+  const base::Duration interval = context_.executor.now() - load_sample_time_;
+  if (interval < rpc::kNodeTimeout / 2) return;
+  load_sample_time_ += interval;
+  const base::Duration previous_cpu_time =
+      std::exchange(cpu_time_, context_.options.get_cpu_time());
+  is_busy_ = cpu_time_ - previous_cpu_time >= base::scale_duration(interval, kMinBusyCpuFraction);
+}
+
 void StandbySessions::tick() {
+  measure_load();
   std::erase_if(standbys_, [&](const auto& entry) {
     return context_.get_time_since(entry.second.ping_time) > 2 * rpc::kNodeTimeout;
   });

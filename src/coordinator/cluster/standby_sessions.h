@@ -41,9 +41,14 @@ class StandbySessions {
     base::TimePoint ping_time;
   };
 
+  void measure_load();
+
   CoordinatorContext& context_;
   uint64_t term_;
   std::map<net::ConnectionId, Standby> standbys_;
+  base::TimePoint load_sample_time_;  // The executor's.
+  base::Duration cpu_time_{};
+  bool is_busy_ = false;
 };
 
 }  // namespace spotps::coordinator

@@ -1,0 +1,96 @@
+#include "coordinator/cluster/share_controller.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/coordinator/test_maps.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kNormalRate = 1000;
+
+class ShareControllerTest : public testing::Test {
+ protected:
+  ShareControllerTest() { run_for(1s); }
+
+  // Replicas move and are synced at once. Returns the number of reductions.
+  size_t run_for(base::Duration duration, int units_per_second = kNormalRate) {
+    size_t reduction_count = 0;
+    for (const base::TimePoint end_time = now + duration; now < end_time;) {
+      unit_count += units_per_second / 10;
+      reduction_count += controller.update(test.map, servers, unit_count, now += 100ms).size();
+      for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
+        test.capacities[server_id] = {
+            servers[server_id].is_lost ? Availability::kLost : Availability::kLive,
+            controller.get_share(server_id)};
+      }
+      test.apply(plan_replacements(test.map, test.capacities).change);
+      test.apply(plan_rebalancing(test.map, test.capacities, 16));
+      test.sync_all_replicas();
+    }
+    return reduction_count;
+  }
+
+  TestMap test{7, 1, 28};
+  std::vector<ServerObservation> servers{7};
+  base::TimePoint now;
+  uint64_t unit_count = 0;
+  ShareController controller{unit_count, kNormalRate, now};
+};
+
+TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturnsGradually) {
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(900ms, 0), 0);
+  EXPECT_EQ(run_for(100ms, 0), 1);
+  run_for(10min);
+  EXPECT_TRUE(controller.is_evicted(2));
+  servers[2].is_blocking = false;
+  run_for(3s);
+  for (const int expected_count : {0, 2, 4, 8}) {
+    EXPECT_EQ(test.count_replicas()[2], expected_count);
+    run_for(1s);
+  }
+}
+
+TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
+  servers[1].is_blocking = servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(1200ms, 0), 2);
+  EXPECT_EQ(test.count_replicas()[1] + test.count_replicas()[2], 0);
+}
+
+TEST_F(ShareControllerTest, NoneIsEvictedWhenMostServersBlock) {
+  for (size_t index = 0; index < 4; ++index) servers[index].is_blocking = true;
+  EXPECT_EQ(run_for(1min, 0), 0);
+}
+
+TEST_F(ShareControllerTest, ARestartDoesNotEndAnEviction) {
+  test.start_server(2, "machine-2");
+  run_for(2s);
+  EXPECT_EQ(test.count_replicas()[2], 8);
+  for (int count = 0; count < 30; ++count) {
+    test.start_server(2, "machine-2");
+    run_for(2s);
+    ASSERT_EQ(test.count_replicas()[2], 0);
+  }
+}
+
+TEST_F(ShareControllerTest, AServerWithAStalledDiskReceivesNoReplicas) {
+  servers[4] = {.is_lost = true};
+  run_for(1s);
+  servers[4] = {.is_punctual = false};
+  run_for(10min);
+  EXPECT_EQ(test.count_replicas()[4], 0);
+}
+
+TEST_F(ShareControllerTest, TheBottleneckOfASaturatedClusterIsReducedOnlyWhileThatHelps) {
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(5min), 1);
+  EXPECT_EQ(test.count_replicas()[2], 6);
+  EXPECT_EQ(run_for(5min, kNormalRate * 6 / 5), 1);
+  EXPECT_EQ(test.count_replicas()[2], 5);
+}
+
+}  // namespace
+}  // namespace spotps::coordinator
