@@ -5,3 +5,6 @@ target_link_libraries(scheduling_ablations PRIVATE spotps_client spotps_coordina
 
 add_executable(commit_load commit_load.cc)
 target_link_libraries(commit_load PRIVATE spotps_client)
+
+add_executable(stub_workers stub_workers.cc)
+target_link_libraries(stub_workers PRIVATE spotps_client)

@@ -16,7 +16,8 @@ from .checker import check_history, summarize_history
 from .recording import Interruption, Recording, RunSpec
 
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
-             "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks")
+             "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
+             "degraded", "overlaps_with_quorum")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20

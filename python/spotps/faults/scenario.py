@@ -19,7 +19,7 @@ ROLES_BY_KIND = {
     "cut": ROLES,
     "lossy_link": ROLES,
     "slow_link": ROLES,
-    "slow_disk": ("server",),
+    "slow_disk": ("server", "machine"),
     "slow": ("worker",),
     "hang": ("worker",),
     "join": ("worker",),
