@@ -1,102 +1,127 @@
-"""Trains one case on a real local cluster under revocations, and sequentially."""
+"""Trains one case on a real local cluster under revocations, and compares it with references."""
 
-import argparse
-import hashlib
 import json
+import shutil
 import sys
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from benchmarks.common import BUILD_DIRECTORY, CACHE_DIRECTORY, SPOTPS_BINARY, run_command
-from benchmarks.quality.cases import Case, Inputs
+import numpy as np
+
+from benchmarks.common import SPOTPS_BINARY, run_command
+from benchmarks.quality.cases import Case
+from benchmarks.quality.datasets import Floats
+from benchmarks.quality.references import (predict_with_vowpal_wabbit, read_rows,
+                                           tune_sequential_model)
 
 MIN_KEPT_GAIN_PERCENT = 98
+MAX_CALIBRATION_ERROR = 0.03
 FAULT_KINDS = ("warn", "kill", "silence")
 
 
 @dataclass(frozen=True)
-class Losses:
-    """Held-out losses of the cluster's model, the best sequential run and the best constant."""
+class Result:
+    """One cluster's model beside the references. Losses are held-out log-losses, or RMSEs."""
 
-    cluster: float
-    sequential: float
-    constant: float
+    loss: float
+    sequential_loss: float
+    constant_loss: float
+    baseline_loss: float | None  # Vowpal Wabbit's, or for mf that of user and item offsets.
+    calibration_ratio: float  # The mean prediction over the sequential model's.
+    revocation_count: int
+    wall_seconds: float
 
     def get_excess_percent(self) -> float:
-        return 100 * (self.cluster / self.sequential - 1)
+        return 100 * (self.loss / self.sequential_loss - 1)
 
     def get_kept_gain_percent(self) -> float:
-        return 100 * (self.constant - self.cluster) / (self.constant - self.sequential)
+        return 100 * (self.constant_loss - self.loss) / (self.constant_loss - self.sequential_loss)
 
-    def meets_limits(self, case: Case) -> bool:
-        """On a tiny input the sequential run's gain can be negative."""
-        max_lost_gain = (1 - MIN_KEPT_GAIN_PERCENT / 100) * abs(self.constant - self.sequential)
-        return self.get_excess_percent() <= case.max_excess_percent and (
-            case.model == "mf" or self.cluster - self.sequential <= max_lost_gain)
-
-
-def add_directory_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--cache", type=Path, default=CACHE_DIRECTORY / "quality",
-                        help="directory of the sequential results")
-    parser.add_argument("--scratch", type=Path, help="directory for the clusters' files")
-
-
-def compute_reference(case: Case, inputs: Inputs, cache_directory: Path) -> Any:
-    arguments = case.make_reference_arguments(inputs)
-    cache_key = str([case.get_name(), case.list_reference_settings()])
-    path = cache_directory / f"{hashlib.sha256(cache_key.encode()).hexdigest()[:16]}.json"
-    if not path.exists():
-        cache_directory.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(run_command(BUILD_DIRECTORY / "sequential_reference", *arguments,
-                                     is_quiet=True))
-    return json.loads(path.read_text())
+    def list_misses(self, case: Case) -> list[str]:
+        if case.max_excess_percent is None:
+            return []
+        is_missed = {
+            "excess": self.get_excess_percent() > case.max_excess_percent,
+            "gain": case.model != "mf" and self.get_kept_gain_percent() < MIN_KEPT_GAIN_PERCENT,
+            "baseline": self.baseline_loss is not None and self.loss > self.baseline_loss,
+            "calibration": (case.suite == "drift"
+                            and abs(self.calibration_ratio - 1) > MAX_CALIBRATION_ERROR),
+        }
+        return [name for name in is_missed if is_missed[name]]
 
 
-def write_scenario(case: Case, path: Path) -> None:
+def write_scenario(worker_count: int, path: Path) -> None:
     """Revokes 1% of the fleet, at least one worker, every second (under 8 workers: every 4 s)."""
-    period_seconds = 3 if case.worker_count >= 8 else 12
+    period_seconds = 3 if worker_count >= 8 else 12
     lines = ["restart_delay_seconds = 1"]
     for index, kind in enumerate(FAULT_KINDS):
-        lines += ["[[fault]]", f'kind = "{kind}"', f"count = {max(case.worker_count // 100, 1)}",
+        lines += ["[[fault]]", f'kind = "{kind}"', f"count = {max(worker_count // 100, 1)}",
                   f"at_seconds = {index * period_seconds / len(FAULT_KINDS)}",
                   f"every_seconds = {period_seconds}"]
     path.write_text("\n".join(lines) + "\n")
 
 
-def train_model(case: Case, output_directory: Path, *arguments: str) -> Any:
-    """Returns the job's report."""
-    scenario_path = output_directory.with_suffix(".toml")
-    write_scenario(case, scenario_path)
-    run_command(sys.executable, "-m", "spotps.faults", str(scenario_path), "--",
-                SPOTPS_BINARY, "train", "--model", case.model, "--workers", str(case.worker_count),
-                "--servers", str(max(case.worker_count // 100, 3)),
-                "--output", str(output_directory), *arguments, is_quiet=True)
-    return json.loads((output_directory / "report.json").read_text())
+class Comparison:
+    """A case with its inputs and references."""
 
+    def __init__(self, case: Case, directory: Path, cache_directory: Path) -> None:
+        self.case = case
+        self.directory = directory
+        self.cache_directory = cache_directory
+        self.inputs = case.prepare_inputs(directory)
+        self.labels = np.array([label for label, _ in read_rows(self.inputs.held_out)])
+        self.sequential = self.compute_once(
+            "sequential", lambda: tune_sequential_model(case.model, self.inputs))
+        self.baseline_loss = None
+        if case.model == "mf":
+            self.baseline_loss = self.compute_once(
+                "offsets", lambda: tune_sequential_model("offsets", self.inputs)["loss"])
+        elif shutil.which("vw") and case.suite != "large":
+            self.baseline_loss = self.compute_once(
+                "vw", lambda: self.compute_loss(predict_with_vowpal_wabbit(self.inputs)))
 
-def train_case(case: Case, inputs: Inputs, directory: Path) -> Any:
-    arguments = ["--data", inputs.training, "--validation", inputs.validation]
-    if inputs.initial:
-        train_model(replace(case, worker_count=8), directory / "initial", "--data", inputs.initial)
-        arguments += ["--init-model", str(directory / "initial" / "model")]
-    return train_model(case, directory / "output", *arguments)
+    def compute_once(self, name: str, compute: Callable[[], Any]) -> Any:
+        path = self.cache_directory / f"{self.case.get_name().replace('/', ' ')} {name}.json"
+        if not path.exists():
+            self.cache_directory.mkdir(parents=True, exist_ok=True)
+            path.write_text(json.dumps(compute()))
+        return json.loads(path.read_text())
 
+    def compute_loss(self, predictions: Floats) -> float:
+        if self.case.model == "mf":
+            return float(np.sqrt(np.mean((predictions - self.labels) ** 2)))
+        labels = np.maximum(self.labels, 0)
+        probabilities = np.clip(predictions, 1e-7, 1 - 1e-7)
+        return -float(np.mean(labels * np.log(probabilities)
+                              + (1 - labels) * np.log1p(-probabilities)))
 
-@contextmanager
-def prepare_case(case: Case, scratch_directory: Path | None) -> Iterator[tuple[Inputs, Path]]:
-    """Yields the case's inputs and a temporary directory."""
-    with tempfile.TemporaryDirectory(prefix="spotps-quality-", dir=scratch_directory) as path:
-        yield case.prepare_inputs(Path(path)), Path(path)
+    def train_model(self, worker_count: int, output_directory: Path, *arguments: object) -> Any:
+        """Returns the job's report."""
+        scenario_path = output_directory.with_suffix(".toml")
+        write_scenario(worker_count, scenario_path)
+        run_command(sys.executable, "-m", "spotps.faults", scenario_path, "--",
+                    SPOTPS_BINARY, "train", "--model", self.case.model, "--workers", worker_count,
+                    "--servers", max(worker_count // 100, 3), "--output", output_directory,
+                    *arguments, is_quiet=True)
+        return json.loads((output_directory / "report.json").read_text())
 
-
-def run_case(case: Case, options: argparse.Namespace) -> tuple[Losses, Any]:
-    """options has those of add_directory_options. Returns the losses and the job's report."""
-    with prepare_case(case, options.scratch) as (inputs, directory):
-        reference = compute_reference(case, inputs, options.cache)
-        report = train_case(case, inputs, directory)
-    loss = report["validation_rmse" if case.model == "mf" else "validation_log_loss"]
-    return Losses(loss, reference["loss"], reference["base_loss"]), report
+    def run_cluster(self, worker_count: int, passes_validation: bool) -> Result:
+        """The job sees the held-out rows only if passes_validation, and then with 0/1 labels."""
+        arguments = ["--data", self.inputs.training]
+        if passes_validation:
+            arguments += ["--validation", self.inputs.held_out.replace(",soft_labels=1", "")]
+        with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:
+            if self.inputs.initial:
+                self.train_model(8, Path(run_directory, "initial"), "--data", self.inputs.initial)
+                arguments += ["--init-model", f"{run_directory}/initial/model"]
+            report = self.train_model(worker_count, Path(run_directory, "output"), *arguments)
+            output = run_command(SPOTPS_BINARY, "predict", "--data", self.inputs.held_out,
+                                 "--model", f"{run_directory}/output/model", is_quiet=True)
+        predictions = np.array(output.split(), dtype=np.float64)
+        return Result(self.compute_loss(predictions), self.sequential["loss"],
+                      self.sequential["base_loss"], self.baseline_loss,
+                      predictions.mean() / self.sequential["mean_prediction"],
+                      report["revocation_count"], report["wall_seconds"])

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -210,7 +209,3 @@ class PlantedDataset:
             rows = self.draw_rows(random, min(CHUNK_ROW_COUNT, row_count - first_row))
             logits = self.scales @ self.compute_terms(rows) + self.bias
             yield format_rows(random.logistic(size=len(logits)) < logits, rows)
-
-    def write_file(self, path: Path, row_count: int, is_held_out: bool = False) -> None:
-        with path.open("wb") as file:
-            file.writelines(self.generate_chunks(row_count, is_held_out))

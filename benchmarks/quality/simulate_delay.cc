@@ -14,8 +14,11 @@
 #include "cli/command.h"
 #include "cli/job_options.h"
 #include "data/parallel_scan.h"
+#include "models/model.h"
 #include "models/predictor.h"
 #include "models/training/gradient.h"
+#include "models/training/local_pass.h"
+#include "protocol/in_flight_limit.h"
 #include "table/row_kernel.h"
 
 namespace spotps {
@@ -24,8 +27,9 @@ namespace {
 struct Options {
   submit::JobOptions job;
   std::string initial_data;
-  std::string validation;
-  double units_per_worker = 3;
+  std::string test_data;
+  uint32_t units_per_worker = 3;
+  uint32_t max_run_length = 1;
 };
 
 class Table {
@@ -50,7 +54,7 @@ class Table {
   void pull(std::span<const uint64_t> keys, std::span<std::byte* const> rows,
             std::vector<float>& values) const {
     const protocol::RowLayout& layout = kernel_->get_layout();
-    values.resize(rows.size() * layout.dimension);
+    values.resize(rows.size() * layout.pull_dimension);
     if (layout.wire_value_bytes == sizeof(float)) {
       return kernel_->read_rows(keys, rows, reinterpret_cast<std::byte*>(values.data()));
     }
@@ -106,7 +110,7 @@ class Simulation {
   Status run() {
     if (!options_.initial_data.empty()) RETURN_IF_ERROR(train({options_.initial_data}));
     RETURN_IF_ERROR(train(options_.job.input.locations));
-    ASSIGN_OR_RETURN(result_["loss"], validate());
+    RETURN_IF_ERROR(score_test_data());
     fmt::print("{}\n", result_.dump());
     return {};
   }
@@ -115,6 +119,7 @@ class Simulation {
   struct PendingUpdate {
     std::vector<std::byte*> rows;
     std::string wire_values;
+    uint64_t unit_count;
     uint64_t example_count;
     uint64_t read_progress;
   };
@@ -122,96 +127,128 @@ class Simulation {
   Status train(const std::vector<std::string>& locations) {
     submit::JobOptions job = options_.job;
     job.input.locations = locations;
-    if (locations[0] == options_.initial_data) job.worker_count = 1;  // Large units are faster.
+    if (locations[0] == options_.initial_data) {
+      job.worker_count = 1;  // Large units are faster.
+      job.validation_locations.clear();
+    }
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(spec_, submit::plan_job(job, "simulate-delay-input"));
+    result_["planning_seconds"] = base::to_seconds(std::chrono::steady_clock::now() - start_time);
     ASSIGN_OR_RETURN(workload_, models::parse_workload(spec_.workload()));
     if (!models::is_predictive(workload_.model().kind())) {
       return make_error(ErrorCode::kInvalidArgument, "--model must be lr, fm or mf");
     }
     submit::adapt_to_warm_start(progress_, spec_);
     table_.configure(spec_);
-    committed_unit_count_ = 0;
-    models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
-    models::GradientComputer gradient(spec_, workload_);
-    for (int64_t clock = 0; clock < spec_.clock_count(); ++clock) {
-      for (uint32_t partition = 0; partition < spec_.partition_count(); ++partition) {
-        while (pending_updates_.size() >= get_in_flight_limit()) commit_next_unit();
-        const base::TimePoint start_time = std::chrono::steady_clock::now();
-        RETURN_IF_ERROR(reader.read_unit(partition, clock, examples_));
-        read_duration_ += std::chrono::steady_clock::now() - start_time;
-        if (examples_.get_row_count() > 0) RETURN_IF_ERROR(start_unit(gradient));
-      }
+    if (spec_.tables(0).blends_updates()) {
+      RETURN_IF_ERROR(run_units<models::LocalPass>());
+    } else {
+      RETURN_IF_ERROR(run_units<models::GradientComputer>());
     }
-    while (!pending_updates_.empty()) commit_next_unit();
-    result_ = {{"partitions", spec_.partition_count()},
-               {"clocks", spec_.clock_count()},
-               {"rounds", std::lround(time_ / 1.5)},
-               {"keys_per_example", std::round(10.0 * key_count_ / progress_) / 10},
-               {"read_ns", read_duration_.count() / progress_},
-               {"gradient_ns", gradient_duration_.count() / progress_}};
+    const protocol::RowLayout& layout = table_.get_kernel().get_layout();
+    const auto& groups = spec_.tables(0).column_groups();
+    result_.update(
+        {{"learning_rate", groups.begin()->learning_rate()},
+         {"factor_learning_rate", groups.rbegin()->learning_rate()},
+         {"factor_damping", workload_.training().factor_damping_per_feature()},
+         {"factor_decay", workload_.training().factor_decay()},
+         {"epochs", workload_.layout().epoch_count()},
+         {"is_shuffled", workload_.layout().shuffle_block_size() > 0},
+         {"rounds", std::lround(time_ / 1.5)},
+         {"value_bytes", key_count_ * (layout.pull_bytes + layout.push_bytes) / progress_},
+         {"compute_ns", compute_duration_.count() / progress_}});
     return {};
   }
 
-  size_t get_in_flight_limit() const {
-    const pb::SchedulingSpec& scheduling = spec_.scheduling();
-    return std::min({std::max<double>(scheduling.min_units_in_flight(),
-                                      committed_unit_count_ * scheduling.ramp_fraction()),
-                     options_.units_per_worker * options_.job.worker_count,
-                     (spec_.staleness_bound() + 1.0) * spec_.partition_count()});
+  template <typename UpdateRule>
+  Status run_units() {
+    models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
+    UpdateRule rule(spec_, workload_);
+    started_unit_count_ = committed_unit_count_ = 0;
+    while (started_unit_count_ < spec_.clock_count() * uint64_t{spec_.partition_count()}) {
+      const uint32_t partition = started_unit_count_ % spec_.partition_count();
+      const auto run_length = static_cast<uint32_t>(
+          std::min<uint64_t>({1 + random_() % options_.max_run_length,
+                              spec_.partition_count() - partition, get_in_flight_limit()}));
+      while (!pending_updates_.empty() &&
+             started_unit_count_ + run_length > committed_unit_count_ + get_in_flight_limit()) {
+        commit_next_attempt();
+      }
+      RETURN_IF_ERROR(reader.read_units(
+          partition, run_length,
+          static_cast<int64_t>(started_unit_count_ / spec_.partition_count()), examples_));
+      started_unit_count_ += run_length;
+      if (examples_.get_row_count() == 0) {
+        committed_unit_count_ += run_length;
+      } else {
+        RETURN_IF_ERROR(start_attempt(rule, run_length));
+      }
+    }
+    while (!pending_updates_.empty()) commit_next_attempt();
+    return {};
   }
 
-  Status start_unit(models::GradientComputer& gradient) {
+  uint64_t get_in_flight_limit() const {
+    return std::min<uint64_t>(
+        {protocol::get_in_flight_limit(spec_.scheduling(), committed_unit_count_,
+                                       spec_.clock_count() * spec_.partition_count()),
+         uint64_t{options_.units_per_worker} * options_.job.worker_count,
+         (spec_.staleness_bound() + uint64_t{1}) * spec_.partition_count()});
+  }
+
+  Status start_attempt(auto& rule, uint32_t unit_count) {
     std::vector<std::byte*> rows = table_.find_or_create_rows(examples_.keys);
     table_.pull(examples_.keys, rows, values_);
     const base::TimePoint start_time = std::chrono::steady_clock::now();
-    RETURN_IF_ERROR(gradient.compute_updates(examples_, values_, updates_).status());
-    gradient_duration_ += std::chrono::steady_clock::now() - start_time;
+    RETURN_IF_ERROR(rule.compute_updates(examples_, values_, updates_).status());
+    compute_duration_ += std::chrono::steady_clock::now() - start_time;
     key_count_ += rows.size();
     const double max_delay = std::bernoulli_distribution(0.01)(random_) ? 8 : 2;
     pending_updates_.emplace(time_ + std::uniform_real_distribution(1.0, max_delay)(random_),
                              PendingUpdate{std::move(rows), table_.encode_updates(updates_),
-                                           examples_.get_row_count(), progress_});
+                                           unit_count, examples_.get_row_count(), progress_});
     return {};
   }
 
-  void commit_next_unit() {
+  void commit_next_attempt() {
     const auto entry = pending_updates_.extract(pending_updates_.begin());
     const PendingUpdate& update = entry.mapped();
     time_ = entry.key();
-    ++committed_unit_count_;
+    committed_unit_count_ += update.unit_count;
     progress_ += update.example_count;
     table_.get_kernel().apply_updates(
         update.rows, reinterpret_cast<const std::byte*>(update.wire_values.data()),
         static_cast<float>(progress_ - update.read_progress) / progress_);
   }
 
-  // Returns the held-out log-loss or RMSE.
-  Result<double> validate() const {
-    const pb::ModelKind kind = workload_.model().kind();
+  // Records the log-loss or RMSE, and the mean prediction.
+  Status score_test_data() {
+    const models::Model& model = models::get_model(workload_.model().kind());
     ASSIGN_OR_RETURN(
         const pb::Manifest manifest,
         data::make_manifest(
-            {{options_.validation}, workload_.manifest().schema(), models::get_label_type(kind)},
+            {{options_.test_data}, workload_.manifest().schema(), model.get_label_type()},
             "simulate-delay-input"));
-    const auto score_batch = [&](const data::ExampleBatch& batch, double& loss_sum) {
+    models::Predictor predictor(workload_.model());
+    double loss_sum = 0;
+    double prediction_sum = 0;
+    double row_count = 0;
+    const auto score_batch = [&](const data::ExampleBatch& batch) {
       std::vector<float> predictions;
-      models::Predictor(workload_.model())
-          .predict(
-              batch, [&](auto keys, auto values) { table_.look_up_rows(keys, values); },
-              predictions);
-      for (size_t row = 0; row < predictions.size(); ++row) {
-        loss_sum += models::compute_loss(kind, predictions[row], batch.labels[row]);
+      predictor.predict(
+          batch, [&](auto keys, auto values) { table_.look_up_rows(keys, values); }, predictions);
+      for (size_t row = 0; row < predictions.size(); ++row, ++row_count) {
+        loss_sum += model.compute_loss(predictions[row], batch.labels[row]);
+        prediction_sum += predictions[row];
       }
-    };
-    double total_loss = 0;
-    const auto add_loss = [&](double loss_sum) {
-      total_loss += loss_sum;
       return Status();
     };
-    ASSIGN_OR_RETURN(const data::RowCounts counts,
-                     data::scan_rows<double>(manifest, score_batch, add_loss, 1));
-    const double mean_loss = total_loss / counts.row_count;
-    return kind == pb::MODEL_MF ? std::sqrt(mean_loss) : mean_loss;
+    RETURN_IF_ERROR(
+        data::make_example_reader(manifest)->read_range(0, manifest.position_count(), score_batch));
+    result_["loss"] =
+        model.has_real_labels() ? std::sqrt(loss_sum / row_count) : loss_sum / row_count;
+    result_["mean_prediction"] = prediction_sum / row_count;
+    return {};
   }
 
   const Options& options_;
@@ -224,11 +261,11 @@ class Simulation {
   std::mt19937_64 random_;
   std::multimap<double, PendingUpdate> pending_updates_;  // By commit time.
   double time_ = 0;
+  uint64_t started_unit_count_ = 0;
   uint64_t committed_unit_count_ = 0;
   uint64_t progress_ = 0;
   uint64_t key_count_ = 0;
-  base::Duration read_duration_{};
-  base::Duration gradient_duration_{};
+  base::Duration compute_duration_{};
   nlohmann::json result_;
 };
 
@@ -240,7 +277,9 @@ int main(int argc, char** argv) {
   CLI::App app("Trains in one process with simulated delays.", "simulate_delay");
   spotps::cli::add_job_options(app, options.job);
   app.add_option("--initial-data", options.initial_data, "Input of an earlier run, by one worker");
-  app.add_option("--validation", options.validation, "Held-out input")->required();
+  app.add_option("--test-data", options.test_data, "Held-out input")->required();
+  app.add_option("--validation", options.job.validation_locations, "Input for the search");
+  app.add_option("--max-run-length", options.max_run_length, "A push merges 1 to N units [1]");
   app.add_option("--units-per-worker", options.units_per_worker, "Between pull and commit [3]");
   spotps::cli::set_command_action(app, [&] { return spotps::Simulation(options).run(); });
   CLI11_PARSE(app, argc, argv);

@@ -34,15 +34,23 @@ class OptionGroup {
 void add_model_options(OptionGroup group, submit::JobOptions& options) {
   group.add("--model", options.model, "lr, fm, mf, integer or custom")->capture_default_str();
   group.add_count("--factors", options.factor_count, "fm, mf: factors per feature [16]");
-  group.add_count("--epochs", options.epoch_count, "Passes over the input [1; mf: 20]");
+  group.add_count("--epochs", options.epoch_count,
+                  "Passes over the input [1; mf: searched, up to 20]");
+  static const std::map<std::string, submit::RowOrder> kOrders = {
+      {"time", submit::RowOrder::kTime}, {"shuffle", submit::RowOrder::kShuffle}};
+  group.add("--order", options.order, "time (the input's order) or shuffle [from the input]")
+      ->transform(CLI::CheckedTransformer(kOrders).description(""))
+      ->type_name("TEXT");
   group.add("--optimizer", options.optimizer, "damped-adagrad (default), ftrl, adagrad or sgd");
-  group.add("--learning-rate", options.learning_rate, "Learning rate of the linear weights");
+  group.add("--learning-rate", options.learning_rate,
+            "Learning rate of the linear weights [searched]");
   group.add("--factor-learning-rate", options.factor_learning_rate,
-            "fm, mf: learning rate of the factors");
-  group.add(
-      "--factor-decay", options.factor_decay,
-      "fm, mf: L2 penalty on the factors, relative to the mean squared residual [fm: 0; mf: 0.06]");
-  group.add("--damping", options.damping, "Strength of the staleness damping [from the input]");
+            "fm, mf: learning rate of the factors [searched]");
+  group.add("--factor-decay", options.factor_decay,
+            "fm, mf: L2 penalty on the factors, relative to the mean squared residual [fm: 0; mf: "
+            "searched]");
+  group.add("--damping", options.damping,
+            "How much a push overrides concurrent ones [half the features per row]");
   group.add("--l1", options.l1, "ftrl: L1 penalty on the linear weights [0]");
   group.add("--l2", options.l2, "ftrl: L2 penalty on the linear weights and factors [0]");
   group.add_count("--admission-count", options.admission_count,

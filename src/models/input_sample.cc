@@ -9,7 +9,7 @@
 namespace spotps::models {
 namespace {
 
-constexpr double kMaxFeaturesPerProbe = 32768;
+constexpr double kMaxFeaturesPerProbe = 1 << 19;
 
 // The offset within its part advances with the probe, so that the probes do not all fall on the
 // same phase of equal files, and the first and last rows of range are included.
@@ -27,10 +27,16 @@ PositionRange locate_probe(PositionRange range, size_t probe, size_t probe_count
 
 Status copy_rows(const data::ExampleBatch& batch, data::BatchBuilder& builder) {
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
-    for (size_t offset = batch.row_offsets[row]; offset < batch.row_offsets[row + 1]; ++offset) {
-      builder.add_feature(batch.keys[offset], batch.values.empty() ? 1 : batch.values[offset]);
+    const size_t begin = batch.row_offsets[row];
+    const size_t end = batch.row_offsets[row + 1];
+    if (batch.values.empty()) {
+      builder.add_keys(batch.keys.subspan(begin, end - begin));
+    } else {
+      for (size_t offset = begin; offset < end; ++offset) {
+        builder.add_feature(batch.keys[offset], batch.values[offset]);
+      }
     }
-    builder.finish_row(batch.labels[row]);
+    builder.finish_row(batch.labels[row], batch.get_weight(row));
   }
   return {};
 }

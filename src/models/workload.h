@@ -12,6 +12,11 @@ namespace spotps::models {
 // The key of the intercept in the table of lr, fm and mf. Its factors are unused.
 constexpr uint64_t kInterceptKey = std::numeric_limits<uint64_t>::max();
 
+// The index of a built-in model's only table.
+constexpr uint32_t kModelTable = 0;
+
+constexpr uint32_t kMaxFactorCount = 256;
+
 // Parses JobSpec.workload. An empty one is a custom job's.
 Result<pb::Workload> parse_workload(std::string_view serialized_workload);
 

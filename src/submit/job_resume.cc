@@ -131,8 +131,9 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
 }  // namespace
 
 Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
-  ASSIGN_OR_RETURN(const JobOptions job,
+  ASSIGN_OR_RETURN(JobOptions job,
                    add_model_input_options(command.job, command.run.init_model_directory));
+  job.validation_locations = command.run.validation_paths;
   ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
   spec.set_command_fingerprint(compute_command_fingerprint(command));
   return prepare_job(command.run, std::move(spec));

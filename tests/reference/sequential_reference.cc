@@ -63,6 +63,7 @@ class Experiment {
     const size_t best = std::ranges::min_element(losses) - losses.begin();
     const nlohmann::json result = {{"loss", losses[best]},
                                    {"base_loss", base_loss_},
+                                   {"mean_prediction", mean_predictions_[best]},
                                    {"setting", options_.settings[best]},
                                    {"losses", losses}};
     fmt::print("{}\n", result.dump());
@@ -141,10 +142,12 @@ class Experiment {
   Status validate(const pb::Manifest& manifest, std::vector<double>& best_losses) {
     std::vector<double> loss_sums(learners_.size());
     std::vector<float> labels;
+    mean_predictions_.assign(learners_.size(), 0);
     RETURN_IF_ERROR(scan(manifest, [&](size_t learner, const Examples& examples) {
       for (size_t row = 0; row < examples.labels.size(); ++row) {
-        loss_sums[learner] +=
-            compute_loss(learners_[learner].predict(examples, row), examples.labels[row]);
+        const double prediction = learners_[learner].predict(examples, row);
+        loss_sums[learner] += compute_loss(prediction, examples.labels[row]);
+        mean_predictions_[learner] += prediction;
       }
       if (learner == 0) labels.insert(labels.end(), examples.labels.begin(), examples.labels.end());
     }));
@@ -153,6 +156,7 @@ class Experiment {
     };
     for (size_t learner = 0; learner < learners_.size(); ++learner) {
       best_losses[learner] = std::fmin(best_losses[learner], normalize(loss_sums[learner]));
+      mean_predictions_[learner] /= labels.size();
     }
     double mean_label = 0;
     for (const double label : labels) mean_label += label / labels.size();
@@ -166,7 +170,8 @@ class Experiment {
   bool has_squared_loss_;
   KeyDictionary keys_;
   std::deque<SequentialLearner> learners_;
-  double base_loss_ = 0;  // Of the best constant prediction.
+  std::vector<double> mean_predictions_;  // Of each learner's last validation.
+  double base_loss_ = 0;                  // Of the best constant prediction.
 };
 
 }  // namespace

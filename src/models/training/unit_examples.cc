@@ -9,66 +9,89 @@ Status check_unit_limit(std::string_view quantity, size_t count, size_t max_coun
                     "a unit has more than {} {}; use a smaller --unit-size", max_count, quantity);
 }
 
+// Appends added_count values to previous_count others. An empty array stands for all ones.
+void append_optional_values(std::span<const float> added_values, size_t previous_count,
+                            size_t added_count, std::vector<float>& values) {
+  if (added_values.empty() && values.empty()) return;
+  values.resize(previous_count, 1);
+  values.insert(values.end(), added_values.begin(), added_values.end());
+  values.resize(previous_count + added_count, 1);
+}
+
 }  // namespace
 
-UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count)
-    : model_(workload.model()),
-      locator_(workload.layout(), workload.manifest().position_count(), partition_count,
-               clock_count),
-      reader_(data::make_example_reader(workload.manifest())) {}
-
-Status UnitReader::read_unit(uint32_t partition, int64_t clock, UnitExamples& examples) {
+void ExampleCollector::start_examples(UnitExamples& examples) {
   examples.labels.clear();
+  examples.weights.clear();
   examples.row_offsets.assign(1, 0);
   examples.values.clear();
   examples.bad_row_count = 0;
   indexer_.clear();
-  for (const PositionRange& range : locator_.list_ranges(partition, clock)) {
-    RETURN_IF_ERROR(reader_->read_range(
-        range.begin, range.end,
-        [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
+}
+
+void ExampleCollector::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
+  examples.bad_row_count += batch.bad_row_count;
+  if (batch.get_row_count() == 0) return;
+  const size_t first_feature = examples.get_feature_count();
+  const size_t feature_count = first_feature + batch.keys.size();
+  append_optional_values(batch.weights, examples.get_row_count(), batch.get_row_count(),
+                         examples.weights);
+  append_optional_values(batch.values, first_feature, batch.keys.size(), examples.values);
+  examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
+  for (const uint32_t offset : batch.row_offsets.subspan(1)) {
+    examples.row_offsets.push_back(first_feature + offset);
   }
-  if (is_predictive(model_.kind()) && examples.get_row_count() > 0) {
-    RETURN_IF_ERROR(append_intercept_key());
+  if (examples.key_indexes.size() < feature_count) examples.key_indexes.resize(feature_count);
+  indexer_.insert_keys(batch.keys, examples.key_indexes.data() + first_feature);
+}
+
+Status ExampleCollector::finish_examples(bool has_intercept, UnitExamples& examples) {
+  if (has_intercept && examples.get_row_count() > 0) {
+    const size_t feature_key_count = indexer_.get_distinct_keys().size();
+    uint32_t index = 0;
+    indexer_.insert_keys({&kInterceptKey, 1}, &index);
+    if (index != feature_key_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the input has feature index {}, which is reserved for the intercept",
+                        kInterceptKey);
+    }
   }
   const std::span<const uint64_t> keys = indexer_.get_distinct_keys();
   examples.keys.assign(keys.begin(), keys.end());
   return {};
 }
 
-Status UnitReader::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
-  examples.bad_row_count += batch.bad_row_count;
-  if (batch.get_row_count() == 0) return {};
-  const size_t first_feature = examples.get_feature_count();
-  const size_t feature_count = first_feature + batch.keys.size();
-  RETURN_IF_ERROR(check_unit_limit("features", feature_count, kMaxUnitFeatureCount));
-  RETURN_IF_ERROR(
-      check_unit_limit("rows", examples.get_row_count() + batch.get_row_count(), kMaxUnitRowCount));
+UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count)
+    : model_(workload.model()),
+      partition_count_(partition_count),
+      locator_(workload.layout(), workload.manifest().position_count(), partition_count,
+               clock_count),
+      reader_(data::make_example_reader(workload.manifest())) {}
 
-  examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
-  for (const uint32_t offset : batch.row_offsets.subspan(1)) {
-    examples.row_offsets.push_back(first_feature + offset);
+Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
+                              UnitExamples& examples) {
+  collector_.start_examples(examples);
+  examples.first_unit_index = clock * partition_count_ + first_partition;
+  examples.unit_count = unit_count;
+  for (uint32_t index = 0; index < unit_count; ++index) {
+    for (const PositionRange& range : locator_.list_ranges(first_partition + index, clock)) {
+      RETURN_IF_ERROR(reader_->read_range(
+          range.begin, range.end,
+          [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
+    }
   }
-  if (!batch.values.empty() || !examples.values.empty()) {
-    examples.values.resize(first_feature, 1);
-    examples.values.insert(examples.values.end(), batch.values.begin(), batch.values.end());
-    examples.values.resize(feature_count, 1);
-  }
-  if (examples.key_indexes.size() < feature_count) examples.key_indexes.resize(feature_count);
-  indexer_.insert_keys(batch.keys, examples.key_indexes.data() + first_feature);
-  return check_unit_limit("distinct parameters",
-                          indexer_.get_distinct_keys().size() * (1 + model_.factor_count()),
+  RETURN_IF_ERROR(collector_.finish_examples(is_predictive(model_.kind()), examples));
+  return check_unit_limit("distinct parameters", examples.keys.size() * (1 + model_.factor_count()),
                           kMaxUnitValueCount);
 }
 
-Status UnitReader::append_intercept_key() {
-  const size_t feature_key_count = indexer_.get_distinct_keys().size();
-  uint32_t index = 0;
-  indexer_.insert_keys({&kInterceptKey, 1}, &index);
-  if (index == feature_key_count) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the input has feature index {}, which is reserved for the intercept",
-                    kInterceptKey);
+Status UnitReader::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
+  RETURN_IF_ERROR(check_unit_limit("features", examples.get_feature_count() + batch.keys.size(),
+                                   kMaxUnitFeatureCount));
+  RETURN_IF_ERROR(
+      check_unit_limit("rows", examples.get_row_count() + batch.get_row_count(), kMaxUnitRowCount));
+  collector_.append_batch(batch, examples);
+  return {};
 }
 
 }  // namespace spotps::models

@@ -20,6 +20,7 @@ constexpr size_t kMaxUnitValueCount = size_t{1} << 24;  // Distinct keys times t
 // The rows of one unit in compressed sparse row form, with features as indexes into keys.
 struct UnitExamples {
   std::vector<float> labels;
+  std::vector<float> weights;  // Of the rows. Empty if every weight is 1.
   std::vector<uint32_t> row_offsets;
   // Only the first get_feature_count() elements are valid; the rest is spare capacity.
   std::vector<uint32_t> key_indexes;
@@ -27,12 +28,29 @@ struct UnitExamples {
   // Distinct. For a predictive model with any rows, the last is kInterceptKey.
   std::vector<uint64_t> keys;
   uint64_t bad_row_count = 0;
+  // The units that these rows are from, numbered by clock and then by partition.
+  uint64_t first_unit_index = 0;
+  uint32_t unit_count = 1;
 
   size_t get_row_count() const { return labels.size(); }
   size_t get_feature_count() const { return row_offsets.back(); }
+  float get_weight(size_t row) const { return weights.empty() ? 1 : weights[row]; }
 };
 
-// Reads units and deduplicates their keys. Not thread-safe.
+// Builds UnitExamples from batches, and deduplicates their keys. Not thread-safe.
+class ExampleCollector {
+ public:
+  // Empties examples, keeping its memory.
+  void start_examples(UnitExamples& examples);
+  void append_batch(const data::ExampleBatch& batch, UnitExamples& examples);
+  // Sets examples.keys. Returns kInvalidArgument if a feature has the intercept's key.
+  Status finish_examples(bool has_intercept, UnitExamples& examples);
+
+ private:
+  KeyIndexer indexer_;
+};
+
+// Reads units. Not thread-safe.
 class UnitReader {
  public:
   // workload must have a manifest and outlive the reader.
@@ -40,16 +58,22 @@ class UnitReader {
 
   // Replaces examples, reusing its memory. Fails as ExampleReader does, or with kInvalidArgument
   // if the unit exceeds a limit above or has a feature with the intercept's key.
-  Status read_unit(uint32_t partition, int64_t clock, UnitExamples& examples);
+  Status read_unit(uint32_t partition, int64_t clock, UnitExamples& examples) {
+    return read_units(partition, 1, clock, examples);
+  }
+
+  // As read_unit, for the units of unit_count consecutive partitions together.
+  Status read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
+                    UnitExamples& examples);
 
  private:
   Status append_batch(const data::ExampleBatch& batch, UnitExamples& examples);
-  Status append_intercept_key();
 
   const pb::ModelSettings& model_;
+  uint32_t partition_count_;
   UnitLocator locator_;
   std::unique_ptr<data::ExampleReader> reader_;
-  KeyIndexer indexer_;
+  ExampleCollector collector_;
 };
 
 }  // namespace spotps::models

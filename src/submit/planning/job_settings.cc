@@ -3,9 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include "base/hash.h"
-#include "models/workload.h"
+#include "models/model.h"
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
+#include "protocol/window_state.h"
 
 namespace spotps::submit {
 namespace {
@@ -23,9 +24,9 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   const Scope any = {true, ""};
   const Scope with_input = {has_input, "--data"};
   const Scope without_input = {!has_input, "a job without --data"};
-  const Scope predictive = {models::is_predictive(kind), "--model lr, fm or mf"};
+  const Scope predictive = {models::get_model(kind).is_predictive(), "--model lr, fm or mf"};
   const Scope trained = {kind != pb::MODEL_INTEGER, "--model lr, fm, mf or custom"};
-  const Scope factorized = {kind == pb::MODEL_FM || kind == pb::MODEL_MF, "--model fm or mf"};
+  const Scope factorized = {models::get_model(kind).has_factors(), "--model fm or mf"};
   const Scope ftrl = {options.optimizer == "ftrl", "--optimizer ftrl"};
   const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
   visit("seed", std::optional(options.seed), any, 0, UINT64_MAX);
@@ -43,7 +44,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("l2", options.l2, ftrl, 0, 1e12);
   visit("admission-count", options.admission_count, trained, 1, protocol::kMaxAdmissionCount);
   visit("expiry-runs", options.expiry_run_count, trained, 1, protocol::kMaxExpiryRunCount);
-  visit("factors", options.factor_count, factorized, 1, 256);
+  visit("factors", options.factor_count, factorized, 1, models::kMaxFactorCount);
   visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
   visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
   visit("keys", options.key_count, formula, 1, UINT64_MAX);
@@ -64,7 +65,7 @@ Status require(bool condition, std::string_view message) {
 Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   const bool has_input = !options.input.locations.empty();
   const bool is_custom = kind == pb::MODEL_CUSTOM;
-  RETURN_IF_ERROR(require(has_input || !models::is_predictive(kind),
+  RETURN_IF_ERROR(require(has_input || !models::get_model(kind).is_predictive(),
                           fmt::format("--model {} requires --data", options.model)));
   RETURN_IF_ERROR(require((is_custom && has_input) || !options.label_type,
                           "--label-type requires --model custom and --data"));
@@ -73,9 +74,15 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   RETURN_IF_ERROR(require(is_custom || options.tables.empty(), "--table requires --model custom"));
   RETURN_IF_ERROR(
       require(!is_custom || !options.tables.empty(), "--model custom requires --table"));
-  RETURN_IF_ERROR(require(models::is_predictive(kind) || !options.optimizer,
+  RETURN_IF_ERROR(require(models::get_model(kind).is_predictive() || !options.optimizer,
                           "--optimizer requires --model lr, fm or mf"));
-  return options.optimizer ? protocol::parse_optimizer_name(*options.optimizer).status() : Status();
+  RETURN_IF_ERROR(require(has_input || !options.order, "--order requires --data"));
+  if (!options.optimizer) return {};
+  ASSIGN_OR_RETURN(const pb::OptimizerKind optimizer,
+                   protocol::parse_optimizer_name(*options.optimizer));
+  return require(optimizer != pb::OPTIMIZER_ADD && !protocol::is_windowed(optimizer),
+                 fmt::format("--optimizer {} requires --model custom, as part of --table",
+                             *options.optimizer));
 }
 
 }  // namespace
@@ -123,6 +130,7 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
                          [&](const char* name, auto value, auto&&... /*limits*/) {
                            if (value) settings[name] = fmt::to_string(*value);
                          });
+  if (options.order) settings["order"] = options.order == RowOrder::kTime ? "time" : "shuffle";
   if (options.optimizer) settings["optimizer"] = *options.optimizer;
   if (!options.tables.empty()) settings["table"] = fmt::to_string(fmt::join(options.tables, " "));
   if (options.label_type) settings["label-type"] = pb::LabelType_Name(*options.label_type);

@@ -12,7 +12,7 @@
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
-#include "submit/planning/input_profile.h"
+#include "submit/planning/sampled_rows.h"
 
 namespace spotps::submit {
 namespace {
@@ -107,11 +107,15 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
       std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
 }
 
-Status choose_order(const pb::JobSpec& spec, pb::Workload& workload) {
+Status choose_order(const JobOptions& options, const pb::JobSpec& spec, pb::Workload& workload) {
   constexpr double kBlocksPerClock = 256;
   const pb::Manifest& manifest = workload.manifest();
-  ASSIGN_OR_RETURN(const SampledRows sample, sample_rows(manifest, /*rows_per_probe=*/128));
-  if (!profile_input(sample, manifest.label_type()).is_grouped_by_label) return {};
+  bool is_shuffled = options.order == RowOrder::kShuffle;
+  if (!options.order && std::ranges::any_of(spec.tables(), takes_gradients)) {
+    ASSIGN_OR_RETURN(const SampledRows sample, sample_rows(manifest, {.feature_count = 1 << 19}));
+    is_shuffled = is_grouped_by_label(sample);
+  }
+  if (!is_shuffled) return {};
   workload.mutable_layout()->set_shuffle_block_size(models::estimate_position_count(
       manifest, spec.estimated_example_count() / kBlocksPerClock /
                     choose_round_count(spec.estimated_example_count())));
@@ -127,8 +131,8 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
     divide_input(options, workload, spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
+  if (workload.has_manifest()) RETURN_IF_ERROR(choose_order(options, spec, workload));
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
-  if (workload.has_manifest()) RETURN_IF_ERROR(choose_order(spec, workload));
   if (options.disables_in_flight_limit) return {};
   protocol::limit_units_in_flight(1 / choose_round_count(spec.estimated_example_count()), spec);
   if (spec.scheduling().max_units_in_flight() < options.worker_count) {

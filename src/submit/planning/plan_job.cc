@@ -4,13 +4,12 @@
 
 #include "base/random.h"
 #include "data/input_files.h"
-#include "models/training/integer_updates.h"
+#include "models/training/integer_trainer.h"
 #include "protocol/identifiers.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/plan_custom_job.h"
-#include "submit/planning/plan_table.h"
+#include "submit/planning/plan_predictive_job.h"
 #include "submit/planning/plan_units.h"
-#include "submit/planning/small_job.h"
 
 namespace spotps::submit {
 namespace {
@@ -21,9 +20,6 @@ constexpr int64_t kDefaultClockCount = 100;
 constexpr uint64_t kDefaultKeyCount = 1'000'000;
 constexpr uint32_t kDefaultKeysPerUnit = 1000;
 constexpr uint32_t kDefaultFactorCount = 16;
-constexpr size_t kRowsPerProbe = 128;
-// The pilot run can judge a rate for rare keys only if they recur in its sample.
-constexpr size_t kRareValueRowsPerProbe = 1024;
 
 // Rounds up to a multiple of the server count, so that every server starts with the same load.
 uint32_t choose_shard_count(uint32_t server_count) {
@@ -58,21 +54,14 @@ pb::TableSpec make_integer_table() {
 
 Status plan_input(const JobOptions& options, const std::string& scratch_directory,
                   pb::Workload& workload, pb::JobSpec& spec) {
-  const pb::ModelKind kind = workload.model().kind();
+  const models::Model& model = models::get_model(workload.model().kind());
   data::InputOptions input = options.input;
-  input.label_type = models::get_label_type(kind);
+  input.label_type = model.get_label_type();
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
-  InputProfile profile;
-  if (models::is_predictive(kind)) {
-    ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), kRowsPerProbe));
-    profile = profile_input(sample, input.label_type);
-    if (has_rare_values(profile.values)) {
-      ASSIGN_OR_RETURN(sample, sample_rows(workload.manifest(), kRareValueRowsPerProbe));
-    }
-    ASSIGN_OR_RETURN(*spec.add_tables(), plan_table(options, sample, profile, workload));
-  }
-  return plan_units(options, profile, workload, spec);
+  if (model.is_predictive()) return plan_predictive_job(options, scratch_directory, workload, spec);
+  return plan_units(options, options.epoch_count.value_or(1),
+                    options.order.value_or(RowOrder::kTime), workload, spec);
 }
 
 }  // namespace
@@ -82,7 +71,7 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
   pb::JobSpec spec = make_base_spec(options);
   pb::Workload workload;
   workload.mutable_model()->set_kind(kind);
-  if (kind == pb::MODEL_FM || kind == pb::MODEL_MF) {
+  if (models::get_model(kind).has_factors()) {
     workload.mutable_model()->set_factor_count(options.factor_count.value_or(kDefaultFactorCount));
   }
   if (kind == pb::MODEL_INTEGER) *spec.add_tables() = make_integer_table();
@@ -102,17 +91,17 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
   return spec;
 }
 
-// The staleness fraction counts the earlier runs' examples too, which suits the keys that they had.
-// A new key needs the fraction of this run alone. See journal/update-rule.md.
 void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec) {
   spec.set_initial_example_count(initial_example_count);
-  if (spec.estimated_example_count() == 0) return;
-  pb::TableSpec& table = *spec.mutable_tables(0);
-  // A minimum would weigh every earlier run like this one, so frequent keys could not follow drift.
-  if (initial_example_count > 0) remove_min_staleness(table);
-  if (!table.has_intercept() || table.column_groups(0).damping() == 0) return;
-  table.set_max_staleness_multiplier(1 + static_cast<double>(initial_example_count) /
-                                             spec.estimated_example_count());
+  if (!spec.tables(0).blends_updates()) return;
+  // The earlier runs' examples count as committed.
+  pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
+  const double unit_row_count = static_cast<double>(spec.estimated_example_count()) /
+                                static_cast<double>(spec.clock_count()) / spec.partition_count();
+  if (initial_example_count * scheduling.ramp_fraction() >=
+      scheduling.max_units_in_flight() * unit_row_count) {
+    scheduling.clear_ramp_fraction();
+  }
 }
 
 }  // namespace spotps::submit

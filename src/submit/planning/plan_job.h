@@ -10,6 +10,8 @@
 
 namespace spotps::submit {
 
+enum class RowOrder { kTime, kShuffle };
+
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.
 struct JobOptions {
   std::string model = "lr";
@@ -28,8 +30,10 @@ struct JobOptions {
   std::optional<int64_t> clock_count;   // Without input.
   std::optional<uint32_t> unit_size;    // With input: rows in a full unit.
   std::optional<uint32_t> epoch_count;  // With input.
+  std::optional<RowOrder> order;        // With input.
 
   // lr, fm and mf.
+  std::vector<std::string> validation_locations;  // Scores the search's candidates.
   std::optional<std::string> optimizer;
   std::optional<float> learning_rate;
   std::optional<float> damping;

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "models/workload.pb.h"
-#include "submit/planning/input_profile.h"
-#include "submit/planning/plan_job.h"
+#include "submit/planning/search.h"
 
 namespace spotps::submit {
 
-// Chooses the hyperparameters of lr, fm or mf: sets workload's training settings and returns the
-// model's table. Requires workload's model and manifest.
-Result<pb::TableSpec> plan_table(const JobOptions& options, const SampledRows& sample,
-                                 InputProfile profile, pb::Workload& workload);
+// Sets the dampings of workload's training settings. Requires a normalized sample.
+void plan_damping(const JobOptions& options, const SampledRows& sample, pb::Workload& workload);
+
+// Returns the table of lr, fm or mf, and sets workload's factor decay.
+Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameters& parameters,
+                                 pb::Workload& workload);
 
 }  // namespace spotps::submit

@@ -1,39 +1,143 @@
 #include "submit/planning/sampled_rows.h"
 
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/hash.h"
 #include "models/input_sample.h"
-#include "models/training/key_indexer.h"
 
 namespace spotps::submit {
 namespace {
 
-void append_probe(const data::ExampleBatch& probe, models::KeyIndexer& indexer,
-                  SampledRows& sample) {
-  if (probe.get_row_count() == 0) return;
-  const size_t first_feature = sample.key_indexes.size();
-  sample.key_indexes.resize(first_feature + probe.keys.size());
-  indexer.insert_keys(probe.keys, sample.key_indexes.data() + first_feature);
-  if (!probe.values.empty() || !sample.values.empty()) {
-    sample.values.resize(first_feature, 1);
-    sample.values.insert(sample.values.end(), probe.values.begin(), probe.values.end());
-    sample.values.resize(sample.key_indexes.size(), 1);
+constexpr size_t kProbeCount = 128;
+constexpr double kMinUserFraction = 1.0 / 16;  // Bounds the rows that are read.
+
+void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
+                          models::ExampleCollector& collector, models::UnitExamples& examples) {
+  if (user_fraction == 1) return collector.append_batch(batch, examples);
+  const auto slice = [](std::span<const float> values, size_t offset, size_t count) {
+    return values.empty() ? values : values.subspan(offset, count);
+  };
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    const uint32_t offset = batch.row_offsets[row];
+    const uint32_t length = batch.row_offsets[row + 1] - offset;
+    if (length == 0 ||
+        static_cast<double>(base::mix64(batch.keys[offset])) * 0x1p-64 >= user_fraction)
+      continue;
+    const uint32_t row_offsets[] = {0, length};
+    collector.append_batch({.labels = batch.labels.subspan(row, 1),
+                            .row_offsets = row_offsets,
+                            .keys = batch.keys.subspan(offset, length),
+                            .values = slice(batch.values, offset, length),
+                            .weights = slice(batch.weights, row, 1)},
+                           examples);
   }
-  for (const uint32_t offset : probe.row_offsets.subspan(1)) {
-    sample.row_offsets.push_back(first_feature + offset);
+}
+
+Status append_probes(const pb::Manifest& manifest, double row_count, double user_fraction,
+                     models::ExampleCollector& collector, models::UnitExamples& examples) {
+  return models::read_probes(manifest, {0, manifest.position_count()}, kProbeCount,
+                             std::max<size_t>(row_count / user_fraction / kProbeCount, 2),
+                             [&](const data::ExampleBatch& probe) {
+                               append_rows_of_users(probe, user_fraction, collector, examples);
+                             });
+}
+
+// Returns the root mean square of the nonzero values, each limited to 1.
+float measure_value_scale(const SampledRows& sample) {
+  const models::UnitExamples& examples = sample.examples;
+  if (examples.values.empty()) return 1;
+  double square_sum = 0;
+  double count = 0;
+  for (const double value :
+       std::span(examples.values).first(examples.row_offsets[sample.input_row_count])) {
+    square_sum += std::min(value * value, 1.0);
+    count += value != 0;
   }
-  sample.labels.insert(sample.labels.end(), probe.labels.begin(), probe.labels.end());
-  sample.probe_offsets.push_back(sample.labels.size());
+  const auto scale = static_cast<float>(std::sqrt(square_sum / std::max(count, 1.0)));
+  return std::isnormal(scale * scale) ? scale : 1;
 }
 
 }  // namespace
 
-Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe) {
+Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOptions& options) {
+  const double row_count = options.feature_count / std::max(manifest.mean_feature_count(), 2.0);
+  double user_fraction = 1;
+  if (options.keeps_whole_users) {
+    user_fraction =
+        std::clamp(row_count / (manifest.estimated_row_count() + 1.0), kMinUserFraction, 1.0);
+  }
   SampledRows sample;
-  models::KeyIndexer indexer;
-  RETURN_IF_ERROR(models::read_probes(
-      manifest, {0, manifest.position_count()}, kSampleProbeCount, rows_per_probe,
-      [&](const data::ExampleBatch& probe) { append_probe(probe, indexer, sample); }));
-  sample.key_count = indexer.get_distinct_keys().size();
+  models::UnitExamples& examples = sample.examples;
+  examples.key_indexes.reserve(2 * options.feature_count);
+  models::ExampleCollector collector;
+  collector.start_examples(examples);
+  RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
+  // A first column with few values gives a sample of quite another size, and a biased one.
+  if (user_fraction < 1 && std::abs(examples.get_row_count() - row_count) > row_count / 2) {
+    user_fraction = 1;
+    collector.start_examples(examples);
+    RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
+  }
+  sample.input_row_count = examples.get_row_count();
+  if (options.validation) {
+    const Status status =
+        append_probes(*options.validation, row_count / 2, user_fraction, collector, examples);
+    if (!status.ok()) return make_error(status.code(), "--validation: {}", status.message());
+  }
+  RETURN_IF_ERROR(collector.finish_examples(options.has_intercept, examples));
   return sample;
+}
+
+bool is_grouped_by_label(const SampledRows& sample) {
+  const auto labels = std::span(sample.examples.labels).first(sample.input_row_count);
+  const double mean =
+      std::reduce(labels.begin(), labels.end(), 0.0) / std::max<size_t>(labels.size(), 1);
+  double excess_sum = 0;  // Independent labels differ by twice the variance.
+  for (size_t row = 1; row < labels.size(); ++row) {
+    excess_sum += std::pow(labels[row] - labels[row - 1], 2) - std::pow(labels[row] - mean, 2);
+  }
+  return excess_sum < 0;
+}
+
+pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type) {
+  const models::UnitExamples& examples = sample.examples;
+  const auto sum_rows = [&](auto get_term) {
+    double sum = 0;
+    for (size_t row = 0; row < sample.input_row_count; ++row) {
+      sum += examples.get_weight(row) * static_cast<double>(get_term(row));
+    }
+    return sum;
+  };
+  const auto divide = [](double dividend, double divisor) {
+    return divisor > 0 ? dividend / divisor : 0;
+  };
+  const auto make_scale = [](double scale) {
+    return std::isnormal(static_cast<float>(scale)) ? scale : 1;
+  };
+  const double weight_sum = sum_rows([](size_t) { return 1; });
+  const double mean =
+      divide(sum_rows([&](size_t row) { return examples.labels[row]; }), weight_sum);
+  const auto get_square = [&](size_t row) { return std::pow(examples.labels[row] - mean, 2); };
+  const double square_sum = sum_rows(get_square);
+
+  pb::TrainingSettings training;
+  if (label_type == pb::LABEL_BINARY) {
+    // Half a row of the missing label keeps the log-odds finite.
+    const double margin = 0.5 / static_cast<double>(sample.input_row_count + 1);
+    training.set_label_mean(mean > 0 && mean < 1 ? mean : std::clamp(mean, margin, 1 - margin));
+    training.set_label_stddev(1);
+  } else {
+    training.set_label_mean(mean);
+    training.set_label_stddev(make_scale(std::sqrt(divide(square_sum, weight_sum))));
+  }
+  // With this divisor, squared gradients add up to the curvature, as they do without weights.
+  training.set_weight_scale(make_scale(
+      divide(sum_rows([&](size_t row) { return examples.get_weight(row) * get_square(row); }),
+             square_sum)));
+  training.set_value_scale(measure_value_scale(sample));
+  return training;
 }
 
 }  // namespace spotps::submit

@@ -1,33 +1,34 @@
 #pragma once
 
-#include <cstdint>
-#include <span>
-#include <vector>
+#include <optional>
 
-#include "base/errors.h"
 #include "data/manifest.pb.h"
+#include "models/training/unit_examples.h"
 
 namespace spotps::submit {
 
-constexpr size_t kSampleProbeCount = 128;
-
-// Probes (short runs of consecutive rows) from across the input, in compressed sparse row form.
+// Runs of consecutive rows from across the input, in input order, followed by such runs of the
+// validation input. A small input is included completely.
 struct SampledRows {
-  std::vector<float> labels;
-  std::vector<uint32_t> probe_offsets = {0};  // Into labels.
-  std::vector<uint32_t> row_offsets = {0};    // Into key_indexes and values.
-  std::vector<uint32_t> key_indexes;          // Below key_count.
-  std::vector<float> values;                  // Empty if every value is 1.
-  size_t key_count = 0;
-
-  size_t get_row_count() const { return labels.size(); }
-  std::span<const uint32_t> get_row(size_t row) const {
-    return std::span(key_indexes)
-        .subspan(row_offsets[row], row_offsets[row + 1] - row_offsets[row]);
-  }
+  models::UnitExamples examples;
+  size_t input_row_count = 0;
 };
 
-// Reads kSampleProbeCount probes. Very long rows lower rows_per_probe, as in read_probes.
-Result<SampledRows> sample_rows(const pb::Manifest& manifest, size_t rows_per_probe);
+struct SampleOptions {
+  size_t feature_count = 0;  // Of the input. The validation input adds at most half as many.
+  std::optional<pb::Manifest> validation;
+  bool has_intercept = false;
+  // Reads more rows, and keeps those of a subset of the first column's values. A sampled user then
+  // has as many rows as in the input, on which the best number of epochs depends.
+  bool keeps_whole_users = false;
+};
+
+Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOptions& options);
+
+// Returns whether adjacent labels of the input have a correlation above 1/2.
+bool is_grouped_by_label(const SampledRows& sample);
+
+// Returns the fields that describe the input: the mean label and the scales.
+pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type);
 
 }  // namespace spotps::submit

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "models/training/unit_examples.h"
+#include "protocol/job.pb.h"
+#include "spotps/unit.h"
+
+namespace spotps::models {
+
+// What a built-in worker computes for each unit. Not thread-safe. Several units may be between
+// their two calls.
+class UnitTrainer {
+ public:
+  virtual ~UnitTrainer() = default;
+
+  // Replaces examples, whose keys the worker then pulls. Fails as UnitReader does.
+  virtual Status read_unit(const Unit& unit, UnitExamples& examples) = 0;
+
+  // Waits for the pull of examples.keys, adds the updates to unit and returns its loss sum. May
+  // change the labels, weights and values of examples.
+  virtual Result<double> update_unit(UnitExamples& examples, const PendingPull& pull,
+                                     Unit& unit) = 0;
+};
+
+// Everything that depends on a job's pb::ModelKind. Immutable.
+class Model {
+ public:
+  virtual ~Model() = default;
+
+  virtual Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
+                                                            const pb::Workload& workload) const = 0;
+
+  // Whether table 0 has a weight for each feature, from which Predictor computes a score.
+  virtual bool is_predictive() const { return false; }
+  virtual bool has_factors() const { return false; }
+  // Real labels are fitted with squared loss, in shuffled epochs; binary ones with log-loss.
+  virtual bool has_real_labels() const { return false; }
+  pb::LabelType get_label_type() const {
+    return has_real_labels() ? pb::LABEL_REAL : pb::LABEL_BINARY;
+  }
+
+  // These two are inverses.
+  virtual float compute_prediction(float score) const { return score; }
+  virtual double compute_score(double prediction) const { return prediction; }
+  virtual double compute_loss(double prediction, double label) const {
+    return (prediction - label) * (prediction - label);
+  }
+};
+
+const Model& get_model(pb::ModelKind kind);
+
+}  // namespace spotps::models

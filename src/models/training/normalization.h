@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "models/training/unit_examples.h"
+
+namespace spotps::models {
+
+// Divides the labels, the row weights and each key's values by their scales, so that one set of
+// rates suits any units of measurement. Replaces key_scales with the divisor of each key, or clears
+// it if every value is 1.
+void normalize_examples(const pb::TrainingSettings& training, UnitExamples& examples,
+                        std::vector<float>& key_scales);
+
+}  // namespace spotps::models

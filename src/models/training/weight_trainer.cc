@@ -1,0 +1,48 @@
+#include "models/training/weight_trainer.h"
+
+#include "models/training/gradient.h"
+#include "models/training/local_pass.h"
+
+namespace spotps::models {
+namespace {
+
+template <typename UpdateRule>
+class WeightTrainer final : public UnitTrainer {
+ public:
+  WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
+      : reader_(workload, spec.partition_count(), spec.clock_count()),
+        rule_(spec, workload),
+        pull_dimension_(protocol::make_row_layout(spec.tables(kModelTable)).pull_dimension) {}
+
+  Status read_unit(const Unit& unit, UnitExamples& examples) override {
+    return reader_.read_unit(unit.get_partition(), unit.get_clock(), examples);
+  }
+
+  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
+    rows_.resize(examples.keys.size() * pull_dimension_);
+    RETURN_IF_ERROR(pull.wait(rows_));
+    ASSIGN_OR_RETURN(const double loss_sum, rule_.compute_updates(examples, rows_, updates_));
+    RETURN_IF_ERROR(unit.update_pulled(pull, updates_));
+    return loss_sum;
+  }
+
+ private:
+  UnitReader reader_;
+  UpdateRule rule_;
+  size_t pull_dimension_;
+  std::vector<float> rows_;
+  std::vector<float> updates_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UnitTrainer>> make_weight_trainer(const pb::JobSpec& spec,
+                                                         const pb::Workload& workload) {
+  using Trainer = std::unique_ptr<UnitTrainer>;
+  if (spec.tables(kModelTable).blends_updates()) {
+    return Trainer(std::make_unique<WeightTrainer<LocalPass>>(spec, workload));
+  }
+  return Trainer(std::make_unique<WeightTrainer<GradientComputer>>(spec, workload));
+}
+
+}  // namespace spotps::models

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "submit/planning/sampled_rows.h"
+
+namespace spotps::submit {
+
+// Returns the largest share of a row's features that occur or vary together, in [0, 1]: about g / L
+// if g of L fields are duplicates. It is the top eigenvalue of the frequent features' normalized
+// covariance. Requires normalized values.
+double measure_feature_coupling(const SampledRows& sample);
+
+}  // namespace spotps::submit

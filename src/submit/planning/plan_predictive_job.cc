@@ -1,0 +1,62 @@
+#include "submit/planning/plan_predictive_job.h"
+
+#include "models/model.h"
+#include "models/store/model_input.h"
+#include "models/training/normalization.h"
+#include "submit/planning/plan_table.h"
+#include "submit/planning/plan_units.h"
+
+namespace spotps::submit {
+namespace {
+
+// Factors show their use only on a larger sample, and many epochs can afford only a smaller one.
+size_t choose_sample_feature_count(const pb::Workload& workload) {
+  constexpr size_t kLinearFeatureCount = size_t{1} << 22;
+  constexpr size_t kMaxValueCount = size_t{1} << 27;  // Bounds the memory with many factors.
+  constexpr double kNegligibleFraction = 1.0 / 256;   // Of the input.
+  const pb::Manifest& manifest = workload.manifest();
+  const models::Model& model = models::get_model(workload.model().kind());
+  if (!model.has_factors()) {
+    const double feature_count = manifest.estimated_row_count() * manifest.mean_feature_count();
+    return std::clamp<size_t>(kNegligibleFraction * feature_count, kLinearFeatureCount,
+                              4 * kLinearFeatureCount);
+  }
+  return std::min(model.has_real_labels() ? kLinearFeatureCount / 2 : 2 * kLinearFeatureCount,
+                  kMaxValueCount / workload.model().factor_count());
+}
+
+Result<std::optional<pb::Manifest>> open_validation_input(const JobOptions& options,
+                                                          const pb::Workload& workload,
+                                                          const std::string& scratch_directory) {
+  if (options.validation_locations.empty()) return std::optional<pb::Manifest>();
+  Result<pb::Manifest> manifest =
+      models::make_model_manifest(models::get_model_schema(workload),
+                                  {.locations = options.validation_locations,
+                                   .label_type = workload.manifest().label_type(),
+                                   .max_bad_row_count = options.input.max_bad_row_count},
+                                  scratch_directory + "/validation");
+  if (manifest.ok()) return std::optional(*std::move(manifest));
+  return make_error(manifest.status().code(), "--validation: {}", manifest.status().message());
+}
+
+}  // namespace
+
+Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
+                           pb::Workload& workload, pb::JobSpec& spec) {
+  SampleOptions sample_options = {
+      .feature_count = choose_sample_feature_count(workload),
+      .has_intercept = true,
+      .keeps_whole_users = workload.manifest().label_type() == pb::LABEL_REAL};
+  ASSIGN_OR_RETURN(sample_options.validation,
+                   open_validation_input(options, workload, scratch_directory));
+  ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
+  *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
+  std::vector<float> key_scales;
+  models::normalize_examples(workload.training(), sample.examples, key_scales);
+  const Hyperparameters parameters = search_hyperparameters(options, workload, sample);
+  plan_damping(options, sample, workload);
+  ASSIGN_OR_RETURN(*spec.add_tables(), plan_table(options, parameters, workload));
+  return plan_units(options, parameters.epoch_count, parameters.order, workload, spec);
+}
+
+}  // namespace spotps::submit

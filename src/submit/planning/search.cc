@@ -1,0 +1,261 @@
+#include "submit/planning/search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/hash.h"
+#include "base/ordered_tasks.h"
+#include "models/model.h"
+#include "models/training/local_pass.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr size_t kHeldOutDivisor = 10;
+constexpr uint32_t kMaxEpochCount = 20;
+// The cost of n steps from a default is this times n^2, in units of the held-out loss sum.
+constexpr double kPriorStrength = 2;
+// The share of the loss by which the other order must be better.
+constexpr double kOrderMargin = 0.005;
+constexpr size_t kMaxTrainedFeatureCount = 100'000'000;  // Bounds the search's duration.
+
+using Value = float Hyperparameters::*;
+
+// One step multiplies value by step, and the optional rate by rate_step.
+struct Axis {
+  Value value;
+  float step = 2;
+  Value rate = nullptr;
+  float rate_step = 1;
+
+  Hyperparameters apply_steps(Hyperparameters parameters, double step_count) const {
+    parameters.*value *= std::pow(step, step_count);
+    if (rate != nullptr) parameters.*rate *= std::pow(rate_step, step_count);
+    return parameters;
+  }
+};
+
+struct Trial {
+  Hyperparameters parameters;
+  double loss = HUGE_VAL;        // The sum over all held-out rows.
+  double final_loss = HUGE_VAL;  // The part of those at the end of the input.
+};
+
+// Returns where the search starts.
+Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& workload,
+                              const SampledRows& sample) {
+  const float rate = 0.5F / std::sqrt(1 + workload.manifest().mean_feature_count());
+  const bool has_ratings = models::get_model(workload.model().kind()).has_real_labels();
+  const bool is_shuffled = has_ratings || is_grouped_by_label(sample);
+  return {.learning_rate = options.learning_rate.value_or(rate),
+          .initial_accumulator = 1,
+          .factor_learning_rate = options.factor_learning_rate.value_or(rate / 3),
+          .factor_initial_accumulator = 1,
+          .factor_decay = options.factor_decay.value_or(has_ratings ? 0.06F : 0),
+          .epoch_count = options.epoch_count.value_or(has_ratings ? kMaxEpochCount : 1),
+          .order = options.order.value_or(is_shuffled ? RowOrder::kShuffle : RowOrder::kTime)};
+}
+
+class Search {
+ public:
+  // Without validation rows, a model in time order may be meant for the input's period or for the
+  // time after it. Random rows and the final rows then count equally.
+  Search(const JobOptions& options, const pb::Workload& workload, const SampledRows& sample)
+      : options_(options),
+        workload_(workload),
+        model_(models::get_model(workload.model().kind())),
+        sample_(sample),
+        examples_(sample.examples),
+        defaults_(make_defaults(options, workload, sample)) {
+    const size_t input_row_count = sample.input_row_count;
+    const size_t first_final_row = input_row_count - input_row_count / kHeldOutDivisor;
+    const bool is_in_time_order = defaults_.order == RowOrder::kTime;
+    const size_t divisor = is_in_time_order ? kHeldOutDivisor : kHeldOutDivisor / 2;
+    for (uint32_t row = 0; row < examples_.get_row_count(); ++row) {
+      if (has_validation()) {
+        (row < input_row_count ? training_rows_ : held_out_rows_).push_back(row);
+      } else if (is_in_time_order && row >= first_final_row) {
+        final_rows_.push_back(row);
+      } else {
+        (base::mix64(row) % divisor == 0 ? held_out_rows_ : training_rows_).push_back(row);
+      }
+    }
+  }
+
+  Hyperparameters run() {
+    Hyperparameters best = defaults_;
+    if (held_out_rows_.empty() || training_rows_.empty()) return best;
+    // Factors at a poor rate would mislead the search for the weights' rate, so it starts without.
+    if (!model_.has_real_labels()) {
+      best.factor_learning_rate = 0;
+      search_weights(best);
+      best.factor_learning_rate = defaults_.factor_learning_rate;
+      if (!options_.order && (has_validation() || !final_rows_.empty())) best = search_order(best);
+    }
+    if (model_.has_factors()) search_factors(best);
+    if (model_.has_factors() || best.order != defaults_.order) search_weights(best);
+    const bool lacks_epoch_count =
+        trained_feature_count_ == 0 && !options_.epoch_count && best.epoch_count > 1;
+    return lacks_epoch_count ? run_trial(best).parameters : best;
+  }
+
+ private:
+  bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
+
+  void search_weights(Hyperparameters& best) {
+    if (options_.learning_rate) return;
+    search_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator, best);
+  }
+
+  void search_factors(Hyperparameters& best) {
+    if (best.factor_decay > 0 && !options_.factor_decay) {
+      best = search_axis({&Hyperparameters::factor_decay}, best);
+    }
+    if (options_.factor_learning_rate) return;
+    search_group(&Hyperparameters::factor_learning_rate,
+                 &Hyperparameters::factor_initial_accumulator, best);
+  }
+
+  // The second axis shortens a key's first steps by as much as it lengthens its late ones.
+  void search_group(Value rate, Value initial_accumulator, Hyperparameters& best) {
+    best = search_axis({rate}, best);
+    best = search_axis({initial_accumulator, 4, rate, std::sqrt(2.0F)}, best);
+  }
+
+  // Evaluates steps around the best one until it is a minimum, and interpolates a parabola.
+  Hyperparameters search_axis(Axis axis, const Hyperparameters& start) {
+    constexpr int kRadius = 2;
+    if (trained_feature_count_ > kMaxTrainedFeatureCount) return start;
+    const double start_offset =
+        std::log(start.*axis.value / defaults_.*axis.value) / std::log(axis.step);
+    std::map<int, Trial> trials;
+    int best_offset = 0;
+    while (!trials.contains(best_offset - 1) || !trials.contains(best_offset + 1)) {
+      std::vector<int> offsets;
+      std::vector<Hyperparameters> candidates;
+      for (int offset = best_offset - kRadius; offset <= best_offset + kRadius; ++offset) {
+        if (trials.contains(offset)) continue;
+        offsets.push_back(offset);
+        candidates.push_back(axis.apply_steps(start, offset));
+      }
+      const std::vector<Trial> results = run_trials(candidates);
+      for (size_t index = 0; index < offsets.size(); ++index) {
+        Trial& trial = trials[offsets[index]] = results[index];
+        trial.loss += kPriorStrength * std::pow(start_offset + offsets[index], 2);
+      }
+      for (const auto& [offset, trial] : trials) {
+        if (trial.loss < trials[best_offset].loss) best_offset = offset;
+      }
+    }
+    const Trial best = trials[best_offset];
+    const double lower_excess = trials[best_offset - 1].loss - best.loss;
+    const double upper_excess = trials[best_offset + 1].loss - best.loss;
+    if (!std::isnormal(lower_excess + upper_excess)) return best.parameters;
+    return axis.apply_steps(best.parameters,
+                            (lower_excess - upper_excess) / (lower_excess + upper_excess) / 2);
+  }
+
+  // The gain counts less for an input that is larger than the sample, whose last steps are shorter.
+  // Drift shows as a loss on the final rows.
+  Hyperparameters search_order(const Hyperparameters& start) {
+    Hyperparameters other = start;
+    other.order = start.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
+    const std::vector<Trial> trials = run_trials({start, other});
+    const double size_ratio = static_cast<double>(workload_.manifest().estimated_row_count()) /
+                              static_cast<double>(sample_.input_row_count);
+    const double gain = (trials[0].loss - trials[1].loss - kPriorStrength) / std::sqrt(size_ratio);
+    const bool is_better =
+        gain > kOrderMargin * trials[1].loss && trials[1].final_loss <= trials[0].final_loss;
+    return trials[is_better ? 1 : 0].parameters;
+  }
+
+  std::vector<Trial> run_trials(const std::vector<Hyperparameters>& candidates) {
+    std::vector<Trial> trials(candidates.size());
+    const Status status = base::run_parallel_tasks(trials.size(), static_cast<int>(trials.size()),
+                                                   [&](uint64_t index) {
+                                                     trials[index] = run_trial(candidates[index]);
+                                                     return Status();
+                                                   });
+    SPOTPS_CHECK(status.ok());
+    trained_feature_count_ +=
+        size_t{examples_.row_offsets[sample_.input_row_count]} * defaults_.epoch_count;
+    return trials;
+  }
+
+  // Unless options has the epoch count, the result has the best one up to the default.
+  Trial run_trial(const Hyperparameters& parameters) const {
+    models::LocalModel model = make_initial_model(parameters);
+    std::vector<uint32_t> rows = training_rows_;
+    Trial best = {parameters};
+    for (uint32_t epoch = 1; epoch <= defaults_.epoch_count; ++epoch) {
+      if (parameters.order == RowOrder::kShuffle) models::shuffle_rows(epoch, rows);
+      model.train(
+          examples_, rows,
+          {.later_row_count = static_cast<double>((defaults_.epoch_count - epoch) * rows.size())});
+      if (epoch < options_.epoch_count.value_or(0)) continue;
+      const double final_loss = model.evaluate(examples_, final_rows_);
+      const double loss = final_loss + model.evaluate(examples_, held_out_rows_);
+      if (loss < best.loss) {
+        best = {parameters, loss, final_loss};
+        best.parameters.epoch_count = epoch;
+      }
+      if (!std::isfinite(loss) || epoch > 2 * best.parameters.epoch_count + 1) break;
+    }
+    return best;
+  }
+
+  models::LocalModel make_initial_model(const Hyperparameters& parameters) const {
+    const uint32_t factor_count =
+        parameters.factor_learning_rate > 0 ? workload_.model().factor_count() : 0;
+    models::LocalModel model(
+        {.has_squared_loss = model_.has_real_labels(),
+         .has_accumulators = options_.optimizer != "sgd",
+         .factor_count = factor_count,
+         .learning_rate = parameters.learning_rate,
+         .factor_learning_rate = parameters.factor_learning_rate,
+         .factor_decay = parameters.factor_decay,
+         .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())});
+    const size_t key_count = examples_.keys.size();
+    model.resize(key_count);
+    // A uniform int8_t has a standard deviation of 256 / sqrt(12).
+    const float factor_scale =
+        kFactorStddevPerRate * parameters.factor_learning_rate * std::sqrt(12.0F) / 256;
+    for (size_t key = 0; key < key_count; ++key) {
+      model.get_states(key)[0] = {.accumulator = parameters.initial_accumulator};
+      if (factor_count == 0) continue;
+      model.get_states(key)[1] = {.accumulator = parameters.factor_initial_accumulator};
+      uint64_t bits = 0;
+      for (size_t index = 0; index < model.get_factor_stride(); ++index, bits >>= 8) {
+        if (index % sizeof(bits) == 0) bits = base::mix64(key * models::kMaxFactorCount + index);
+        model.get_factors(key)[index] =
+            index < factor_count ? (static_cast<int8_t>(bits) + 0.5F) * factor_scale : 0;
+      }
+    }
+    const pb::TrainingSettings& training = workload_.training();
+    model.get_states(key_count - 1)->initial_weight =
+        model_.compute_score(training.label_mean()) / training.label_stddev();
+    return model;
+  }
+
+  const JobOptions& options_;
+  const pb::Workload& workload_;
+  const models::Model& model_;
+  const SampledRows& sample_;
+  const models::UnitExamples& examples_;
+  const Hyperparameters defaults_;
+  std::vector<uint32_t> training_rows_;
+  std::vector<uint32_t> held_out_rows_;
+  std::vector<uint32_t> final_rows_;  // Also held out.
+  // Features that the longest trial of each parallel batch has trained on.
+  size_t trained_feature_count_ = 0;
+};
+
+}  // namespace
+
+Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
+                                       const SampledRows& sample) {
+  return Search(options, workload, sample).run();
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "models/workload.pb.h"
+#include "submit/planning/plan_job.h"
+#include "submit/planning/sampled_rows.h"
+
+namespace spotps::submit {
+
+// The standard deviation of the initial factors over their learning rate.
+constexpr float kFactorStddevPerRate = 0.5F;
+
+// For normalized labels, weights and values.
+struct Hyperparameters {
+  float learning_rate = 0;
+  float initial_accumulator = 0;
+  float factor_learning_rate = 0;
+  float factor_initial_accumulator = 0;
+  float factor_decay = 0;
+  uint32_t epoch_count = 1;
+  RowOrder order = RowOrder::kTime;
+};
+
+// Chooses what options leaves unset: trains candidates sequentially on the sample, in parallel, and
+// scores them on its validation rows or, if it has none, on rows that it holds out. Deterministic.
+// Requires a normalized sample, and workload's model, manifest and scales.
+Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
+                                       const SampledRows& sample);
+
+}  // namespace spotps::submit
