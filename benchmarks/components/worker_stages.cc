@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "models/training/gradient.h"
+#include "models/training/local_pass.h"
 #include "submit/planning/plan_job.h"
 
 namespace spotps {
@@ -39,12 +39,12 @@ class StageTimer {
 };
 
 Status measure_stages(const std::string& input, const std::string& model, uint32_t unit_size) {
-  const submit::JobOptions options = {.model = model, .input = {{input}}};
+  const submit::JobOptions options = {
+      .model = model, .input = {{input}}, .partition_count = 1, .unit_size = unit_size};
   ASSIGN_OR_RETURN(const pb::JobSpec spec, submit::plan_job(options, ""));
-  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
-  workload.mutable_layout()->clear_ramp_end_offsets();
-  models::UnitReader reader(workload, 1, workload.manifest().estimated_row_count() / unit_size);
-  models::GradientComputer gradient(spec, workload);
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  models::UnitReader reader(workload, 1, spec.clock_count());
+  models::LocalPass local_pass(spec, workload);
   models::KeyIndexer indexer;
   absl::flat_hash_map<uint64_t, uint32_t> baseline_indexes;
   models::UnitExamples examples;
@@ -52,7 +52,7 @@ Status measure_stages(const std::string& input, const std::string& model, uint32
   StageTimer read_timer;
   StageTimer baseline_timer;
   StageTimer indexer_timer;
-  StageTimer gradient_timer;
+  StageTimer training_timer;
   for (int clock = 0; clock < kUnitCount; ++clock) {
     Status status;
     read_timer.measure(unit_size, [&] { status = reader.read_unit(0, clock, examples); });
@@ -73,16 +73,16 @@ Status measure_stages(const std::string& input, const std::string& model, uint32
       indexer.clear();
       indexer.insert_keys(keys, indexes);
     });
-    std::vector<float> rows(examples.keys.size() * spec.tables(0).dimension());
-    for (size_t index = 0; index < rows.size(); ++index)
-      rows[index] = 0.001F * (index % 61) - 0.03F;
-    gradient_timer.measure(
-        unit_size, [&] { SPOTPS_CHECK(gradient.compute_updates(examples, rows, updates).ok()); });
+    std::vector<float> rows(examples.keys.size() *
+                            protocol::make_row_layout(spec.tables(0)).pull_dimension);
+    for (size_t index = 0; index < rows.size(); ++index) rows[index] = 0.001F * (index % 61);
+    training_timer.measure(
+        unit_size, [&] { SPOTPS_CHECK(local_pass.compute_updates(examples, rows, updates).ok()); });
   }
   fmt::print("{:5} {:9} {:12.1f} {:7.0f} {:16.0f} {:10.0f} {:8.0f}\n", model, unit_size,
              static_cast<double>(examples.keys.size()) / unit_size, read_timer.compute_median(),
              baseline_timer.compute_median(), indexer_timer.compute_median(),
-             gradient_timer.compute_median());
+             training_timer.compute_median());
   return {};
 }
 
@@ -91,7 +91,7 @@ Status measure_stages(const std::string& input, const std::string& model, uint32
 
 int main(int argc, char** argv) {
   const std::string input = argc > 1 ? argv[1] : "synthetic:rows=1e9";
-  fmt::print("model unit_size keys/example read_ns flat_hash_map_ns indexer_ns gradient_ns\n");
+  fmt::print("model unit_size keys/example read_ns flat_hash_map_ns indexer_ns training_ns\n");
   for (const auto& [model, unit_size] :
        {std::pair("lr", 512), {"lr", 4096}, {"lr", 16384}, {"fm", 512}, {"fm", 6000}}) {
     if (const spotps::Status status = spotps::measure_stages(input, model, unit_size);

@@ -1,5 +1,5 @@
-// Trains a job in one process with the product's plan, gradients and optimizer, but with simulated
-// delays, and prints the held-out loss and the time of each stage as JSON. It is a quick way to
+// Trains a job in one process with the product's plan and update rule, but with simulated
+// delays, and prints the held-out loss and the costs as JSON. It is a quick way to
 // tune the update rule; published figures come from real clusters.
 
 #include <absl/container/flat_hash_map.h>
@@ -16,7 +16,6 @@
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "models/predictor.h"
-#include "models/training/gradient.h"
 #include "models/training/local_pass.h"
 #include "protocol/in_flight_limit.h"
 #include "table/row_kernel.h"
@@ -140,11 +139,7 @@ class Simulation {
     }
     submit::adapt_to_warm_start(progress_, spec_);
     table_.configure(spec_);
-    if (spec_.tables(0).blends_updates()) {
-      RETURN_IF_ERROR(run_units<models::LocalPass>());
-    } else {
-      RETURN_IF_ERROR(run_units<models::GradientComputer>());
-    }
+    RETURN_IF_ERROR(run_units());
     const protocol::RowLayout& layout = table_.get_kernel().get_layout();
     const auto& groups = spec_.tables(0).column_groups();
     result_.update(
@@ -160,10 +155,9 @@ class Simulation {
     return {};
   }
 
-  template <typename UpdateRule>
   Status run_units() {
     models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
-    UpdateRule rule(spec_, workload_);
+    models::LocalPass rule(spec_, workload_);
     started_unit_count_ = committed_unit_count_ = 0;
     while (started_unit_count_ < spec_.clock_count() * uint64_t{spec_.partition_count()}) {
       const uint32_t partition = started_unit_count_ % spec_.partition_count();
@@ -196,7 +190,7 @@ class Simulation {
          (spec_.staleness_bound() + uint64_t{1}) * spec_.partition_count()});
   }
 
-  Status start_attempt(auto& rule, uint32_t unit_count) {
+  Status start_attempt(models::LocalPass& rule, uint32_t unit_count) {
     std::vector<std::byte*> rows = table_.find_or_create_rows(examples_.keys);
     table_.pull(examples_.keys, rows, values_);
     const base::TimePoint start_time = std::chrono::steady_clock::now();

@@ -1,7 +1,7 @@
 #include "models/training/weight_trainer.h"
 
-#include "models/training/gradient.h"
 #include "models/training/local_pass.h"
+#include "models/training/summed_gradients.h"
 
 namespace spotps::models {
 namespace {
@@ -42,7 +42,7 @@ Result<std::unique_ptr<UnitTrainer>> make_weight_trainer(const pb::JobSpec& spec
   if (spec.tables(kModelTable).blends_updates()) {
     return Trainer(std::make_unique<WeightTrainer<LocalPass>>(spec, workload));
   }
-  return Trainer(std::make_unique<WeightTrainer<GradientComputer>>(spec, workload));
+  return Trainer(std::make_unique<WeightTrainer<SummedGradients>>(spec, workload));
 }
 
 }  // namespace spotps::models

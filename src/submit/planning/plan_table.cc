@@ -31,23 +31,6 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   factors.set_shares_accumulator(true);
 }
 
-// For comparison: workers push summed, centred gradients, and servers damp them by their staleness.
-void use_summed_gradients(pb::Workload& workload, pb::TableSpec& table) {
-  table.set_blends_updates(false);
-  table.set_has_rate_multiplier(workload.manifest().has_values());
-  float damping = std::clamp(workload.manifest().mean_feature_count() / 4, 4.0, 10.0);
-  pb::TrainingSettings& training = *workload.mutable_training();
-  for (pb::ColumnGroup& group : *table.mutable_column_groups()) {
-    group.set_damping(std::exchange(damping, 2 * damping));
-    group.set_learning_rate(group.learning_rate() / training.value_scale());
-    group.set_initial_accumulator(group.initial_accumulator() *
-                                  std::pow(training.value_scale(), 2));
-  }
-  training.set_centering(0.9F);
-  training.set_length_centering(0.9F);
-  training.set_factor_centering(0.9F);
-}
-
 }  // namespace
 
 // Delayed blending is stable if it assumes at least half of the true curvature in every direction.
@@ -88,7 +71,6 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameter
   table.set_admission_count(options.admission_count.value_or(0));
   table.set_expiry_run_count(options.expiry_run_count.value_or(0));
   add_column_groups(options, parameters, workload, table);
-  if (options.optimizer == "damped-adagrad") use_summed_gradients(workload, table);
   RETURN_IF_ERROR(protocol::validate_table_spec(table));
   return table;
 }

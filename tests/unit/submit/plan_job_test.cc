@@ -33,14 +33,14 @@ models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
   return examples;
 }
 
-TEST(PlanJobTest, LargeJobRampsUpToLargeUnitsInInputOrder) {
+TEST(PlanJobTest, LargeJobHasLargeUnitsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
   EXPECT_EQ(plan.spec.partition_count(), 1600);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
-  EXPECT_EQ(read_unit(plan, 0).get_row_count(), 256);
+  EXPECT_NEAR(plan.spec.scheduling().max_units_in_flight(), 3e7 / 16384, 30);
   EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), 16384, 200);
 }
 
@@ -73,84 +73,29 @@ TEST(PlanJobTest, InputSortedByLabelGivesMixedUnits) {
   }
 }
 
-TEST(PlanJobTest, DuplicateFieldsLowerTheLearningRate) {
-  const auto get_learning_rate = [](const char* parameters) {
-    return make_plan(parameters).spec.tables(0).column_groups(0).learning_rate();
-  };
-  EXPECT_NEAR(get_learning_rate("rows=1e6"), 0.1, 0.01);
-  EXPECT_NEAR(get_learning_rate("rows=1e6,duplicate_fields=26"), 0.025, 0.005);
+TEST(PlanJobTest, SmallInputHasNoDelayOnAnyFleet) {
+  const Plan plan = make_plan("rows=5e5", {.worker_count = 800, .learning_rate = 0.1F});
+  EXPECT_EQ(plan.spec.scheduling().max_units_in_flight(), 1);
 }
 
-TEST(PlanJobTest, OnlySmallJobsWithDampingHaveWeakerCentering) {
-  const struct {
-    const char* parameters;
-    JobOptions options;
-    float expected_centering;
-    float expected_factor_centering;
-  } test_cases[] = {{"rows=2000", {.model = "fm"}, 0.75F, 0.3F},
-                    {"rows=2e5", {.model = "fm"}, 0.825F, 0.6F},
-                    {"rows=4e5", {.model = "fm"}, 0.9F, 0.9F},
-                    {"rows=2e5", {.model = "fm", .epoch_count = 2}, 0.9F, 0.9F},
-                    {"rows=2000", {.model = "fm", .optimizer = "adagrad"}, 0.9F, 0.9F},
-                    {"rows=2000,ratings=1", {.model = "mf"}, 0.5F, 0.5F}};
-  for (const auto& test_case : test_cases) {
-    SCOPED_TRACE(test_case.parameters);
-    const Plan plan = make_plan(test_case.parameters, test_case.options);
-    const pb::TrainingSettings& training = plan.workload.training();
-    EXPECT_NEAR(training.centering(), test_case.expected_centering, 0.005);
-    EXPECT_NEAR(training.factor_centering(), test_case.expected_factor_centering, 0.005);
-  }
+TEST(PlanJobTest, DuplicateFieldsGetMoreFactorDampingAndLessDelay) {
+  const JobOptions options = {
+      .model = "fm", .unit_size = 1, .learning_rate = 0.1F, .factor_learning_rate = 0.01F};
+  const Plan plain = make_plan("rows=1e4", options);
+  const Plan coupled = make_plan("rows=1e4,duplicate_fields=26", options);
+  EXPECT_GT(coupled.workload.training().factor_damping_per_feature(),
+            2.5 * plain.workload.training().factor_damping_per_feature());
+  EXPECT_LT(2.5 * coupled.spec.scheduling().max_units_in_flight(),
+            plain.spec.scheduling().max_units_in_flight());
 }
 
-TEST(PlanJobTest, SmallJobRaisesOnlyTheDefaultRateOfDuplicateFields) {
-  const auto plan_rate = [](const std::string& rows, const JobOptions& options) {
-    const Plan plan = make_plan("duplicate_fields=26," + rows, options);
-    return plan.spec.tables(0).column_groups(0).learning_rate();
-  };
-  EXPECT_GT(plan_rate("rows=4e4", {}), 1.3 * plan_rate("rows=1e7", {}));
-  EXPECT_EQ(plan_rate("rows=4e4", {.learning_rate = 0.03F}), 0.03F);
-}
-
-TEST(PlanJobTest, TinyJobHasConstantDampingUnlessItsStepsAreSpecified) {
-  const auto plan_fraction = [](const std::string& parameters, const JobOptions& options) {
-    return make_plan(parameters, options).spec.tables(0).min_staleness_fraction();
-  };
-  EXPECT_EQ(plan_fraction("rows=2000", {}), 1);
-  EXPECT_EQ(plan_fraction("rows=30000", {}), 0);
-  EXPECT_EQ(plan_fraction("rows=2000", {.optimizer = "ftrl"}), 0);
-  EXPECT_EQ(plan_fraction("rows=2000", {.learning_rate = 0.1F}), 0);
-  EXPECT_EQ(plan_fraction("rows=2000", {.damping = 5}), 0);
-}
-
-TEST(PlanJobTest, WarmStartRevertsTheConstantDampingOfATinyJob) {
-  Plan plan = make_plan("rows=2000");
-  for (int call = 0; call < 2; ++call) {
-    adapt_to_warm_start(10'000, plan.spec);
-    const pb::TableSpec& table = plan.spec.tables(0);
-    EXPECT_EQ(table.min_staleness_fraction(), 0);
-    EXPECT_NEAR(table.column_groups(0).damping(), 9.75, 0.01);
-    EXPECT_NEAR(table.column_groups(0).learning_rate(), 0.1, 0.03);
-    EXPECT_NEAR(table.column_groups(0).initial_accumulator(), 6, 0.5);
-  }
-}
-
-TEST(PlanJobTest, LateKeysIncreaseTheClockCount) {
-  const auto get_clock_count = [](const char* parameters) {
-    return make_plan(parameters, {.worker_count = 800}).spec.clock_count();
-  };
-  EXPECT_LT(get_clock_count("rows=1e8"), 110);
-  EXPECT_GT(get_clock_count("rows=1e8,drift=0.8"), 220);
-  EXPECT_GT(get_clock_count("rows=1e8,drift=0.3"), 220);
-}
-
-TEST(PlanJobTest, WarmStartAddsTheStalenessMultiplierToDampedTables) {
-  Plan plan = make_plan("rows=1000");
-  adapt_to_warm_start(29000, plan.spec);
-  EXPECT_FLOAT_EQ(plan.spec.tables(0).max_staleness_multiplier(), 30);
-  EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
-  Plan integer_plan = make_plan("rows=1000", {.model = "integer"});
-  adapt_to_warm_start(29000, integer_plan.spec);
-  EXPECT_EQ(protocol::make_row_layout(integer_plan.spec.tables(0)).push_dimension, 2);
+TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
+  Plan plan = make_plan("rows=1e4", {.unit_size = 10});
+  adapt_to_warm_start(100, plan.spec);
+  EXPECT_GT(plan.spec.scheduling().ramp_fraction(), 0);
+  adapt_to_warm_start(1000, plan.spec);
+  EXPECT_EQ(plan.spec.scheduling().ramp_fraction(), 0);
+  EXPECT_GT(plan.spec.scheduling().taper_fraction(), 0);
 }
 
 TEST(PlanJobTest, SettingsIgnoreTheFleetAndIncludeTheInput) {
@@ -162,6 +107,7 @@ TEST(PlanJobTest, SettingsIgnoreTheFleetAndIncludeTheInput) {
   EXPECT_EQ(settings, get_settings("rows=100", {.worker_count = 50}));
   EXPECT_NE(settings, get_settings("rows=101", {}));
   EXPECT_NE(settings, get_settings("rows=100", {.learning_rate = 0.5}));
+  EXPECT_NE(settings, get_settings("rows=100", {.order = RowOrder::kShuffle}));
 }
 
 TEST(PlanJobTest, ErrorsNameTheOption) {
@@ -177,6 +123,8 @@ TEST(PlanJobTest, ErrorsNameTheOption) {
       {{.input = input, .clock_count = 5}, "--clocks requires a job without --data"},
       {{.input = input, .unit_size = 1000000}, "--unit-size is 1000000"},
       {{.input = input, .optimizer = "add"}, "--optimizer add requires"},
+      {{.input = input, .optimizer = "adam"}, "--optimizer adam requires"},
+      {{.model = "integer", .order = RowOrder::kTime}, "--order requires --data"},
       {{.input = input, .learning_rate = NAN}, "--learning-rate is nan"},
       {{.input = input, .l1 = 1}, "--l1 requires --optimizer ftrl"},
       {{.input = input, .factor_count = 4}, "--factors requires --model fm or mf"},
