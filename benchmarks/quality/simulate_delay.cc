@@ -134,7 +134,7 @@ class Simulation {
     ASSIGN_OR_RETURN(spec_, submit::plan_job(job, "simulate-delay-input"));
     result_["planning_seconds"] = base::to_seconds(std::chrono::steady_clock::now() - start_time);
     ASSIGN_OR_RETURN(workload_, models::parse_workload(spec_.workload()));
-    if (!models::is_predictive(workload_.model().kind())) {
+    if (!models::get_model(workload_.model().kind()).is_predictive()) {
       return make_error(ErrorCode::kInvalidArgument, "--model must be lr, fm or mf");
     }
     submit::adapt_to_warm_start(progress_, spec_);

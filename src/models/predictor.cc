@@ -1,7 +1,8 @@
 #include "models/predictor.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "models/model.h"
 
 namespace spotps::models {
 namespace {
@@ -22,6 +23,7 @@ void Predictor::predict(const data::ExampleBatch& batch, RowLookup look_up_rows,
   rows_.resize(std::max(rows_.size(), dimension_));
   look_up_rows({&kInterceptKey, 1}, std::span(rows_).first(dimension_));
   const float intercept = rows_[0];
+  const Model& model = get_model(kind_);
   size_t loaded_begin = 0;  // rows_ holds the features [loaded_begin, loaded_end).
   size_t loaded_end = 0;
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
@@ -37,7 +39,7 @@ void Predictor::predict(const data::ExampleBatch& batch, RowLookup look_up_rows,
     const float score =
         intercept + compute_score(rows_.data() + (begin - loaded_begin) * dimension_, end - begin,
                                   batch.values.empty() ? nullptr : batch.values.data() + begin);
-    predictions.push_back(kind_ == pb::MODEL_MF ? score : 1 / (1 + std::exp(-score)));
+    predictions.push_back(model.compute_prediction(score));
   }
 }
 
@@ -61,13 +63,6 @@ float Predictor::compute_score(const float* rows, size_t feature_count, const fl
   }
   for (const float interaction : interactions_) score += interaction;
   return score;
-}
-
-double compute_loss(pb::ModelKind kind, double prediction, double label) {
-  if (kind == pb::MODEL_MF) return (prediction - label) * (prediction - label);
-  constexpr double kMinProbability = 1e-7;  // About the resolution of a float32 near 1.
-  const double probability = std::clamp(prediction, kMinProbability, 1 - kMinProbability);
-  return -label * std::log(probability) - (1 - label) * std::log1p(-probability);
 }
 
 }  // namespace spotps::models

@@ -19,7 +19,7 @@ using RowLookup = absl::FunctionRef<void(std::span<const uint64_t> keys, std::sp
 // Scores examples with a trained lr, fm or mf model. Not thread-safe; cheap to construct.
 class Predictor {
  public:
-  // Requires is_predictive(model.kind()).
+  // Requires a predictive model.
   explicit Predictor(const pb::ModelSettings& model);
 
   // Appends one prediction for each row: a probability for lr and fm, a label for mf.
@@ -36,8 +36,5 @@ class Predictor {
   std::vector<float> factor_sums_;
   std::vector<float> interactions_;
 };
-
-// Returns the log-loss of a probability, or for mf the squared error.
-double compute_loss(pb::ModelKind kind, double prediction, double label);
 
 }  // namespace spotps::models

@@ -18,8 +18,4 @@ bool is_predictive(pb::ModelKind kind) {
   return kind == pb::MODEL_LR || kind == pb::MODEL_FM || kind == pb::MODEL_MF;
 }
 
-pb::LabelType get_label_type(pb::ModelKind kind) {
-  return kind == pb::MODEL_MF ? pb::LABEL_REAL : pb::LABEL_BINARY;
-}
-
 }  // namespace spotps::models

@@ -23,7 +23,4 @@ Result<pb::Workload> parse_workload(std::string_view serialized_workload);
 // Returns true for lr, fm and mf.
 bool is_predictive(pb::ModelKind kind);
 
-// Returns the label type of the model's training and validation input.
-pb::LabelType get_label_type(pb::ModelKind kind);
-
 }  // namespace spotps::models

@@ -31,10 +31,13 @@ bool has_unweighted_binary_labels(const pb::Workload& workload, const pb::UnitMe
 std::string describe_divergence(double max_growth, const pb::Workload& workload,
                                 const pb::JobStatus& status) {
   const double initial_loss = status.initial_loss();
-  const double reference_loss =
-      has_unweighted_binary_labels(workload, status.totals())
-          ? std::min(initial_loss, kMaxInitialBinaryLoss)
-          : std::max(initial_loss, std::pow(workload.training().label_stddev(), 2));
+  const pb::TrainingSettings& training = workload.training();
+  const double label_variance = workload.manifest().label_type() == pb::LABEL_REAL
+                                    ? std::pow(training.label_stddev(), 2)
+                                    : training.label_mean() * (1 - training.label_mean());
+  const double reference_loss = has_unweighted_binary_labels(workload, status.totals())
+                                    ? std::min(initial_loss, kMaxInitialBinaryLoss)
+                                    : std::max(initial_loss, label_variance);
   const double recent_loss = status.smoothed_loss();
   if (recent_loss <= max_growth * reference_loss) return "";
   return fmt::format(
@@ -60,12 +63,7 @@ std::string find_final_divergence(const QualityLimits& limits, const pb::Workloa
 
 std::string describe_remedy(const pb::Workload& workload) {
   if (workload.model().kind() == pb::MODEL_CUSTOM) return "lower the learning rates";
-  return fmt::format(
-      "{}use the default optimizer and learning rate",
-      workload.manifest().has_values()
-          ? "scale feature values to about [-1, 1], pass CSV columns of counts or prices as "
-            "--numeric-columns instead of --real-columns, or "
-          : "");
+  return "use the default optimizer and learning rate";
 }
 
 }  // namespace spotps::submit

@@ -1,7 +1,7 @@
 #include "submit/job_input.h"
 
+#include "models/model.h"
 #include "models/store/stored_model.h"
-#include "models/workload.h"
 #include "submit/planning/job_settings.h"
 #include "submit/prepare_job.h"
 
@@ -11,11 +11,11 @@ Result<JobOptions> add_model_input_options(JobOptions options,
                                            const std::string& init_model_directory) {
   ASSIGN_OR_RETURN(const pb::ModelKind kind, validate_job_options(options));
   pb::InputSchema& schema = options.input.schema;
-  if (kind == pb::MODEL_MF && schema.negative_sampling_rate() != 0) {
+  if (models::get_model(kind).has_real_labels() && schema.negative_sampling_rate() != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--negative-sampling-rate requires click labels, and --model is mf");
   }
-  schema.set_reserves_intercept_key(models::is_predictive(kind));
+  schema.set_reserves_intercept_key(models::get_model(kind).is_predictive());
   if (init_model_directory.empty() || options.input.locations.empty()) return options;
   const Result<pb::ModelMetadata> metadata = models::read_model_metadata(init_model_directory);
   RETURN_IF_ERROR(name_option("--init-model " + init_model_directory, metadata.status()));

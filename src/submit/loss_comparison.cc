@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "models/predictor.h"
+#include "models/model.h"
 
 namespace spotps::submit {
 namespace {
@@ -20,9 +20,9 @@ constexpr uint64_t kMinClickOnlyRowCount = 30;
 }  // namespace
 
 void LossAccumulator::add_example(float prediction, float label, float weight) {
-  const bool is_squared_loss = kind_ == pb::MODEL_MF;
+  const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   if (row_count_++ == 0 && is_squared_loss) label_offset_ = label;
-  const double loss = models::compute_loss(kind_, prediction, label);
+  const double loss = models::get_model(kind_).compute_loss(prediction, label);
   const double shifted_label = label - label_offset_;
   const double squared_label = shifted_label * shifted_label;
   weight_sum_ += weight;
@@ -38,12 +38,12 @@ void LossAccumulator::add_example(float prediction, float label, float weight) {
 
 LossComparison LossAccumulator::compare_with_constant() const {
   if (weight_sum_ == 0) return {.row_count = row_count_};
-  const bool is_squared_loss = kind_ == pb::MODEL_MF;
+  const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   const double mean = label_sum_ / weight_sum_;
   // The constant's loss is intercept + slope * label, plus the squared label if is_squared_loss.
-  const double intercept = models::compute_loss(kind_, mean, 0);
+  const double intercept = models::get_model(kind_).compute_loss(mean, 0);
   const double slope =
-      is_squared_loss ? -2 * mean : models::compute_loss(kind_, mean, 1) - intercept;
+      is_squared_loss ? -2 * mean : models::get_model(kind_).compute_loss(mean, 1) - intercept;
   const double loss = loss_sum_ / weight_sum_;
   const double constant_loss = std::max(
       intercept + slope * mean + (is_squared_loss ? squared_label_sum_ / weight_sum_ : 0), 0.0);

@@ -6,6 +6,7 @@
 
 #include "data/parallel_scan.h"
 #include "models/input_sample.h"
+#include "models/model.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
 #include "submit/prepare_job.h"
@@ -159,7 +160,7 @@ class QualityGate {
     const pb::UnitMetrics& totals = status_.totals();
     const uint64_t row_count = totals.example_count();
     const double loss = totals.loss_sum() / row_count;
-    if (workload_.model().kind() == pb::MODEL_MF) {
+    if (models::get_model(workload_.model().kind()).has_real_labels()) {
       return {row_count, loss, std::pow(workload_.training().label_stddev(), 2)};
     }
     return compare_mean_log_losses(row_count, loss,
@@ -183,7 +184,7 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobSpec& 
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   const QualityGate gate(options, spec, workload, status, get_scorer);
   Evaluation evaluation;
-  if (models::is_predictive(workload.model().kind())) {
+  if (models::get_model(workload.model().kind()).is_predictive()) {
     ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model());
   } else {
     evaluation = gate.evaluate_custom_model();

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "data/parallel_scan.h"
+#include "models/model.h"
 
 namespace spotps::submit {
 namespace {
@@ -41,7 +42,9 @@ void QualityMetrics::Bin::add_bin(const Bin& other) {
 }
 
 QualityMetrics::QualityMetrics(pb::ModelKind kind)
-    : kind_(kind), losses_(kind), bins_(kind == pb::MODEL_MF ? 0 : kBinCount) {}
+    : kind_(kind),
+      losses_(kind),
+      bins_(models::get_model(kind).has_real_labels() ? 0 : kBinCount) {}
 
 void QualityMetrics::add_example(float prediction, float label, float weight) {
   const Bin example{.row_count = 1,
@@ -59,7 +62,7 @@ protocol::Json QualityMetrics::convert_to_json() const {
                          {"validation_mean_label", mean_label},
                          {"validation_mean_prediction", total_.prediction_sum / total_.weight}};
   const LossComparison comparison = compare_with_constant();
-  if (kind_ == pb::MODEL_MF) {
+  if (models::get_model(kind_).has_real_labels()) {
     json["validation_rmse"] = std::sqrt(comparison.loss);
     json["validation_base_rmse"] = std::sqrt(comparison.constant_loss);
     return json;

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -81,13 +82,42 @@ def test_noisy_ratings_beat_user_and_item_offsets(tmp_path):
         offset_predictions - test_rows[:, 2])
 
 
-@pytest.mark.parametrize("order_arguments, expected_rate", [([], 0.3), (["--order", "shuffle"], 0.2)])
+@pytest.mark.parametrize("order_arguments, expected_rate",
+                         [([], 0.3), (["--order", "shuffle"], 0.2)])
 def test_order_decides_which_click_rate_a_drifting_log_gives(tmp_path, order_arguments,
                                                              expected_rate):
     random = np.random.default_rng(1)
-    labels = random.random(100_000) < np.linspace(0.1, 0.3, 100_000)
-    features = random.integers(20, size=(len(labels), 3)) + [0, 20, 40]
+    features = random.integers(20, size=(100_000, 3)) + [0, 20, 40]
+    rates = np.linspace(0.1, 0.3, len(features)) * (features[:, 0] + 0.5) / 10
+    labels = random.random(len(rates)) < rates
     path = tmp_path / "day.svm"
     np.savetxt(path, np.column_stack([labels, features]), fmt="%d %d:1 %d:1 %d:1")
     model_directory = run_train(tmp_path, "--data", path, "--unit-size", 250, *order_arguments)
     assert predict_rows(model_directory, path).mean() == pytest.approx(expected_rate, rel=0.1)
+
+
+@pytest.mark.parametrize("name", ["criteo-lr", "csv-fm"])
+def test_warm_start_keeps_a_released_model(tmp_path, name):
+    directory = Path(__file__).parent / "models-v1" / name
+    settings = json.loads((directory / "model" / "model.json").read_text())["model_settings"]
+    arguments = ["--learning-rate", 1e-9]
+    if name == "csv-fm":
+        arguments += ["--model", "fm", "--factors", settings["factor_count"],
+                      "--factor-learning-rate", 1e-9]
+    model_directory = run_train(tmp_path, "--data", directory / "input.txt",
+                                "--init-model", directory / "model", *arguments)
+    assert predict_rows(model_directory, directory / "input.txt") == pytest.approx(
+        np.loadtxt(directory / "predictions.txt"), abs=1e-4)
+
+
+def test_negative_sampling_rate_restores_the_click_rate(tmp_path):
+    random = np.random.default_rng(1)
+    sites = random.integers(2, size=1_000_000)
+    labels = random.random(len(sites)) < np.array([0.01, 0.04])[sites]
+    rows = np.column_stack([labels, sites])[labels | (random.random(len(sites)) < 0.05)]
+    np.savetxt(tmp_path / "sampled.svm", rows, fmt="%d %d:1")
+    (tmp_path / "sites.svm").write_text("0 0:1\n0 1:1\n")
+    model_directory = run_train(tmp_path, "--data", tmp_path / "sampled.svm",
+                                "--negative-sampling-rate", 0.05)
+    assert predict_rows(model_directory, tmp_path / "sites.svm") == pytest.approx([0.01, 0.04],
+                                                                                  rel=0.06)

@@ -81,30 +81,19 @@ def test_ratings_of_any_scale_sorted_by_user_are_fitted(tmp_path):
     assert report["validation_rmse"] < 0.15 * report["validation_base_rmse"]
 
 
-@pytest.mark.parametrize("model", ["lr", "fm"])
-def test_values_of_any_scale_are_fitted(tmp_path, model):
+@pytest.mark.parametrize("option", ["--model=lr", "--model=fm", "--optimizer=sgd"])
+def test_values_of_any_scale_are_fitted(tmp_path, option):
     generator = np.random.default_rng(1)
     values = generator.normal(size=(20000, 3))
     labels = generator.logistic(size=len(values)) < values.sum(axis=1)
     data_path = tmp_path / "data.csv"
     np.savetxt(data_path, np.column_stack([labels, values * [1e-3, 1e-3, 1e6]]), fmt="%g",
                delimiter=",", header="click,a,b,price", comments="")
-    report = run_train(tmp_path / "out", "--model", model, "--data", data_path,
+    report = run_train(tmp_path / "out", option, "--data", data_path,
                        "--validation", data_path, "--real-columns", "a,b,price")
     planted_loss = np.logaddexp(0, np.where(labels, -1, 1) * values.sum(axis=1)).mean()
     # Without any one of the three columns the loss is over 10% higher.
     assert report["validation_log_loss"] < 1.05 * planted_loss
-
-
-def test_divergence_on_unscaled_values_names_the_remedy(tmp_path):
-    data_path = tmp_path / "prices.csv"
-    data_path.write_text("click,price\n" + "".join(
-        f"{int(index % 3 == 0)},{1000 * (index % 997)}\n" for index in range(200)))
-    # SGD's steps grow with the gradient, so only it depends on the scale of the values.
-    result = run_spotps("train", "--data", data_path, "--real-columns", "price", *SMALL_CLUSTER,
-                        "--optimizer", "sgd", "--output", tmp_path / "out", check=False)
-    assert result.returncode != 0
-    assert "--numeric-columns instead of --real-columns" in result.stderr
 
 
 @pytest.mark.parametrize("arguments, expected_text", [

@@ -4,12 +4,12 @@
 #include <charconv>
 
 #include "data/parallel_scan.h"
-#include "models/workload.h"
+#include "models/model.h"
 
 namespace spotps::models {
 
 Status check_predictive(const pb::ModelMetadata& metadata) {
-  if (!is_predictive(metadata.model_settings().kind())) {
+  if (!get_model(metadata.model_settings().kind()).is_predictive()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a model of type {} makes no predictions; expected lr, fm or mf",
                       metadata.model());

@@ -1,6 +1,6 @@
 #pragma once
 
-// The integer test mode; docs/testing.md has the formulas.
+// The integer test mode; docs/models.md has the formulas.
 
 #include "models/model.h"
 

@@ -77,8 +77,8 @@ Result<double> LocalPass::compute_updates(UnitExamples& examples,
   if (has_admission_) write_occurrence_counts(examples, updates);
   if (!std::isfinite(loss_sum) || !are_updates_in_range(updates)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "training diverged: a unit's loss or gradient overflowed; scale down large "
-                      "feature values, or use the default optimizer and a lower --learning-rate");
+                      "training diverged: a unit's loss or gradient overflowed; use the default "
+                      "optimizer, lower learning rates or a higher --damping");
   }
   const double weight_sum = std::reduce(examples.weights.begin(), examples.weights.end(), 0.0);
   return loss_sum * std::pow(training_.label_stddev(), 2) *

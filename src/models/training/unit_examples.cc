@@ -1,5 +1,7 @@
 #include "models/training/unit_examples.h"
 
+#include "models/model.h"
+
 namespace spotps::models {
 namespace {
 
@@ -80,7 +82,7 @@ Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int
           [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
     }
   }
-  RETURN_IF_ERROR(collector_.finish_examples(is_predictive(model_.kind()), examples));
+  RETURN_IF_ERROR(collector_.finish_examples(get_model(model_.kind()).is_predictive(), examples));
   return check_unit_limit("distinct parameters", examples.keys.size() * (1 + model_.factor_count()),
                           kMaxUnitValueCount);
 }

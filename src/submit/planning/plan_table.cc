@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "models/model.h"
-#include "models/training/local_pass.h"
+#include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
 #include "submit/planning/feature_coupling.h"
 
@@ -27,7 +27,8 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   pb::ColumnGroup& factors =
       add_group(parameters.factor_learning_rate, parameters.factor_initial_accumulator);
   factors.set_column_count(workload.model().factor_count());
-  factors.set_initial_stddev(kFactorStddevPerRate * factors.learning_rate());
+  factors.set_initial_stddev(parameters.get_factor_stddev() *
+                             models::get_label_scale(workload.training(), 1));
   factors.set_shares_accumulator(true);
 }
 

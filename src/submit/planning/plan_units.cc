@@ -22,16 +22,14 @@ constexpr double kMaxPlannedValueCount = 1 << 23;  // Features times the dimensi
 constexpr double kShuffledBlocksPerUnit = 256;
 
 // Returns the job's rows over those in flight. In each such round a frequent key corrects only
-// 1 / damping of its error, so more damping needs more rounds.
+// 1 / damping of its error, so long rows and factors need more rounds.
 double choose_round_count(const pb::Workload& workload) {
   constexpr double kMinRoundCount = 100;
-  constexpr double kRoundsPerDamping = 5;
-  constexpr double kRoundsPerFactorDamping = 60;
-  const pb::TrainingSettings& training = workload.training();
-  const double row_length = workload.manifest().mean_feature_count();
-  return std::max({kMinRoundCount * (workload.model().factor_count() > 0 ? 2 : 1),
-                   kRoundsPerDamping * training.damping_per_feature() * row_length,
-                   kRoundsPerFactorDamping * training.factor_damping_per_feature() * row_length});
+  constexpr double kMaxPlainRowLength = 40;
+  constexpr double kRatioPerFactorDamping = 24;
+  return kMinRoundCount *
+         std::max(workload.manifest().mean_feature_count() / kMaxPlainRowLength, 1.0) *
+         std::max(kRatioPerFactorDamping * workload.training().factor_damping_per_feature(), 1.0);
 }
 
 double get_max_row_count(const pb::Workload& workload) {

@@ -52,6 +52,7 @@ Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& wor
           .initial_accumulator = 1,
           .factor_learning_rate = options.factor_learning_rate.value_or(rate / 3),
           .factor_initial_accumulator = 1,
+          .max_factor_stddev = rate / 3 / 2,
           .factor_decay = options.factor_decay.value_or(has_ratings ? 0.06F : 0),
           .epoch_count = options.epoch_count.value_or(has_ratings ? kMaxEpochCount : 1),
           .order = options.order.value_or(is_shuffled ? RowOrder::kShuffle : RowOrder::kTime)};
@@ -91,9 +92,12 @@ class Search {
       best.factor_learning_rate = 0;
       search_weights(best);
       best.factor_learning_rate = defaults_.factor_learning_rate;
-      if (!options_.order && (has_validation() || !final_rows_.empty())) best = search_order(best);
+      search_order(best);
     }
-    if (model_.has_factors()) search_factors(best);
+    if (model_.has_factors()) {
+      search_factors(best);
+      search_order(best);
+    }
     if (model_.has_factors() || best.order != defaults_.order) search_weights(best);
     const bool lacks_epoch_count =
         trained_feature_count_ == 0 && !options_.epoch_count && best.epoch_count > 1;
@@ -102,6 +106,7 @@ class Search {
 
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
+  bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
 
   void search_weights(Hyperparameters& best) {
     if (options_.learning_rate) return;
@@ -126,7 +131,7 @@ class Search {
   // Evaluates steps around the best one until it is a minimum, and interpolates a parabola.
   Hyperparameters search_axis(Axis axis, const Hyperparameters& start) {
     constexpr int kRadius = 2;
-    if (trained_feature_count_ > kMaxTrainedFeatureCount) return start;
+    if (is_budget_spent()) return start;
     const double start_offset =
         std::log(start.*axis.value / defaults_.*axis.value) / std::log(axis.step);
     std::map<int, Trial> trials;
@@ -158,7 +163,11 @@ class Search {
 
   // The gain counts less for an input that is larger than the sample, whose last steps are shorter.
   // Drift shows as a loss on the final rows.
-  Hyperparameters search_order(const Hyperparameters& start) {
+  void search_order(Hyperparameters& best) {
+    const bool can_detect_drift = has_validation() || !final_rows_.empty();
+    if (options_.order || !can_detect_drift || best.order != defaults_.order || is_budget_spent())
+      return;
+    const Hyperparameters start = best;
     Hyperparameters other = start;
     other.order = start.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
     const std::vector<Trial> trials = run_trials({start, other});
@@ -167,7 +176,7 @@ class Search {
     const double gain = (trials[0].loss - trials[1].loss - kPriorStrength) / std::sqrt(size_ratio);
     const bool is_better =
         gain > kOrderMargin * trials[1].loss && trials[1].final_loss <= trials[0].final_loss;
-    return trials[is_better ? 1 : 0].parameters;
+    best = trials[is_better ? 1 : 0].parameters;
   }
 
   std::vector<Trial> run_trials(const std::vector<Hyperparameters>& candidates) {
@@ -219,8 +228,7 @@ class Search {
     const size_t key_count = examples_.keys.size();
     model.resize(key_count);
     // A uniform int8_t has a standard deviation of 256 / sqrt(12).
-    const float factor_scale =
-        kFactorStddevPerRate * parameters.factor_learning_rate * std::sqrt(12.0F) / 256;
+    const float factor_scale = parameters.get_factor_stddev() * std::sqrt(12.0F) / 256;
     for (size_t key = 0; key < key_count; ++key) {
       model.get_states(key)[0] = {.accumulator = parameters.initial_accumulator};
       if (factor_count == 0) continue;

@@ -1,13 +1,12 @@
 #pragma once
 
+#include <algorithm>
+
 #include "models/workload.pb.h"
 #include "submit/planning/plan_job.h"
 #include "submit/planning/sampled_rows.h"
 
 namespace spotps::submit {
-
-// The standard deviation of the initial factors over their learning rate.
-constexpr float kFactorStddevPerRate = 0.5F;
 
 // For normalized labels, weights and values.
 struct Hyperparameters {
@@ -15,9 +14,13 @@ struct Hyperparameters {
   float initial_accumulator = 0;
   float factor_learning_rate = 0;
   float factor_initial_accumulator = 0;
+  float max_factor_stddev = 0;
   float factor_decay = 0;
   uint32_t epoch_count = 1;
   RowOrder order = RowOrder::kTime;
+
+  // Of the initial factors. Noise that is larger than their steps would remain in the model.
+  float get_factor_stddev() const { return std::min(factor_learning_rate / 2, max_factor_stddev); }
 };
 
 // Chooses what options leaves unset: trains candidates sequentially on the sample, in parallel, and

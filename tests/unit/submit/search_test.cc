@@ -87,7 +87,7 @@ TEST(SearchTest, ExplicitOptionsAreKept) {
 }
 
 TEST(SearchTest, DriftingLogIsShuffledOnlyForValidationRowsOfTheWholePeriod) {
-  LogOptions log = {.drift_radians = 2};
+  LogOptions log = {.logit_stddev = 4, .drift_radians = 2};
   EXPECT_EQ(run_search(log).order, RowOrder::kTime);
   log.validation_row_count = 5000;
   EXPECT_EQ(run_search(log).order, RowOrder::kTime);
