@@ -10,6 +10,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import uuid
 from pathlib import Path
 
@@ -129,6 +130,17 @@ def test_later_epochs_seek_backwards_in_a_row_group(write_files, tmp_path, has_p
     arguments = ["--list-columns", "tags,items", "--workers", 3, "--unit-size", 50, "--epochs", 4]
     assert (count_keys(tmp_path / "actual", "--data", tmp_path / "table", *arguments)
             == count_keys(tmp_path / "expected", "--data", tmp_path / "table.csv", *arguments))
+
+
+def test_python_reads_parquet_before_and_after_importing_pytorch(write_files, tmp_path):
+    pytest.importorskip("torch")
+    columns = make_typed_columns(100)
+    write_files(*((tmp_path / str(index), columns, options)
+                  for index, options in enumerate(WRITER_OPTIONS)))
+    read = "import sys, spotps; print(sum(map(len, spotps.read_examples(sys.argv[1]))))"
+    for script in [f"import torch; {read}", f"{read}; import torch"]:
+        output = subprocess.check_output([sys.executable, "-c", script, tmp_path])
+        assert int(output) == 100 * len(WRITER_OPTIONS)
 
 
 def test_a_model_of_parquet_scores_csv_and_parquet_alike(write_files, tmp_path):

@@ -28,6 +28,9 @@ Result<const ParquetModule*> open_module() {
     // Arrow links libcurl, which must be the one that matches this process's OpenSSL. It also links
     // another version of Protobuf, whose symbols RTLD_DEEPBIND keeps apart.
     RETURN_IF_ERROR(base::load_curl());
+    // The system's gflags, if it has one, must own this soname. Otherwise a later `import torch`
+    // would register its flags with Arrow's copy, which exits on a duplicate.
+    dlopen("libgflags.so.2.2", RTLD_LAZY | RTLD_LOCAL);
     void* handle = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL | RTLD_DEEPBIND);
     const void* module = handle == nullptr ? nullptr : dlsym(handle, kParquetModuleSymbol);
     if (module != nullptr) return static_cast<const ParquetModule*>(module);
