@@ -46,6 +46,8 @@ class PacedJob:
         """Starts or resumes the job, and waits for commits and for etcd's third voter."""
         self.train = self.start_train()
         self.train.wait_for_commits(PARTITION_COUNT)
+        if "credentials" in self.train.read_cluster():
+            return  # etcd then accepts only the coordinators.
         for address in self.train.get_coordinators().split(","):
             endpoint = offset_address(address, ETCD_CLIENT_PORT_OFFSET)
             self.train.wait_until(lambda: run_etcdctl(endpoint, "get", "x", timeout_seconds=1))

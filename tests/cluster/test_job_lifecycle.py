@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import read_export, run_spotps, wait_until
+from harness import pause_processes, read_export, run_spotps, wait_until
 from input_files import check_feature_counts, count_features, generate_criteo_text
 from integer_job import check_job_result, make_job_arguments
 from standing_cluster import StandingCluster
@@ -50,6 +50,11 @@ def read_resumed_unit_count(submitter):
 
 def list_connections(address):
     return subprocess.check_output(["ss", "-tnp", "dst", address], text=True)
+
+
+def is_answering(address):
+    result = run_spotps("status", "--coordinators", address, "--timeout-seconds", 0.5, check=False)
+    return result.returncode == 0 or "is a standby" in result.stderr
 
 
 def cancel_job(cluster, output_name):
@@ -148,7 +153,12 @@ def test_paused_machine_admits_no_worker_into_the_previous_job(cluster, start_sp
     address = cluster.coordinators.addresses[index]
     workers = [start_spotps("worker", "--coordinators", address) for _ in range(2)]
     wait_until(lambda: all(f"pid={worker.pid}," in list_connections(address) for worker in workers))
-    cluster.signal_machine(index, signal.SIGCONT)
+    # While etcd is silent, the coordinator cannot learn that it has been deposed.
+    pause_processes([cluster.coordinators.get_etcd_pid(machine) for machine in range(3)])
+    cluster.coordinators.processes[index].send_signal(signal.SIGCONT)
+    wait_until(lambda: is_answering(address), "the coordinator has read its sockets")
+    for machine in range(3):
+        cluster.signal_machine(machine, signal.SIGCONT)
     cluster.wait_for_status(lambda status: status["worker_count"] == 2
                             and status["phase"] == "exported")
     submitter, _ = cluster.start_job("second", make_job_arguments(20), worker_count=0)

@@ -70,6 +70,9 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
+  simulator.trace(fmt::format("each disk has {} bytes", cluster.shape.disk_capacity_bytes));
+  // A server needs up to four times the size of its rows, which is about 10 KiB at most.
+  cluster.submitter.accepts_full_disk = cluster.shape.disk_capacity_bytes < 65536;
   if (run_jobs(cluster, job_count) &&
       simulator.run_until([&faults] { return faults.has_stopped(); }, 1h)) {
     cluster.check_completion();
