@@ -36,6 +36,7 @@ std::span<const Value> view_array(const Array<Value>& array) {
 }
 
 void bind_examples(py::module_& module);
+void bind_model_files(py::module_& module);
 void bind_predictor(py::module_& module);
 
 }  // namespace spotps

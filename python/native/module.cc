@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "binding_support.h"
-#include "models/store/stored_model.h"
 #include "models/workload.h"
 #include "protocol/window_state.h"
 #include "spotps/worker.h"
@@ -190,10 +189,6 @@ void bind_worker(py::module_& module) {
       });
 }
 
-void verify_model(const std::string& directory) {
-  raise_if_error(call_without_gil([&] { return models::StoredModel::open(directory).status(); }));
-}
-
 }  // namespace
 
 void raise_if_error(const Status& status) {
@@ -221,7 +216,7 @@ PYBIND11_MODULE(_native, module) {
   bind_unit(module);
   bind_predictor(module);
   bind_worker(module);
-  module.def("verify_model", &verify_model);
+  bind_model_files(module);
 }
 
 }  // namespace spotps

@@ -13,9 +13,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from spotps import _native
 from spotps.errors import Error
 from spotps.examples import Locations, list_locations
-from spotps.model import Model, load_model
+from spotps.model import Model, is_url, load_model
 from spotps.worker import Worker
 
 POLL_INTERVAL_SECONDS = 0.02
@@ -94,7 +95,7 @@ def submit_job(job: Job, output_directory: str | os.PathLike[str], *,
     if coordinators is not None:
         command.append(f"--coordinators={coordinators}")
     check_exit_status("submit", subprocess.run(command, stdin=subprocess.DEVNULL).returncode)
-    return load_model(Path(output_directory) / "model")
+    return load_model(os.path.join(output_directory, "model"))
 
 
 def check_exit_status(command_name: str, exit_status: int) -> None:
@@ -109,12 +110,21 @@ class LocalCluster:
     With worker_command, the cluster runs worker_count copies of it and restarts those that die.
     Without, workers come from connect_worker, or from any process that is given `coordinators`.
     Leaving a `with` block stops the cluster; the same job and output_directory then resume.
+    An s3:// URL as output_directory requires work_directory, for the local files.
     """
 
     def __init__(self, job: Job, output_directory: str | os.PathLike[str], *,
                  worker_command: Sequence[str | os.PathLike[str]] | str | None = None,
-                 worker_count: int = 4, arguments: Sequence[str] = ()) -> None:
-        self.output_directory = Path(output_directory).absolute()
+                 worker_count: int = 4, arguments: Sequence[str] = (),
+                 work_directory: str | os.PathLike[str] | None = None) -> None:
+        if is_url(output_directory) != (work_directory is not None):
+            raise ValueError(f"output_directory is {output_directory}; expected a work_directory "
+                             "if and only if it is a URL")
+        self._work_directory = Path(work_directory or output_directory).absolute()
+        self.output_directory: str | Path = self._work_directory
+        if work_directory is not None:
+            self.output_directory = os.fspath(output_directory)
+            arguments = [f"--work-directory={self._work_directory}", *arguments]
         command = [find_binary(), "train", *job.format_arguments(), f"--workers={worker_count}",
                    f"--output={self.output_directory}", *arguments]
         if worker_command is not None:
@@ -141,11 +151,12 @@ class LocalCluster:
             check_exit_status("train", self._process.wait(timeout_seconds))
         except subprocess.TimeoutExpired:
             raise TimeoutError(f"the job has not ended within {timeout_seconds} s") from None
-        return load_model(self.output_directory / "model")
+        return load_model(os.path.join(self.output_directory, "model"))
 
     def read_report(self) -> dict[str, Any]:
         """Returns the content of report.json, which exists once wait has returned."""
-        report: dict[str, Any] = json.loads((self.output_directory / "report.json").read_bytes())
+        report: dict[str, Any] = json.loads(
+            _native.read_file(os.fspath(self.output_directory), "report.json"))
         return report
 
     def stop(self) -> None:
@@ -165,7 +176,7 @@ class LocalCluster:
 
     def _wait_for_description(self) -> dict[str, Any]:
         """Returns cluster.json, once it is that of this run and not of an earlier one."""
-        path = self.output_directory / "cluster.json"
+        path = self._work_directory / "cluster.json"
         while True:
             exit_status = self._process.poll()
             description: dict[str, Any] = json.loads(path.read_bytes()) if path.exists() else {}

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import io
 import json
 import os
 from pathlib import Path
@@ -15,18 +16,31 @@ from spotps import _native
 from spotps.arrays import convert_keys
 from spotps.job_info import find_table
 
+PART_HEADER_BYTE_COUNT = 256
+
+
+def is_url(location: str | os.PathLike[str]) -> bool:
+    """Also true for a URL whose double slash pathlib has removed."""
+    return os.fspath(location).partition("/")[0].endswith(":")
+
+
+def view_records(part_file: NDArray[np.uint8]) -> NDArray[Any]:
+    header = io.BytesIO(part_file[np.lib.format.MAGIC_LEN:PART_HEADER_BYTE_COUNT].tobytes())
+    read_header = getattr(np.lib.format, "read_array_header_1_0")  # It lacks annotations.
+    _, _, record_type = read_header(header)
+    return part_file[PART_HEADER_BYTE_COUNT:].view(np.dtype(record_type))
+
 
 class ModelTable:
     """One table of an exported model. Its rows are read into memory at first use."""
 
-    def __init__(self, directory: Path, metadata: dict[str, Any]) -> None:
+    def __init__(self, files: dict[str, NDArray[np.uint8]], metadata: dict[str, Any]) -> None:
         specification = metadata["spec"]
         self.name: str = specification["name"]
         self.dimension: int = specification["dimension"]
         self.optimizer: str = specification["optimizer"].split("_", 1)[1].lower().replace("_", "-")
         self.dtype = np.dtype(specification["value_type"].lower())
-        self._parts = [np.load(directory / part["file"], mmap_mode="r")
-                       for part in metadata["parts"]]
+        self._parts = [view_records(files[part["file"]]) for part in metadata["parts"]]
 
     def __len__(self) -> int:
         return sum(map(len, self._parts))
@@ -72,10 +86,11 @@ class ModelTable:
 class Model:
     """An exported model. model[name] is a table, and metadata is the content of model.json."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.metadata: dict[str, Any] = json.loads((directory / "model.json").read_bytes())
-        tables = [ModelTable(directory, table) for table in self.metadata["tables"]]
+    def __init__(self, directory: str | os.PathLike[str]) -> None:
+        manifest, files = _native.open_model(os.fspath(directory))
+        self.directory: str | Path = os.fspath(directory) if is_url(directory) else Path(directory)
+        self.metadata: dict[str, Any] = json.loads(manifest)
+        tables = [ModelTable(files, table) for table in self.metadata["tables"]]
         self.tables = {table.name: table for table in tables}
 
     def __getitem__(self, name: str) -> ModelTable:
@@ -83,6 +98,5 @@ class Model:
 
 
 def load_model(directory: str | os.PathLike[str]) -> Model:
-    """Opens the `model` directory of a job's output. Raises Error if it is missing or corrupt."""
-    _native.verify_model(os.fspath(directory))
-    return Model(Path(directory))
+    """Opens a model's directory or s3:// URL. Raises Error if it is missing or corrupt."""
+    return Model(directory)

@@ -26,8 +26,10 @@ struct ExportOptions {
 };
 
 void add_model_option(CLI::App& command, std::string& model_directory) {
-  command.add_option("--model", model_directory, "An exported model, such as out/model")
-      ->type_name("DIRECTORY")
+  command
+      .add_option("--model", model_directory,
+                  "An exported model, such as out/model or s3://bucket/out/model")
+      ->type_name("LOCATION")
       ->required();
 }
 

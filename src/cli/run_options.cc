@@ -18,8 +18,13 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
   constexpr const char* kGroup = "Results";
   command
       .add_option("--output", options.output_directory,
-                  "Directory for model/, report.json and commits.tsv")
+                  "Directory or s3:// URL for model/, report.json and commits.tsv")
+      ->type_name("LOCATION")
       ->required()
+      ->group(kGroup);
+  command
+      .add_option("--work-directory", options.work_directory,
+                  "Local files of a job with an s3:// --output (default: in ~/.local/state/spotps)")
       ->type_name("DIRECTORY")
       ->group(kGroup);
   auto* validation =

@@ -46,6 +46,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
   options.set_heap_retention = set_heap_retention;
+  options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;
   options.coordinator_addresses = arguments.connection.coordinator_addresses;

@@ -81,6 +81,7 @@ Status cancel_job(const CancelOptions& options) {
   }
   if (job.phase() == pb::PHASE_CANCELLED) {
     spdlog::info("job {} is cancelled", job_id);
+    if (job.is_publishing()) spdlog::warn("its model was being published and may exist");
     return {};
   }
   if (job_id == 0) return {ErrorCode::kFailedPrecondition, "there is no job to cancel"};

@@ -5,6 +5,7 @@
 #include "cli/job_options.h"
 #include "cli/run_options.h"
 #include "protocol/job_state.h"
+#include "submit/job_output.h"
 #include "submit/job_resume.h"
 
 namespace spotps::cli {
@@ -40,11 +41,13 @@ Status submit_job(const SubmitOptions& options) {
   submit::RunOptions run = options.run;
   run.cluster = get_cluster_access(options.connection);
   run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
+  RETURN_IF_ERROR(submit::resolve_output(run));
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
   // A finished job needs no plan: run_job only completes or refuses it.
-  if (submit::has_exported_model(run.output_directory)) return submit::run_job(run, {});
+  ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
+  if (has_model) return submit::run_job(run, {});
   const std::string scratch_directory = run.output_directory + "/converted-input";
   ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;

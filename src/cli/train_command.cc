@@ -15,6 +15,7 @@
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
 #include "protocol/job_state.h"
+#include "submit/job_output.h"
 #include "submit/planning/job_settings.h"
 
 namespace spotps::cli {
@@ -91,6 +92,7 @@ Status run_train(TrainArguments& arguments) {
   arguments.launch.coordinator_environment = etcd::make_checked_etcd_environment(etcd_path);
   std::error_code error;
   submit::RunOptions& run = arguments.run;
+  RETURN_IF_ERROR(submit::resolve_output(run));
   run.output_directory = std::filesystem::weakly_canonical(
       std::filesystem::absolute(run.output_directory, error), error);
   if (error) return make_errno_error("resolve", "--output");

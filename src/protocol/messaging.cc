@@ -26,6 +26,8 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kPullReply:
     case Message::kStageReply:
     case Message::kSnapshotReply:
+    case Message::kUploadReply:
+    case Message::kLookupReply:
     case Message::kReplicaQueryReply:
       return is_server;
     case Message::kSnapshotRequest:
@@ -37,6 +39,8 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kJobRequest:
     case Message::kHistoryRequest:
     case Message::kControlRequest:
+    case Message::kUploadRequest:
+    case Message::kLookupRequest:
     case Message::kDrainServerRequest:
       return is_operator;
     case Message::kRefusal:

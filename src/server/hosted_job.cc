@@ -14,7 +14,8 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       catch_up_(context_, transport, replicas_),
       pulls_(context_, transport, replicas_),
       stages_(transport, replicas_, storage_.get_wal()),
-      snapshots_(context_, transport, replicas_) {
+      snapshots_(context_, transport, replicas_),
+      exports_(context_, transport, replicas_) {
   storage_.start_recovery();
   catch_up_.start();
 }
@@ -43,6 +44,10 @@ Status HostedJob::dispatch_request(const Request& request) {
     case pb::Message::kSnapshotRequest:
       snapshots_.handle_snapshot_request(request);
       return {};
+    case pb::Message::kUploadRequest:
+      return exports_.handle_upload_request(request);
+    case pb::Message::kLookupRequest:
+      return exports_.handle_lookup_request(request);
     case pb::Message::kReplicaQuery:
       snapshots_.handle_replica_query(request);
       return {};
@@ -69,6 +74,7 @@ pb::ServerReport HostedJob::run_maintenance() {
   storage_.run_maintenance();
   pulls_.check_all_pulls();
   snapshots_.release_idle_sessions();
+  exports_.run_maintenance();
 
   pb::ServerReport report;
   const pb::ShardMap& map = log_.get_state().get_shard_map();

@@ -4,6 +4,7 @@
 
 #include "server/replication/catch_up.h"
 #include "server/replication/storage_manager.h"
+#include "server/services/export_service.h"
 #include "server/services/pull_service.h"
 #include "server/services/snapshot_service.h"
 #include "server/services/stage_service.h"
@@ -46,6 +47,7 @@ class HostedJob {
   PullService pulls_;
   StageService stages_;
   SnapshotService snapshots_;
+  ExportService exports_;
 };
 
 }  // namespace spotps::server

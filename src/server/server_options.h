@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "net/connection_limits.h"
 #include "rpc/timing.h"
+#include "server/upload_directory.h"
 
 namespace spotps::server {
 
@@ -58,6 +59,9 @@ struct ServerOptions {
 
   // Called with true when a job starts, and with false before its memory is freed.
   std::function<void(bool)> set_heap_retention = [](bool) {};
+  // Without it, the server uploads no shards.
+  std::function<decltype(server::open_upload_directory)> open_upload_directory;
+
   // Called on a background thread after a job's rows have been freed.
   std::function<void()> release_free_memory = [] {};
 };

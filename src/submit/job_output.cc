@@ -166,11 +166,6 @@ Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
   return output;
 }
 
-bool has_exported_model(const std::string& output_directory) {
-  std::error_code ignored_error;
-  return std::filesystem::exists(output_directory + "/model", ignored_error);
-}
-
 Result<bool> inspect_output(RunOptions options) {
   // A mistyped endpoint should fail soon.
   options.outage_timeout = std::chrono::seconds(4);

@@ -9,6 +9,7 @@
 #include "models/workload.h"
 #include "submit/commit_history.h"
 #include "submit/job_output.h"
+#include "submit/model_subset.h"
 #include "submit/prepare_job.h"
 #include "submit/quality_gate.h"
 #include "submit/shard_export.h"
@@ -104,8 +105,11 @@ class ResultWriter {
     return {};
   }
 
-  Result<const models::ModelScorer*> get_scorer(RowScan /*scan*/) {
-    if (!scorer_) {
+  Result<const models::ModelScorer*> get_scorer(RowScan scan) {
+    if (!index_) {
+      ASSIGN_OR_RETURN(models::TableIndex subset, fetch_model_subset(options_, job_, scan));
+      scorer_.emplace(workload_.model(), std::move(subset));
+    } else if (!scorer_) {
       scorer_.emplace(workload_.model(), *std::move(index_));
     }
     return &*scorer_;
@@ -124,6 +128,13 @@ class ResultWriter {
   }
 
   Status publish_model(const pb::ModelMetadata& metadata) {
+    // A cancel that precedes this record in the log leaves no model.
+    ASSIGN_OR_RETURN(
+        const pb::JobReply job,
+        client_.control_job(metadata.job_id(),
+                            client::make_control_request(pb::ControlRequest::START_PUBLISHING),
+                            options_.outage_timeout));
+    RETURN_IF_ERROR(check_is_sealed(job, metadata.job_id()));
     ASSIGN_OR_RETURN(const std::string location, output_.publish_model(metadata));
     std::fputs(fmt::format("Model: {}\n", location).c_str(), stderr);
     return {};

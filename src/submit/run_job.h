@@ -35,8 +35,6 @@ struct RunOptions {
   std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
 };
 
-bool has_exported_model(const std::string& output_directory);
-
 // Checks the validation input and the warm-start model, and returns spec with the warm start and
 // the prices filled in. Needs no cluster. Writes only a converted copy of compressed validation
 // input, in the output directory.

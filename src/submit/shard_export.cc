@@ -35,6 +35,13 @@ class ShardExporter {
   bool is_remote() const { return object_store::is_s3_url(directory_.locate_file("")); }
 
   Result<ShardParts> export_shard(ShardHolder& holder) {
+    if (is_remote() && may_upload(holder.address)) {
+      ASSIGN_OR_RETURN(const pb::UploadReply reply, request_upload(holder));
+      if (reply.parts_size() == job_.spec().tables_size()) {
+        return ShardParts(reply.parts().begin(), reply.parts().end());
+      }
+      disable_uploads(holder.address, reply.failure_reason());
+    }
     acquire_copy_slot();
     const absl::Cleanup release_slot = [this] { release_copy_slot(); };
     return copy_snapshot(holder);
@@ -62,6 +69,20 @@ class ShardExporter {
     const std::lock_guard lock(mutex_);
     --copy_count_;
     copy_finished_.notify_one();
+  }
+
+  Result<pb::UploadReply> request_upload(ShardHolder& holder) const {
+    pb::Message request;
+    pb::UploadRequest& upload = *request.mutable_upload_request();
+    *upload.mutable_shard() = holder.describe_shard();
+    upload.set_upload_id(base::generate_system_random());
+    upload.set_directory_url(directory_.locate_file(""));
+    upload.set_resolved_url(object_store::resolve_s3_url(upload.directory_url()));
+    while (true) {
+      ASSIGN_OR_RETURN(const client::ServerReply reply,
+                       holder.call_server(request, pb::Message::kUploadReply));
+      if (reply.message.upload_reply().has_ended()) return reply.message.upload_reply();
+    }
   }
 
   Result<ShardParts> copy_snapshot(ShardHolder& holder) const {

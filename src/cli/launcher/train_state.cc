@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "submit/job_output.h"
 #include "submit/job_resume.h"
 
 namespace spotps::cli {
@@ -132,10 +133,11 @@ Result<TrainState> open_train_state(const submit::JobOptions& job_options,
   const bool had_output_directory = is_present(output_directory);
   TrainState state;
   RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, state.output_lock));
-  if (submit::has_exported_model(output_directory)) {
+  ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run_options));
+  if (has_model) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} already holds a finished model; choose another --output",
-                      output_directory);
+                      run_options.output_url.empty() ? output_directory : run_options.output_url);
   }
   const bool had_state_directory = is_present(state_directory);
   RETURN_IF_ERROR(lock_directory(state_directory, kNodeExitTimeout, state.state_lock));

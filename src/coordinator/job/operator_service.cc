@@ -66,6 +66,9 @@ Status OperatorService::control_job(uint64_t job_id, const pb::ControlRequest& r
       }
       log_.seal_job(request.reason());
       return {};
+    case pb::ControlRequest::START_PUBLISHING:
+      start_publishing();
+      return {};
     case pb::ControlRequest::MARK_EXPORTED:
     case pb::ControlRequest::FAIL:
     case pb::ControlRequest::CANCEL:
@@ -88,6 +91,14 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   log_.append(std::move(record));
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
   return {};
+}
+
+void OperatorService::start_publishing() {
+  const protocol::JobState& state = log_.get_pending_state();
+  if (state.get_phase() != pb::PHASE_SEALED || state.is_publishing()) return;
+  pb::LogRecord record;
+  record.mutable_publishing_started();
+  log_.append(std::move(record));
 }
 
 Status OperatorService::end_job(const pb::ControlRequest& request) {
@@ -165,6 +176,7 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
     job.set_sealed_index(state.get_sealed_index());
     job.set_sealed_hash(state.get_sealed_hash());
     job.set_log_index(state.get_log_index());
+    job.set_is_publishing(state.is_publishing());
     job.set_failure_reason(state.get_failure_reason());
     send_reply(connection, reply);
   });

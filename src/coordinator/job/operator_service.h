@@ -25,6 +25,7 @@ class OperatorService {
   void submit_job(net::ConnectionId connection, const pb::Message& request);
   Status control_job(uint64_t job_id, const pb::ControlRequest& request);
   Status resume_job(const pb::ControlRequest& request);
+  void start_publishing();
   Status end_job(const pb::ControlRequest& request);
   void send_history(net::ConnectionId connection, const pb::Message& request);
   void send_history_page(net::ConnectionId connection, pb::Message reply, uint64_t first_unit_index,

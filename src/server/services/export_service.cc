@@ -1,0 +1,159 @@
+#include "server/services/export_service.h"
+
+#include <cstring>
+
+#include "table/shard_writer.h"
+
+namespace spotps::server {
+namespace {
+
+// An upload request is answered after this long, so that silence indicates a lost server.
+constexpr base::Duration kProgressInterval = std::chrono::milliseconds(500);
+
+// What the background tasks of an upload use, one at a time. It may outlive the service.
+struct UploadWriter {
+  std::stop_source stop_source;
+  table::ShardWriter::TableSpecs tables;
+  std::unique_ptr<object_store::Directory> directory;
+  std::optional<table::ShardWriter> shard_writer;
+  std::vector<pb::ModelPart> parts;
+  Status status;
+
+  Status write_chunk(const table::ShardSnapshot::Chunk& chunk) {
+    RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
+    if (!chunk.is_last) return {};
+    ASSIGN_OR_RETURN(parts, shard_writer->finish());
+    return {};
+  }
+};
+
+}  // namespace
+
+struct ExportService::Upload {
+  ~Upload() { writer->stop_source.request_stop(); }
+
+  std::shared_ptr<UploadWriter> writer = std::make_shared<UploadWriter>();
+  std::optional<table::ShardSnapshot> snapshot;
+  std::optional<Request> waiting_request;
+  base::TimePoint last_request_time;
+  pb::UploadReply reply;
+};
+
+ExportService::ExportService(NodeContext& context, net::Transport& transport,
+                             const ReplicaSet& replicas)
+    : context_(context), transport_(transport), replicas_(replicas) {}
+
+ExportService::~ExportService() = default;
+
+Result<const Replica*> ExportService::find_sealed_replica(const pb::SealedShard& shard) const {
+  const Replica* const replica = replicas_.find_replica(shard.shard());
+  const protocol::JobState& state = replicas_.get_log().get_state();
+  // Rows from below the base have not been checked against this log.
+  const protocol::LogIndex min_index =
+      std::max(shard.sealed_index(), replicas_.get_log().get_base_index());
+  if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index ||
+      state.get_sealed_index() == 0 || state.get_sealed_hash() != shard.sealed_hash()) {
+    return make_error(ErrorCode::kUnavailable, "it lacks shard {} at log index {}", shard.shard(),
+                      shard.sealed_index());
+  }
+  return replica;
+}
+
+Status ExportService::handle_upload_request(const Request& request) {
+  const pb::UploadRequest& header = request.message.upload_request();
+  if (!uploads_.contains(header.upload_id())) {
+    ASSIGN_OR_RETURN(const Replica* const replica, find_sealed_replica(header.shard()));
+    Upload& upload = *(uploads_[header.upload_id()] = std::make_unique<Upload>());
+    if (const Status status = start_upload(header, *replica, upload); !status.ok()) {
+      end_upload(upload, status);
+    }
+  }
+  Upload& upload = *uploads_[header.upload_id()];
+  upload.waiting_request = request;
+  upload.last_request_time = context_.now();
+  if (upload.reply.has_ended()) send_progress(upload);
+  return {};
+}
+
+Status ExportService::start_upload(const pb::UploadRequest& request, const Replica& replica,
+                                   Upload& upload) {
+  const protocol::JobState& state = replicas_.get_log().get_state();
+  UploadWriter& writer = *upload.writer;
+  const auto& open_directory = context_.get_options().open_upload_directory;
+  if (!open_directory) return {ErrorCode::kFailedPrecondition, "it has no object storage"};
+  ASSIGN_OR_RETURN(writer.directory, open_directory(request.directory_url(), request.resolved_url(),
+                                                    writer.stop_source.get_token()));
+  writer.tables = state.get_spec().tables();
+  const protocol::ServerId server_id = replicas_.get_server_id();
+  const std::string writer_name =
+      fmt::format("server{}.{}", server_id, state.get_shard_map().servers(server_id).incarnation());
+  writer.shard_writer.emplace(
+      *writer.directory, writer.tables, request.shard().shard(),
+      table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()));
+  upload.snapshot.emplace(replica.get_rows(), context_.get_options().snapshot_chunk_bytes);
+  write_next_chunk(upload);
+  return {};
+}
+
+void ExportService::write_next_chunk(Upload& upload) {
+  const table::ShardSnapshot::Chunk chunk = upload.snapshot->read_chunk();
+  context_.run_in_background(
+      [writer = upload.writer, chunk] {
+        writer->status = writer->write_chunk(chunk);
+        if (!writer->status.ok()) writer->shard_writer.reset();  // Discarding a file may block.
+        return Status();
+      },
+      [this, &upload, writer = upload.writer, is_last = chunk.is_last] {
+        if (writer->stop_source.stop_requested()) return;  // upload no longer exists.
+        if (writer->status.ok() && !is_last) return write_next_chunk(upload);
+        end_upload(upload, writer->status);
+      });
+}
+
+void ExportService::end_upload(Upload& upload, const Status& status) {
+  upload.snapshot.reset();
+  upload.reply.set_has_ended(true);
+  upload.reply.mutable_parts()->Assign(upload.writer->parts.begin(), upload.writer->parts.end());
+  upload.reply.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
+  send_progress(upload);
+}
+
+void ExportService::send_progress(Upload& upload) {
+  const std::optional<Request> request = std::exchange(upload.waiting_request, std::nullopt);
+  if (!request) return;
+  pb::Message reply = protocol::make_reply(request->message);
+  *reply.mutable_upload_reply() = upload.reply;
+  protocol::send_message(transport_, request->connection, reply);
+}
+
+Status ExportService::handle_lookup_request(const Request& request) {
+  const pb::LookupRequest& header = request.message.lookup_request();
+  ASSIGN_OR_RETURN(const Replica* const replica, find_sealed_replica(header.shard()));
+  const pb::JobSpec& spec = replicas_.get_log().get_state().get_spec();
+  std::vector<uint64_t> keys(request.payload.size() / sizeof(uint64_t));
+  if (std::cmp_greater_equal(header.table(), spec.tables_size()) || keys.empty() ||
+      keys.size() > table::get_max_lookup_key_count(spec.tables(header.table()))) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot look up {} keys in table {}",
+                      keys.size(), header.table());
+  }
+  std::memcpy(keys.data(), request.payload.data(), keys.size() * sizeof(uint64_t));
+  std::vector<std::byte> records = replica->get_rows()->copy_packed_rows(header.table(), keys);
+  pb::Message reply = protocol::make_reply(request.message);
+  reply.mutable_lookup_reply();
+  protocol::send_message(transport_, request.connection, reply,
+                         {base::Buffer::copy_from(
+                             table::keep_exported_records(spec.tables(header.table()), records))});
+  return {};
+}
+
+void ExportService::run_maintenance() {
+  const base::TimePoint now = context_.now();
+  for (const auto& [upload_id, upload] : uploads_) {
+    if (now - upload->last_request_time >= kProgressInterval) send_progress(*upload);
+  }
+  std::erase_if(uploads_, [&](const auto& entry) {
+    return now - entry.second->last_request_time > rpc::kReassignmentDeadline;
+  });
+}
+
+}  // namespace spotps::server

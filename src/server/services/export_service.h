@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "server/replication/replica_set.h"
+#include "server/services/request.h"
+
+namespace spotps::server {
+
+// Writes the shards of a sealed job to object storage, and looks up their rows for the quality
+// gate.
+class ExportService {
+ public:
+  ExportService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
+  ~ExportService();
+
+  Status handle_upload_request(const Request& request);
+  Status handle_lookup_request(const Request& request);
+
+  // Call it periodically.
+  void run_maintenance();
+
+ private:
+  struct Upload;
+
+  Result<const Replica*> find_sealed_replica(const pb::SealedShard& shard) const;
+  Status start_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
+  void write_next_chunk(Upload& upload);
+  void end_upload(Upload& upload, const Status& status);
+  void send_progress(Upload& upload);
+
+  NodeContext& context_;
+  net::Transport& transport_;
+  const ReplicaSet& replicas_;
+  std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
+};
+
+}  // namespace spotps::server
