@@ -10,8 +10,12 @@ Further arguments of `cluster` go to `spotps train`.
 
 import argparse
 import collections
+import contextlib
 import json
+import os
+import re
 import resource
+import signal
 import sys
 import tempfile
 import time
@@ -143,7 +147,18 @@ def run_worker(arguments: argparse.Namespace) -> None:
                 held_units.popleft().start_push()
             if not unit:
                 time.sleep(0.005)
-    print(time.process_time() - start_seconds)
+    print("cpu_seconds", time.process_time() - start_seconds)
+
+
+def wait_for_model(cluster: spotps.LocalCluster, interval_seconds: float) -> spotps.Model:
+    """Revokes a worker after every interval_seconds; the cluster replaces it."""
+    while True:
+        with contextlib.suppress(TimeoutError):
+            return cluster.wait(interval_seconds)
+        processes = json.loads((cluster.output_directory / "cluster.json").read_text())["processes"]
+        pid = next(entry["pid"] for entry in processes if entry["role"] == "worker")
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
 
 
 def train_on_cluster(arguments: argparse.Namespace, train_arguments: list[str]) -> dict[str, Any]:
@@ -159,10 +174,11 @@ def train_on_cluster(arguments: argparse.Namespace, train_arguments: list[str]) 
     with tempfile.TemporaryDirectory() as directory:
         with spotps.LocalCluster(job, directory, worker_command=command, arguments=train_arguments,
                                  worker_count=arguments.workers) as cluster:
-            unit_count, read_count = cluster.wait()["delay"].lookup([0])[0].tolist()
+            model = wait_for_model(cluster, arguments.revocation_interval_seconds)
+        unit_count, read_count = model["delay"].lookup([0])[0].tolist()
         report = cluster.read_report()
-        worker_seconds = sum(float(path.read_text().split()[-1])
-                             for path in Path(directory).glob("logs/worker-*.log"))
+        worker_seconds = sum(float(seconds) for path in Path(directory).glob("logs/worker-*.log")
+                             for seconds in re.findall(r"cpu_seconds (\S+)", path.read_text()))
     cluster_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     return {"log_loss": report["validation_log_loss"],
             "mean_delay_units": round((unit_count - 1) / 2 - read_count / unit_count),
@@ -189,6 +205,7 @@ def main() -> None:
     sequential.add_argument("--embedding-rate", type=float, default=0.1)
     cluster.add_argument("--workers", type=int, default=4)
     cluster.add_argument("--units-in-flight", type=int, default=0)
+    cluster.add_argument("--revocation-interval-seconds", type=float)
     worker.add_argument("held_unit_count", type=int)
     arguments, train_arguments = parser.parse_known_args()
     torch.set_num_threads(1)
