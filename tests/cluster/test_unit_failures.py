@@ -1,12 +1,14 @@
 """Outages, bad workers and bad units on real processes."""
 
 import sys
+import threading
 
 import pytest
 
 import spotps
 from harness import read_trace_events, run_spotps
 from input_files import check_feature_counts, count_features, generate_criteo_text
+from integer_job import check_job_result, make_integer_arguments
 from storage_server import StorageServer, make_environment
 
 BAD_UNIT_NAME = "unit (partition 1, clock 2)"
@@ -109,10 +111,12 @@ def test_workers_without_credentials_that_join_first_are_excluded(start_train, s
         assert "is excluded" in worker.read_log() and "SignatureDoesNotMatch" in worker.read_log()
 
 
-@pytest.mark.parametrize("fault, expected_text", [
-    ("os.kill(os.getpid(), signal.SIGKILL)", "lost its worker"), ("time.sleep(3600)", "hangs")])
-def test_bad_unit_pauses_the_job_until_it_is_repaired(start_train, tmp_path, fault, expected_text):
-    arguments = [*make_custom_arguments(tmp_path, fault), "--outage-timeout-ms", 3000]
+@pytest.mark.parametrize("fault, options, expected_text", [
+    ("os.kill(os.getpid(), signal.SIGKILL)", [], "lost its worker"),
+    ("time.sleep(3600)", ["--outage-timeout-ms", 3000], "hangs")])
+def test_bad_unit_pauses_the_job_until_it_is_repaired(start_train, tmp_path, fault, options,
+                                                      expected_text):
+    arguments = [*make_custom_arguments(tmp_path, fault), *options]
     train = start_train(*arguments)
     assert train.wait_for_exit() == 1
     assert f"{BAD_UNIT_NAME} {expected_text}" in train.read_log()
@@ -120,6 +124,28 @@ def test_bad_unit_pauses_the_job_until_it_is_repaired(start_train, tmp_path, fau
     train = start_train(*arguments)
     train.wait_for_success()
     assert train.read_export() == {"counts": {7: (UNIT_COUNT,)}}
+
+
+def test_read_that_hangs_pauses_the_job_and_names_the_file(start_train, bucket):
+    train = start_train(*make_counting_arguments("s3://bucket/clicks.tsv"),
+                        "--outage-timeout-ms", 1000, environment=make_environment(bucket.url))
+    train.wait_for_commits()
+    test_ended = threading.Event()
+    bucket.select_fault = lambda: test_ended.wait() and "disconnect"
+    try:
+        assert train.wait_for_exit() == 1
+    finally:
+        test_ended.set()
+    assert "hangs" in train.read_log()
+    assert "the unit reads s3://bucket/clicks.tsv from byte" in train.read_log()
+
+
+def test_first_long_units_run_once(start_train):
+    train = start_train(*make_integer_arguments(2, 1), "--workers", 4, "--servers", 2,
+                        "--compute-time-ms", 6000)
+    train.wait_for_success()
+    assert train.read_report()["backup_attempt_count"] == 0
+    check_job_result(train.output_directory, clock_count=1, partition_count=2)
 
 
 def test_unit_that_a_thread_pool_holds_is_not_failed(tmp_path):

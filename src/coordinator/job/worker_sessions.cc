@@ -25,6 +25,13 @@ Status check_log_position(const pb::WorkerHello& hello, const protocol::JobState
                     hello.name(), hello.term(), hello.log_index(), state.get_log_index());
 }
 
+std::string describe_pause(const JobPause& pause, const pb::JobSpec& spec,
+                           const SchedulerOptions& options) {
+  if (pause.has_error_message || !options.describe_unit_input) return pause.reason;
+  const std::string input = options.describe_unit_input(spec, pause.unit);
+  return input.empty() ? pause.reason : fmt::format("{}; the unit reads {}", pause.reason, input);
+}
+
 }  // namespace
 
 WorkerSessions::WorkerSessions(CoordinatorContext& context, LogWriter& log)
@@ -172,9 +179,10 @@ void WorkerSessions::flush_effects() {
     const auto entry = connections_by_worker_.find(worker_id);
     if (entry != connections_by_worker_.end()) close_session(entry->second);
   }
-  if (effects.failure_reason) {
+  if (effects.job_pause) {
     log_counters();
-    log_.pause_job(*effects.failure_reason);
+    log_.pause_job(describe_pause(*effects.job_pause, log_.get_durable_state().get_spec(),
+                                  context_.options.scheduler));
   }
 }
 

@@ -247,7 +247,11 @@ void FailurePolicy::update_exposure(base::TimePoint now) {
 }
 
 void FailurePolicy::pause_job(protocol::UnitId unit, std::string_view description) {
-  if (!pause_reason_) pause_reason_ = fmt::format("{} {}", describe_unit(unit), description);
+  if (pause_) return;
+  const auto entry = units_.find(unit);
+  pause_ = {.unit = unit,
+            .reason = fmt::format("{} {}", describe_unit(unit), description),
+            .has_error_message = entry != units_.end() && entry->second.failure_count > 0};
 }
 
 }  // namespace spotps::coordinator

@@ -21,6 +21,12 @@ struct WorkerFailures {
   bool is_excluded = false;
 };
 
+struct JobPause {
+  protocol::UnitId unit;
+  std::string reason;              // Names the unit.
+  bool has_error_message = false;  // A worker has reported the cause.
+};
+
 // Returns the delay after fault_count consecutive faults, which is within kReassignmentDeadline.
 base::Duration compute_backoff(uint32_t fault_count);
 
@@ -58,7 +64,7 @@ class FailurePolicy {
   bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
 
   // Set once the job must pause.
-  const std::optional<std::string>& get_pause_reason() const { return pause_reason_; }
+  const std::optional<JobPause>& get_pause() const { return pause_; }
 
   // Returns a status's wait_reason, or an empty string if no unit is suspect.
   std::string describe_retries() const;
@@ -114,7 +120,7 @@ class FailurePolicy {
   base::TimePoint fleet_changed_at_;
 
   base::TimePoint suspects_held_until_;
-  std::optional<std::string> pause_reason_;
+  std::optional<JobPause> pause_;
 };
 
 }  // namespace spotps::coordinator

@@ -177,8 +177,8 @@ void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move
 
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
-  if (failure_policy_.get_pause_reason() && !std::exchange(has_failed_, true)) {
-    effects_.failure_reason = failure_policy_.get_pause_reason();
+  if (failure_policy_.get_pause() && !std::exchange(has_failed_, true)) {
+    effects_.job_pause = failure_policy_.get_pause();
   }
   grant_units();
   return std::exchange(effects_, {});

@@ -33,8 +33,8 @@ struct [[nodiscard]] SchedulerEffects {
   std::vector<protocol::AttemptId> aborted_attempt_ids;
   // Already removed from the scheduler; the caller closes their connections.
   std::vector<WorkerId> timed_out_worker_ids;
-  // Pauses the job. Set at most once, and no grant follows.
-  std::optional<std::string> failure_reason;
+  // Set at most once, and no grant follows.
+  std::optional<JobPause> job_pause;
 };
 
 // Leases the units of one job to workers during one term. Performs no I/O: the caller passes

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
+#include <string>
 
 #include "base/executor.h"
+#include "protocol/identifiers.h"
+#include "protocol/job.pb.h"
 
 namespace spotps::coordinator {
 
@@ -20,6 +22,9 @@ struct SchedulerOptions {
   // The share of compute time that may go to backups that lose. Only the reassignment deadline
   // overdraws it.
   double backup_fraction = 0.005;
+
+  // Optional. Returns the input of a unit that pauses the job, or an empty string.
+  std::string (*describe_unit_input)(const pb::JobSpec&, protocol::UnitId) = nullptr;
 
   // For measuring one mechanism at a time.
   bool enable_backups = true;

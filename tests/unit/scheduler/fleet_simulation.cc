@@ -186,7 +186,7 @@ void FleetSimulation::apply_effects() {
   for (const WorkerId worker_id : effects.timed_out_worker_ids) {
     kill_worker(workers_[worker_id - 1]);
   }
-  if (effects.failure_reason) failure_reason_ = effects.failure_reason;
+  if (effects.job_pause) failure_reason_ = effects.job_pause->reason;
   measurements_.max_leased_count =
       std::max(measurements_.max_leased_count, undecided_attempts_.size());
 }

@@ -229,7 +229,7 @@ TEST_F(SchedulerTest, PermanentFailureStopsTheJobAtOnce) {
   scheduler_->handle_report(1, report, now_);
   add_worker(2, 1);
   const SchedulerEffects effects = scheduler_->take_effects(now_);
-  EXPECT_THAT(effects.failure_reason.value_or(""), HasSubstr("clicks.tsv:3"));
+  EXPECT_THAT(effects.job_pause.value_or(JobPause()).reason, HasSubstr("clicks.tsv:3"));
   EXPECT_THAT(effects.updates, IsEmpty());
 }
 

@@ -1,0 +1,42 @@
+#include "models/unit_description.h"
+
+#include <algorithm>
+
+#include "models/unit_layout.h"
+#include "models/workload.h"
+#include "object_store/byte_source.h"
+#include "protocol/training_clocks.h"
+
+namespace spotps::models {
+
+std::string describe_unit_input(const pb::JobSpec& spec, protocol::UnitId unit) {
+  const Result<pb::Workload> workload = parse_workload(spec.workload());
+  const protocol::Clock clock_count = protocol::get_training_clock_count(spec);
+  if (!workload.ok() || workload->manifest().files().empty() || unit.clock < 0 ||
+      unit.clock >= clock_count) {
+    return "";
+  }
+  const pb::Manifest& manifest = workload->manifest();
+  const std::vector<PositionRange> ranges =
+      UnitLocator(workload->layout(), manifest.position_count(), spec.partition_count(),
+                  clock_count)
+          .list_ranges(unit.partition, unit.clock);
+  if (ranges.empty()) return "";
+  const auto& files = manifest.files();
+  const auto file =
+      std::ranges::upper_bound(files, ranges.front().begin, {}, &pb::InputFile::end_position);
+  if (file == files.end()) return "";
+  std::string text = object_store::redact_location(file->location());
+  if (file->format() == pb::FORMAT_CRITEO || file->format() == pb::FORMAT_LIBSVM ||
+      file->format() == pb::FORMAT_CSV) {
+    const uint64_t file_position = file == files.begin() ? 0 : std::prev(file)->end_position();
+    text +=
+        fmt::format(" from byte {}", file->data_offset() + ranges.front().begin - file_position);
+  }
+  if (ranges.size() > 1 || ranges.front().end > file->end_position()) {
+    text += ", and further blocks or files";
+  }
+  return text;
+}
+
+}  // namespace spotps::models
