@@ -15,6 +15,7 @@
 #include "etcd/etcd_store.h"
 #include "etcd/member_addresses.h"
 #include "etcd/member_supervisor.h"
+#include "models/unit_description.h"
 #include "net/address.h"
 #include "net/certificates.h"
 #include "protocol/messaging.h"
@@ -59,7 +60,8 @@ Result<coordinator::CoordinatorOptions> make_node_options(const CoordinatorArgum
       .coordinator_addresses = addresses,
       .key_prefix = arguments.etcd_key_prefix,
       .get_cpu_time = [] { return base::from_seconds(1.0 * std::clock() / CLOCKS_PER_SEC); },
-      .scheduler = {.outage_timeout = std::chrono::milliseconds(arguments.outage_timeout_ms)}};
+      .scheduler = {.outage_timeout = std::chrono::milliseconds(arguments.outage_timeout_ms),
+                    .describe_unit_input = models::describe_unit_input}};
 }
 
 Status check_loopback(const std::vector<std::string>& addresses, std::string_view missing_option) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "models/model.h"
+#include "object_store/byte_source.h"
 
 namespace spotps::models {
 namespace {
@@ -102,6 +103,7 @@ class UnitPipeline {
 }  // namespace
 
 Status run_builtin_worker(Worker& worker) {
+  const object_store::ShortRetryScope retry_scope;
   pb::JobSpec spec;
   SPOTPS_CHECK(spec.ParseFromString(worker.get_job().serialized_spec));
   ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));

@@ -4,6 +4,17 @@
 #include "object_store/remote_files.h"
 
 namespace spotps::object_store {
+namespace {
+
+constexpr std::chrono::seconds kShortRetryTimeout(3);
+
+thread_local int short_retry_scope_count = 0;
+
+}  // namespace
+
+ShortRetryScope::ShortRetryScope() { ++short_retry_scope_count; }
+
+ShortRetryScope::~ShortRetryScope() { --short_retry_scope_count; }
 
 bool is_url(std::string_view location) {
   return location.starts_with("http://") || location.starts_with("https://") ||
@@ -35,8 +46,9 @@ Result<std::vector<FileInfo>> list_files(const std::string& location) {
 }
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {
-  if (is_url(file.location)) return open_remote_file(file);
-  return open_local_file(file);
+  if (!is_url(file.location)) return open_local_file(file);
+  if (short_retry_scope_count == 0) return open_remote_file(file);
+  return open_remote_file(file, {.timeout = kShortRetryTimeout});
 }
 
 }  // namespace spotps::object_store

@@ -41,4 +41,14 @@ Result<std::vector<FileInfo>> list_files(const std::string& location);
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file);
 
+// Sources that this thread opens during the scope report an outage within seconds, not minutes. For
+// workers: the coordinator retries their units, and needs the error to name the cause.
+class ShortRetryScope {
+ public:
+  ShortRetryScope();
+  ~ShortRetryScope();
+  ShortRetryScope(const ShortRetryScope&) = delete;
+  ShortRetryScope& operator=(const ShortRetryScope&) = delete;
+};
+
 }  // namespace spotps::object_store

@@ -68,16 +68,20 @@ def test_job_survives_a_briefly_absent_input_directory(start_train, tmp_path, cr
     check_feature_counts(train, count_features(criteo_text))
 
 
-def test_long_outage_pauses_the_job_and_loses_no_work(start_train, bucket, criteo_text):
-    arguments = [*make_counting_arguments("s3://bucket/clicks.tsv"), "--outage-timeout-ms", 1000]
+@pytest.mark.parametrize("fault, expected_text", [("deny_absent_key", "AccessDenied"),
+                                                  ("unavailable", "503")])
+def test_long_outage_pauses_the_job_and_loses_no_work(start_train, bucket, criteo_text, fault,
+                                                      expected_text):
+    arguments = [*make_counting_arguments("s3://bucket/clicks.tsv"), "--outage-timeout-ms", 4000]
     train = start_train(*arguments, environment=make_environment(bucket.url))
     committed_count = train.wait_for_commits(8)["committed_unit_count"]
     objects, bucket.objects = bucket.objects, {}
-    bucket.select_fault = lambda: "deny_absent_key"
+    bucket.select_fault = lambda: fault
     assert train.wait_for_exit() == 1
-    assert all(text in train.read_log() for text in ["paused", "s of retries", "AccessDenied"])
+    assert all(text in train.read_log() for text in ["paused", "s of retries", expected_text])
 
     bucket.objects = objects
+    bucket.select_fault = lambda: None
     train = start_train(*arguments, environment=make_environment(bucket.url))
     assert train.wait_for_status(bool)["committed_unit_count"] >= committed_count
     check_feature_counts(train, count_features(criteo_text))

@@ -3,6 +3,7 @@
 #include "client/runtime/unit_state.h"
 #include "models/custom/examples_builder.h"
 #include "models/workload.h"
+#include "object_store/byte_source.h"
 
 namespace spotps {
 namespace {
@@ -58,6 +59,7 @@ Status read_unit_examples(client::UnitState& state) {
     input = std::make_unique<JobInput>(job, std::move(workload));
     runtime = state.runtime;
   }
+  const object_store::ShortRetryScope retry_scope;
   ASSIGN_OR_RETURN(Examples examples,
                    input->read_unit(state.attempt->grant.unit, state.skipped_row_count));
   state.examples = std::make_shared<const Examples>(std::move(examples));
