@@ -38,6 +38,18 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "upload: a replica that lags behind the seal",
+        "src/server/services/export_service.cc",
+        "std::max(shard.sealed_index(), replicas_.get_log().get_base_index())",
+        "replicas_.get_log().get_base_index() / 2",
+    ),
+    Mutation(
+        "upload: a part's name is reused",
+        "src/server/services/export_service.cc",
+        "context_.generate_random()",
+        "0",
+    ),
+    Mutation(
         "read wait",
         "src/server/services/pull_service.cc",
         ".min_clock >= pull.required_min_clock",

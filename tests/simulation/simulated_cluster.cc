@@ -237,6 +237,9 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.name = options.address = options.machine = host.name;
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
+  options.open_upload_directory = [this](const auto&...) {
+    return submitter.bucket.open_directory();
+  };
   host.disk->cancel_crash();
   SPOTPS_CHECK(host.disk->create_directories(options.data_directory).ok());
   auto node = std::make_shared<server::ServerNode>(

@@ -4,6 +4,7 @@
 
 #include "protocol/row_layout.h"
 #include "protocol/shard_map.h"
+#include "table/part_format.h"
 
 namespace spotps::simulation {
 namespace {
@@ -15,7 +16,8 @@ constexpr uint64_t kMaxPauseCount = 8;
 
 SimulatedOperator::SimulatedOperator(Simulator& simulator, SimulatedNetwork& network,
                                      std::vector<std::string> coordinator_addresses)
-    : simulator_(simulator),
+    : bucket(simulator),
+      simulator_(simulator),
       process_(simulator, "operator"),
       transport_(network.add_process(process_, net::PeerRole::kOperator)),
       coordinator_addresses_(std::move(coordinator_addresses)) {
@@ -73,7 +75,10 @@ std::optional<Model> SimulatedOperator::export_model(std::optional<int> replica_
     const std::vector<protocol::ServerId> holders =
         protocol::list_holders(job->shard_map().shards(shard));
     const size_t index = replica_index.value_or(simulator_.draw_integer(0, holders.size() - 1));
-    if (std::optional<Model> rows = read_shard(*job, shard, holders[index])) {
+    std::optional<Model> rows = simulator_.draw_boolean(0.5)
+                                    ? upload_shard(*job, shard, holders[index])
+                                    : read_shard(*job, shard, holders[index]);
+    if (rows) {
       for (size_t table = 0; table < model.size(); ++table) model[table].merge((*rows)[table]);
       ++shard;
     } else {
@@ -99,6 +104,11 @@ std::optional<CommitHistory> SimulatedOperator::read_history() {
 }
 
 bool SimulatedOperator::finish_job() {
+  if (!control_job(pb::ControlRequest::START_PUBLISHING)) return false;
+  if (const auto job = get_job();
+      job && job->phase() == pb::PHASE_SEALED && !job->is_publishing()) {
+    simulator_.report_violation("the start of publishing has been lost");
+  }
   if (!control_job(pb::ControlRequest::MARK_EXPORTED)) return false;
   ended_job_ids.insert(job_id_);
   return true;
@@ -129,18 +139,24 @@ void SimulatedOperator::handle_close(net::ConnectionId connection, const Status&
 }
 
 std::optional<SimulatedOperator::Reply> SimulatedOperator::call_once(const std::string& address,
-                                                                     pb::Message request) {
+                                                                     pb::Message request,
+                                                                     const base::Buffer& payload) {
   if (!connections_.contains(address)) {
     connections_[address] = transport_.connect(address, net::PeerRole::kUnrestricted);
   }
   request.set_job_id(job_id_);
   request.set_request_id(++request_id_);
   reply_.reset();
-  protocol::send_message(transport_, connections_[address], request);
+  protocol::send_message(transport_, connections_[address], request, {payload});
   if (!simulator_.run_until([&] { return reply_ || !connections_.contains(address); }, 2s)) {
     if (auto entry = connections_.extract(address)) transport_.close(entry.mapped());
   }
   if (reply_ && reply_->message.has_refusal()) {
+    const ErrorCode code = protocol::convert_refusal(reply_->message.refusal()).code();
+    if ((request.has_upload_request() || request.has_lookup_request()) &&
+        (code == ErrorCode::kUnavailable || code == ErrorCode::kFailedPrecondition)) {
+      return std::nullopt;
+    }
     simulator_.report_violation("refused: " + reply_->message.refusal().reason());
   }
   return reply_;
@@ -173,18 +189,66 @@ std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, prot
     const auto reply = call_once(job.shard_map().servers(server_id).address(), message);
     if (!reply || !reply->message.snapshot_reply().available()) return std::nullopt;
     const pb::SnapshotReply& chunk = reply->message.snapshot_reply();
-    const size_t row_bytes = protocol::make_row_layout(job.spec().tables(chunk.table())).row_bytes;
-    for (std::string_view bytes = reply->payload.view(); !bytes.empty();
-         bytes.remove_prefix(sizeof(uint64_t) + row_bytes)) {
-      uint64_t key = 0;
-      std::memcpy(&key, bytes.data(), sizeof(key));
-      if (!rows[chunk.table()].emplace(key, bytes.substr(sizeof(key), row_bytes)).second) {
-        simulator_.report_violation(fmt::format("P5: a snapshot has key {} twice", key));
-      }
-    }
+    add_records(job.spec(), chunk.table(), reply->payload.view(), rows);
     if (chunk.is_last_chunk()) return rows;
     request.set_snapshot_id(chunk.snapshot_id());
     request.set_chunk_index(request.chunk_index() + 1);
+  }
+}
+
+std::optional<Model> SimulatedOperator::upload_shard(const pb::JobReply& job,
+                                                     protocol::ShardId shard,
+                                                     protocol::ServerId server_id) {
+  const std::string& address = job.shard_map().servers(server_id).address();
+  pb::Message message;
+  message.mutable_upload_request()->set_upload_id(simulator_.generate_random());
+  pb::SealedShard& sealed_shard = *message.mutable_upload_request()->mutable_shard();
+  sealed_shard.set_shard(shard);
+  sealed_shard.set_sealed_index(job.sealed_index());
+  sealed_shard.set_sealed_hash(job.sealed_hash());
+  std::optional<Reply> reply;
+  do {
+    reply = call_once(address, message);
+  } while (reply && !reply->message.upload_reply().has_ended() && simulator_.now() < deadline &&
+           simulator_.get_violation().empty());
+  if (!reply || reply->message.upload_reply().parts().empty()) return std::nullopt;
+  Model rows;
+  for (int table = 0; table < job.spec().tables_size(); ++table) {
+    const pb::ModelPart& part = reply->message.upload_reply().parts(table);
+    if (part.row_count() == 0) continue;
+    add_records(job.spec(), table, bucket.objects.at(part.file()).substr(table::kPartHeaderBytes),
+                rows);
+  }
+  check_lookup(address, sealed_shard, rows);
+  return rows;
+}
+
+void SimulatedOperator::check_lookup(const std::string& address, const pb::SealedShard& shard,
+                                     const Model& rows) {
+  std::vector<uint64_t> keys = {simulator_.generate_random()};  // It has no row.
+  std::string expected_records;
+  for (const auto& [key, row] : rows[0]) {
+    keys.push_back(key);
+    expected_records.append(reinterpret_cast<const char*>(&key), sizeof(key)).append(row);
+  }
+  pb::Message message;
+  *message.mutable_lookup_request()->mutable_shard() = shard;
+  const auto reply =
+      call_once(address, message, base::Buffer::copy_from(std::as_bytes(std::span(keys))));
+  if (reply && reply->payload.view() != expected_records) {
+    simulator_.report_violation("a lookup differs from the uploaded part");
+  }
+}
+
+void SimulatedOperator::add_records(const pb::JobSpec& spec, uint32_t table,
+                                    std::string_view records, Model& rows) {
+  const size_t row_bytes = protocol::make_row_layout(spec.tables(table)).row_bytes;
+  for (; !records.empty(); records.remove_prefix(sizeof(uint64_t) + row_bytes)) {
+    uint64_t key = 0;
+    std::memcpy(&key, records.data(), sizeof(key));
+    if (!rows[table].emplace(key, records.substr(sizeof(key), row_bytes)).second) {
+      simulator_.report_violation(fmt::format("P5: a snapshot has key {} twice", key));
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/promise_checker.h"
+#include "simulation/simulated_bucket.h"
 #include "simulation/simulated_network.h"
 
 namespace spotps::simulation {
@@ -18,12 +19,14 @@ class SimulatedOperator final : private net::TransportHandler {
   // Waits until the job is sealed, and resumes it after each pause. Returns nothing if it has
   // cancelled the job.
   std::optional<pb::JobReply> wait_for_seal();
-  // Reads each shard from its replica at replica_index, or from any holder.
+  // Reads each shard from its replica at replica_index, or from any holder; at random as a snapshot
+  // or through the bucket.
   std::optional<Model> export_model(std::optional<int> replica_index);
   std::optional<CommitHistory> read_history();
   bool finish_job();
   bool drain_server(const std::string& name);
 
+  SimulatedBucket bucket;
   base::TimePoint deadline;
   // The probabilities that wait_for_seal pauses or cancels the job at each poll.
   double pause_probability = 0;
@@ -44,12 +47,17 @@ class SimulatedOperator final : private net::TransportHandler {
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
   void handle_close(net::ConnectionId connection, const Status& reason) override;
 
-  std::optional<Reply> call_once(const std::string& address, pb::Message request);
+  std::optional<Reply> call_once(const std::string& address, pb::Message request,
+                                 const base::Buffer& payload = {});
   std::optional<pb::Message> call_coordinator(const pb::Message& request);
   std::optional<pb::JobReply> get_job();
   bool control_job(pb::ControlRequest::Action action, protocol::LogIndex log_index = 0);
   std::optional<Model> read_shard(const pb::JobReply& job, protocol::ShardId shard,
                                   protocol::ServerId server_id);
+  std::optional<Model> upload_shard(const pb::JobReply& job, protocol::ShardId shard,
+                                    protocol::ServerId server_id);
+  void check_lookup(const std::string& address, const pb::SealedShard& shard, const Model& rows);
+  void add_records(const pb::JobSpec& spec, uint32_t table, std::string_view records, Model& rows);
   bool wait_before_retry(std::string_view goal);
 
   Simulator& simulator_;
