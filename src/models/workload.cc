@@ -1,5 +1,7 @@
 #include "models/workload.h"
 
+#include "models/workload_packing.h"
+
 namespace spotps::models {
 
 Result<pb::Workload> parse_workload(std::string_view serialized_workload) {
@@ -11,11 +13,9 @@ Result<pb::Workload> parse_workload(std::string_view serialized_workload) {
                       "cannot parse the job's workload of {} bytes; it may be from a newer version",
                       serialized_workload.size());
   }
-  return workload;
-}
-
-bool is_predictive(pb::ModelKind kind) {
-  return kind == pb::MODEL_LR || kind == pb::MODEL_FM || kind == pb::MODEL_MF;
+  if (!workload.has_packed()) return workload;
+  ASSIGN_OR_RETURN(const std::string unpacked_workload, unpack_workload(workload.packed()));
+  return parse_workload(unpacked_workload);
 }
 
 }  // namespace spotps::models

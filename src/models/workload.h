@@ -17,10 +17,7 @@ constexpr uint32_t kModelTable = 0;
 
 constexpr uint32_t kMaxFactorCount = 256;
 
-// Parses JobSpec.workload. An empty one is a custom job's.
+// Parses JobSpec.workload. An empty one is a custom job's. A very large one is read from storage.
 Result<pb::Workload> parse_workload(std::string_view serialized_workload);
-
-// Returns true for lr, fm and mf.
-bool is_predictive(pb::ModelKind kind);
 
 }  // namespace spotps::models

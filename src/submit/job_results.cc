@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "base/file_system.h"
+#include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/commit_history.h"
@@ -77,7 +78,8 @@ class ResultWriter {
   Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
     const pb::JobSpec& spec = job_.spec();
     RETURN_IF_ERROR(output_.begin_export());
-    if (options_.output_url.empty() && models::is_predictive(workload_.model().kind())) {
+    if (options_.output_url.empty() &&
+        models::get_model(workload_.model().kind()).is_predictive()) {
       index_.emplace(spec.tables(0), job_.shard_map().shards_size());
     }
     const auto tables = export_shards(options_, job_, output_.get_part_directory(),

@@ -35,7 +35,8 @@ std::string normalize_location(const std::string& location) {
 
 uint64_t compute_command_fingerprint(const JobCommand& command) {
   std::vector<std::string> locations = command.job.input.locations;
-  locations.push_back(command.run.output_directory);
+  locations.push_back(command.run.output_url.empty() ? command.run.output_directory
+                                                     : command.run.output_url);
   locations.push_back(command.run.init_model_directory);
   // Only a custom job stores its validation input.
   if (command.job.model == "custom") {

@@ -30,7 +30,8 @@ std::string describe_excess_loss(const LossComparison& comparison, std::string_v
   if (!comparison.is_significantly_worse()) return "";
   return fmt::format(
       "the model is worse than a constant prediction: on {} {} rows its mean loss is {:.5g}, "
-      "against {:.5g}; check the labels and the order of the input; if training diverged, {}",
+      "against {:.5g}; check the labels; if the input drifts, pass its latest rows as "
+      "--validation; if training diverged, {}",
       comparison.row_count, row_source, comparison.loss, comparison.constant_loss,
       describe_remedy(workload));
 }

@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
 #include <future>
 
 #include "base/file_system.h"
 #include "client/job_status.h"
 #include "models/workload.h"
+#include "models/workload_packing.h"
 #include "protocol/job_state.h"
 #include "submit/divergence.h"
 #include "submit/job_output.h"
@@ -30,8 +32,15 @@ class JobRunner {
   JobRunner(const RunOptions& options, client::OperatorClient& client)
       : options_(options), client_(client) {}
 
-  Status run_new_or_unfinished_job(const pb::JobSpec& requested_spec) {
+  Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
+    std::error_code ignored_error;
+    const std::string output =
+        options_.output_url.empty()
+            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
+            : options_.output_url;
+    ASSIGN_OR_RETURN(*requested_spec.mutable_workload(),
+                     models::pack_workload(requested_spec.workload(), output));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
     RETURN_IF_ERROR(wait_until_sealed(spec));
     ASSIGN_OR_RETURN(const pb::JobReply job,
@@ -39,6 +48,7 @@ class JobRunner {
     RETURN_IF_ERROR(check_job_phase(job));
     spdlog::info("training is complete; exporting the model");
     RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
+    static_cast<void>(models::remove_workload_file(spec.workload()));
     // The model is complete, whether or not the coordinator learns of it.
     if (const Status status = finish_job(client_, spec.job_id(), ""); !status.ok()) {
       spdlog::warn(

@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import signal
 import sys
 
 import numpy as np
@@ -71,6 +72,19 @@ def test_a_few_unlucky_validation_rows_do_not_reject_a_model(start_train, tmp_pa
     train.wait_for_success()
     report = train.read_report()
     assert report["validation_log_loss"] > 1.3 * report["validation_base_log_loss"]
+
+
+def test_a_model_is_published_after_its_input_is_deleted(start_train, tmp_path):
+    path = write_clicks(tmp_path / "clicks", 20000, 1)
+    train = start_train("--data", path, "--epochs", 1, "--unit-size", 2000,
+                        "--compute-time-ms", 200, *SMALL_CLUSTER)
+    train.wait_until(lambda: "partitions" in train.read_log(), "the job starts")
+    train.send_signal(signal.SIGSTOP)
+    train.wait_for_status(lambda status: status["phase"] == "sealed", "the job is sealed")
+    path.unlink()
+    train.send_signal(signal.SIGCONT)
+    train.wait_for_success()
+    assert "judged by its training loss alone" in train.read_log()
 
 
 @pytest.mark.parametrize("option, violated_limit, met_limit", [

@@ -1,0 +1,77 @@
+#include "models/workload_packing.h"
+
+#include <zstd.h>
+
+#include "base/hash.h"
+#include "object_store/directory.h"
+
+namespace spotps::models {
+namespace {
+
+// Leaves room for the rest of the JobSpec.
+constexpr size_t kMaxInlineBytes = 512 << 10;
+
+std::string get_file_name(const pb::PackedWorkload& packed) {
+  return fmt::format(".workload-{:016x}.zst", packed.checksum());
+}
+
+Result<std::string> read_workload_file(const pb::PackedWorkload& packed) {
+  ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(packed.directory()));
+  Result<std::string> frame = directory->read_file(get_file_name(packed));
+  if (frame.ok()) return frame;
+  return make_error(
+      frame.status().code(),
+      "{}; it lists the job's input files, so every worker must be able to read --output",
+      frame.status().message());
+}
+
+}  // namespace
+
+Result<std::string> pack_workload(const std::string& serialized_workload,
+                                  const std::string& directory) {
+  if (serialized_workload.size() <= kMaxInlineBytes) return serialized_workload;
+  std::string frame(ZSTD_compressBound(serialized_workload.size()), '\0');
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), serialized_workload.data(),
+                             serialized_workload.size(), ZSTD_CLEVEL_DEFAULT));
+  pb::Workload workload;
+  pb::PackedWorkload& packed = *workload.mutable_packed();
+  packed.set_byte_count(serialized_workload.size());
+  packed.set_checksum(base::hash_bytes(serialized_workload));
+  if (frame.size() <= kMaxInlineBytes) {
+    packed.set_frame(std::move(frame));
+  } else {
+    packed.set_directory(directory);
+    ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
+    RETURN_IF_ERROR(files->write_file(get_file_name(packed), frame));
+  }
+  return workload.SerializeAsString();
+}
+
+Result<std::string> unpack_workload(const pb::PackedWorkload& packed) {
+  std::string frame = packed.frame();
+  if (frame.empty()) {
+    ASSIGN_OR_RETURN(frame, read_workload_file(packed));
+  }
+  if (ZSTD_getFrameContentSize(frame.data(), frame.size()) == packed.byte_count()) {
+    std::string bytes(packed.byte_count(), '\0');
+    if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) == bytes.size() &&
+        base::hash_bytes(bytes) == packed.checksum()) {
+      return bytes;
+    }
+  }
+  return make_error(ErrorCode::kDataLoss, "{} is corrupt",
+                    packed.frame().empty()
+                        ? object_store::join_location(packed.directory(), get_file_name(packed))
+                        : "the job's workload");
+}
+
+Status remove_workload_file(const std::string& packed_workload) {
+  pb::Workload workload;
+  if (!workload.ParseFromString(packed_workload) || workload.packed().directory().empty())
+    return {};
+  ASSIGN_OR_RETURN(const auto directory,
+                   object_store::open_directory(workload.packed().directory()));
+  return directory->remove_file(get_file_name(workload.packed()));
+}
+
+}  // namespace spotps::models
