@@ -168,6 +168,18 @@ def test_case_13_server_that_only_workers_cannot_reach_is_evicted(start_process,
     assert "server server-1 is evicted" in logs
 
 
+@pytest.mark.parametrize("fault", [
+    {"kind": "pause", "every_seconds": 1, "duration_seconds": 0.8},
+    {"kind": "slow_disk", "megabytes_per_second": 0.01},
+    pytest.param({"kind": "lossy_link", "loss": 0.3}, marks=requires_packet_filter),
+], ids=lambda fault: fault["kind"])
+def test_degraded_server_loses_its_replicas(start_process, tmp_path, fault):
+    run_with_faults(start_process, tmp_path, [{**fault, "role": "server", "indexes": [3]}],
+                    server_count=4, clock_count=30, restart_delay_seconds=0)
+    logs = "".join(path.read_text() for path in (tmp_path / "out" / "logs").glob("coordinator-*"))
+    assert "server server-3 is evicted" in logs or "server server-3 is lost" in logs
+
+
 @pytest.mark.parametrize("fault", ["machine-dies", "replica-lags"])
 def test_case_15_fault_during_export(start_job, fault):
     job = start_job()

@@ -29,6 +29,8 @@ COUNTS_BY_ROLE = {"worker": 10, "server": 3, "coordinator": 3, "machine": 3}
     ("[[fault]]\ncount = 1", "fault 1: kind is missing"),
     ("[[fault]]\nkind = 'kill'\n[[fault]]\nkind = 'boom'", "fault 2: kind is 'boom'"),
     ("[[fault]]\nkind = 'slow'", "requires speed"),
+    ("[[fault]]\nkind = 'lossy_link'", "requires loss"),
+    ("[[fault]]\nkind = 'slow_disk'\nrole = 'server'", "require megabytes_per_second"),
     ("[[fault]]\nkind = 'warn'\nrole = 'server'", "role is 'server'"),
     ("[[fault]]\nkind = 'kill'\ncount = 2\nfraction = 0.5", "exclude each other"),
     ("[[fault]]\nkind = 'kill'\nevery_seconds = 0", "every_seconds is 0"),

@@ -304,6 +304,14 @@ TEST_F(OverlappingFaultsTest, CommitsNeverStopForTheReassignmentDeadline) {
   EXPECT_GT(overlap_count, 5);
 }
 
+TEST_F(LoadedClusterTest, RestartsOfAServerWithoutReplicasDoNotStarveSlowPushes) {
+  set_link_utilization(4);
+  const double relative_rate = measure_throughput(10s).relative_rate;
+  DegradedMachine machine(cluster, kPlainServerIndex, {DegradationKind::kCrashLoop, 0, 600ms});
+  simulator.run_for(20s);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.7 * relative_rate);
+}
+
 TEST_F(LoadedClusterTest, SaturatedLinksLoseNoPeer) {
   set_link_utilization(4);
   for (auto& [name, link] : cluster.network.links) link.packet_loss = 0.02;

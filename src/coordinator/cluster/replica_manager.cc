@@ -326,6 +326,8 @@ void ReplicaManager::replace_replicas() {
 void ReplicaManager::rebalance_replicas() {
   const protocol::JobState& state = log_.get_pending_state();
   if (state.get_phase() == pb::PHASE_SEALED || state.count_under_replicated_shards() > 0) return;
+  // A move could leave a failing server with the only synced replica.
+  if (shares_.is_losing_time()) return;
   const std::vector<ServerCapacity> capacities = list_capacities();
   const std::vector<int> replica_counts = count_replicas();
   for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {

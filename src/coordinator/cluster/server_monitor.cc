@@ -13,11 +13,21 @@ void ServerMonitor::reset(const pb::ShardMap& map) {
   }
 }
 
+int ServerMonitor::count_recent_restarts(protocol::ServerId server_id) const {
+  const Contact& contact = contacts_[server_id];
+  return context_.get_time_since(contact.restart_time) < 6 * rpc::kReassignmentDeadline
+             ? contact.restart_count
+             : 0;
+}
+
 void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb::ServerHello& hello,
                                          bool is_new_process) {
   if (server_id == servers_.size()) {
     servers_.emplace_back();
     contacts_.push_back({make_detector()});
+  } else if (is_new_process) {
+    contacts_[server_id].restart_count = count_recent_restarts(server_id) + 1;
+    contacts_[server_id].restart_time = context_.get_running_time();
   }
   close_probe(contacts_[server_id]);
   ServerHealth& server = servers_[server_id];

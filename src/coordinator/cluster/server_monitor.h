@@ -38,6 +38,9 @@ class ServerMonitor {
 
   const std::vector<ServerHealth>& get_servers() const { return servers_; }
 
+  // Counts the restarts since the server last ran for a minute.
+  int count_recent_restarts(protocol::ServerId server_id) const;
+
   // server_id is at most the number of servers.
   void handle_session_start(protocol::ServerId server_id, const pb::ServerHello& hello,
                             bool is_new_process);
@@ -57,6 +60,8 @@ class ServerMonitor {
     rpc::FailureDetector detector;
     net::ConnectionId probe = 0;
     base::TimePoint ping_time;
+    int restart_count = 0;
+    base::TimePoint restart_time;
   };
 
   void record_commits(const protocol::JobState& state);

@@ -189,7 +189,7 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   }
   if (log_.is_job_open() && !hosts_ended_job) {
     const int server_count = get_pending_map().servers_size();
-    session.server_id = register_server(session.hello);
+    session.server_id = register_server(session);
     if (!session.server_id) return;
     session.job_id = state.get_spec().job_id();
     if (get_pending_map().servers_size() > server_count) {
@@ -216,7 +216,25 @@ void ServerSessions::start_stream(net::ConnectionId connection) {
   if (session.server_id) monitor_.record_contact(*session.server_id);
 }
 
-std::optional<protocol::ServerId> ServerSessions::register_server(const pb::ServerHello& hello) {
+// Each logged start makes all workers repeat their stages. So a server in a crash loop must run for
+// longer each time before its start is logged, unless the job may need it.
+base::Duration ServerSessions::get_registration_delay(protocol::ServerId server_id) const {
+  const int restart_count = monitor_.count_recent_restarts(server_id);
+  if (restart_count == 0) return {};
+  for (const auto& shard : get_pending_map().shards()) {
+    const auto is_missing = [&](const pb::ShardMap::Replica& replica) {
+      return get_servers()[replica.server_id()].liveness != Liveness::kLive;
+    };
+    if (std::ranges::any_of(shard.replicas(), is_missing) ||
+        std::ranges::none_of(shard.replicas(), &pb::ShardMap::Replica::synced)) {
+      return {};
+    }
+  }
+  return rpc::kNodeTimeout * (1 << std::min(restart_count - 1, 4));
+}
+
+std::optional<protocol::ServerId> ServerSessions::register_server(const Session& session) {
+  const pb::ServerHello& hello = session.hello;
   const auto& servers = get_pending_map().servers();
   const auto server = std::ranges::find(servers, hello.name(), &pb::ShardMap::Server::name);
   const auto server_id = static_cast<protocol::ServerId>(server - servers.begin());
@@ -229,7 +247,8 @@ std::optional<protocol::ServerId> ServerSessions::register_server(const pb::Serv
         liveness == Liveness::kLost ||
         (liveness == Liveness::kUnknown && server->address() == hello.address());
     // An incarnation is a log index, so two of one server must not share a batch.
-    if (!is_replaceable || server->incarnation() > log_.get_cache().get_tail_index()) {
+    if (!is_replaceable || server->incarnation() > log_.get_cache().get_tail_index() ||
+        context_.get_time_since(session.hello_time) < get_registration_delay(server_id)) {
       return std::nullopt;
     }
   }

@@ -52,7 +52,8 @@ class ServerSessions {
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);
   void start_stream(net::ConnectionId connection);
-  std::optional<protocol::ServerId> register_server(const pb::ServerHello& hello);
+  std::optional<protocol::ServerId> register_server(const Session& session);
+  base::Duration get_registration_delay(protocol::ServerId server_id) const;
   void log_synced_replicas(protocol::ServerId server_id, const pb::ReplicasSynced& synced);
   void close_sessions(const std::function<bool(const Session&)>& predicate);
   const pb::ShardMap& get_pending_map() const { return log_.get_pending_state().get_shard_map(); }

@@ -197,11 +197,14 @@ void ShareController::limit_reductions(const pb::ShardMap& map,
   }
 }
 
+bool ShareController::is_losing_time() const {
+  return std::ranges::any_of(servers_,
+                             [](const Server& server) { return server.lost_job_time > kZero; });
+}
+
 void ShareController::update_normal_rate(const Interval& interval) {
-  const bool is_losing_time = std::ranges::any_of(
-      servers_, [](const Server& server) { return server.lost_job_time > kZero; });
   const double averaging_seconds =
-      base::to_seconds(rpc::kReassignmentDeadline) * (is_losing_time ? 5 : 0.5);
+      base::to_seconds(rpc::kReassignmentDeadline) * (is_losing_time() ? 5 : 0.5);
   const double seconds = base::to_seconds(interval.duration);
   normal_rate_ += (interval.unit_count - normal_rate_ * seconds) / (averaging_seconds + seconds);
   if (normal_rate_ > rate_before_trial_ * (1 + kFirstShare / 2)) rate_before_trial_ = 0;

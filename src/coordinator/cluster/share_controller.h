@@ -46,6 +46,9 @@ class ShareController {
                                 std::span<const ServerObservation> observations,
                                 uint64_t committed_unit_count, base::TimePoint now);
 
+  // Returns whether some server has recently cost the job time, and may be evicted soon.
+  bool is_losing_time() const;
+
   // In [0, 1].
   double get_share(protocol::ServerId server_id) const {
     return server_id < servers_.size() ? servers_[server_id].share : 0;

@@ -76,12 +76,17 @@ protocol::LogIndex CatchUp::get_min_snapshot_index(const Replica& replica) const
 
 std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) const {
   std::optional<protocol::ServerId> source;
-  protocol::LogIndex source_index = get_min_snapshot_index(replica) - 1;
+  const auto& shard = replicas_.get_log().get_state().get_shard_map().shards(replica.get_shard());
+  // A retired replica may be on a server that was evicted for being slow.
+  std::pair<bool, protocol::LogIndex> source_rank;
   for (const auto& [server_id, peer] : peers_) {
     const auto applied = peer.applied_indexes.find(replica.get_shard());
-    if (applied == peer.applied_indexes.end() || applied->second <= source_index) continue;
+    if (applied == peer.applied_indexes.end() || applied->second < get_min_snapshot_index(replica))
+      continue;
+    const std::pair rank(protocol::find_replica(shard, server_id) != nullptr, applied->second);
+    if (rank <= source_rank) continue;
     source = server_id;
-    source_index = applied->second;
+    source_rank = rank;
   }
   return source;
 }

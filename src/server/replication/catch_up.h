@@ -10,7 +10,7 @@
 namespace spotps::server {
 
 // Installs snapshots into stalled replicas. While any replica needs one, it queries all holders of
-// its shard in rounds, and copies from the one that has applied the most.
+// its shard in rounds, and copies from one that is ahead, preferably a current replica.
 class CatchUp {
  public:
   CatchUp(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
