@@ -52,6 +52,7 @@ FAULTS = {
     "kill-coordinator": Fault("coordinator", is_silent=False),
     "kill-server": Fault("server", is_silent=False),
     "kill-machine": Fault("machine", is_silent=False),
+    "silence-server": Fault("server", is_silent=True),
     "silence-machine": Fault("machine", is_silent=True),
 }
 
@@ -83,25 +84,36 @@ class Benchmark:
         self._arguments = arguments
         self._disk_samples: list[tuple[int, int]] = []
         (directory / "traces").mkdir()
+        self._limit_rate(1e9)
         key_count = KEY_RANGE_FACTOR * arguments.rows_per_server * arguments.servers // 2
         with (directory / "train.log").open("w") as log_file:
             self._train = subprocess.Popen(
                 [SPOTPS_BINARY, "train", "--model=integer", "--clocks=1000000000",
                  f"--keys={key_count}", f"--keys-per-unit={arguments.keys_per_unit}",
                  f"--workers={arguments.workers}", f"--servers={arguments.servers}",
+                 f"--compute-time-ms={0 if arguments.load == 1 else 1000}",
                  f"--restart-delay-ms={1000 * RESTART_DELAY_SECONDS}",
                  f"--output={directory / 'out'}"], stderr=log_file,
-                env={**os.environ, "SPOTPS_TRACE_DIRECTORY": str(directory / "traces")})
+                env={**os.environ, "SPOTPS_TRACE_DIRECTORY": str(directory / "traces"),
+                     "SPOTPS_SPEED_DIRECTORY": str(directory)})
         self._cluster = LocalCluster(str(SPOTPS_BINARY), directory / "out", self._train.pid)
 
     def run_faults(self) -> None:
         self._wait_for_status(lambda status: self._arguments.rows_per_server <= min(
             (server["row_count"] for server in status["servers"]), default=0))
+        if self._arguments.load < 1:
+            self._limit_rate(self._arguments.load * self._wait_for_status(bool)["units_per_second"])
+            time.sleep(1)
         threading.Thread(target=self._sample_disks, daemon=True).start()
         start_time = time.monotonic()
         time.sleep(self._arguments.baseline_seconds)
         windows = [Window("no fault", start_time, time.monotonic())]
-        windows += [self._apply_fault(name) for name in self._arguments.faults]
+        for name in self._arguments.faults:
+            windows.append(self._apply_fault(name))
+            start_time = time.monotonic()
+            if FAULTS[name].is_silent:
+                self._wait_for_status(is_balanced)
+                windows.append(Window("  its return", start_time, time.monotonic()))
         self._cluster.send_signal(self._cluster.list_processes("worker"), SIGSTOP)
         status = self._check_replicas()
         rows = [server["row_count"] / 1e6 for server in status["servers"]]
@@ -114,6 +126,12 @@ class Benchmark:
         self._train.kill()
         self._train.wait()
         time.sleep(1)  # The nodes end with train.
+
+    def _limit_rate(self, units_per_second: float) -> None:
+        """Takes effect with a compute time of 1 s."""
+        for index in range(self._arguments.workers):
+            (self._directory / "speed").write_text(f"{units_per_second / self._arguments.workers}")
+            (self._directory / "speed").rename(self._directory / f"worker-{index}")
 
     def _wait_for_status(self, predicate: Callable[[Status], Any]) -> Status:
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -207,6 +225,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--workers", type=int, default=32)
     parser.add_argument("--keys-per-unit", type=int, default=25_000)
+    parser.add_argument("--load", type=float, default=1, help="a fraction of the peak rate")
     parser.add_argument("--baseline-seconds", type=float, default=5,
                         help="the time before the first fault")
     parser.add_argument("--directory", type=Path, help="on the disk to use; needs about 20 GB")
