@@ -99,7 +99,8 @@ std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
   const auto extend_range = [&](data::ByteRange page_range) {
     if (page_range.begin == page_range.end) return page_range;
     return data::ByteRange{page_range.begin,
-                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end)};
+                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end),
+                           bytes_.end};
   };
   if (next_page_index_ > 0 || pages_.empty()) return {extend_range(range)};
   return {extend_range({bytes_.begin, pages_.front().offset}), extend_range(range)};

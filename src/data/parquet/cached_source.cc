@@ -31,6 +31,7 @@ constexpr uint64_t kBlockSize = 16 << 10;
 // Two row groups as Spark writes them.
 constexpr size_t kMaxCachedBlockCount = (256 << 20) / kBlockSize;
 constexpr size_t kMaxRequestBlockCount = (8 << 20) / kBlockSize;
+constexpr uint64_t kMaxReadAheadSize = 2 << 20;
 
 // Evicts the least recently used block. Thread-safe.
 class BlockCache {
@@ -52,6 +53,20 @@ class BlockCache {
       blocks_.pop_back();
     }
     return {block, needs_fetch};
+  }
+
+  // Returns how far to read beyond range: as far as the cached bytes before its missing end reach
+  // back. Sequential reading, also by several threads in turn, thus needs few requests, and
+  // scattered ranges fetch only their own pages.
+  uint64_t get_read_ahead_size(uint64_t file_hash, const ByteRange& range) {
+    const std::lock_guard lock(mutex_);
+    const auto is_cached = [&](uint64_t offset) { return entries_.contains({file_hash, offset}); };
+    uint64_t offset = (range.end - 1) / kBlockSize * kBlockSize;
+    if (is_cached(offset)) return 0;
+    while (offset > range.begin && !is_cached(offset - kBlockSize)) offset -= kBlockSize;
+    uint64_t size = 0;
+    while (size < kMaxReadAheadSize && is_cached(offset - size - kBlockSize)) size += kBlockSize;
+    return size;
   }
 
  private:
@@ -90,16 +105,21 @@ Status CachedSource::read_at(uint64_t offset, std::span<char> bytes) {
 }
 
 Status CachedSource::prefetch_ranges(std::span<const ByteRange> ranges) {
+  std::vector<ByteRange> fetched_ranges;
   uint64_t total_size = 1;
-  for (const ByteRange& range : ranges) total_size += range.end - range.begin;
+  for (ByteRange range : ranges) {
+    if (range.begin == range.end) continue;
+    const uint64_t end = range.end + get_block_cache().get_read_ahead_size(file_hash_, range);
+    range.end = std::max(range.end, std::min(end, range.read_ahead_limit));
+    fetched_ranges.push_back(range);
+    total_size += range.end - range.begin;
+  }
   // More than half the cache could be evicted before it is read.
   const double share = std::min(1.0, kMaxCachedBlockCount * kBlockSize / 2.0 / total_size);
-  std::vector<ByteRange> limited_ranges;
-  for (const ByteRange& range : ranges) {
-    const uint64_t size = (range.end - range.begin) * share;
-    if (size > 0) limited_ranges.push_back({range.begin, range.begin + size});
+  for (ByteRange& range : fetched_ranges) {
+    range.end = range.begin + static_cast<uint64_t>((range.end - range.begin) * share);
   }
-  return acquire_blocks(limited_ranges).status();
+  return acquire_blocks(fetched_ranges).status();
 }
 
 Result<CachedSource::Blocks> CachedSource::acquire_blocks(std::span<const ByteRange> ranges) {

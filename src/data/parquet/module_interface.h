@@ -25,6 +25,7 @@ struct ParquetColumn {
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
+  uint64_t read_ahead_limit = 0;  // The bytes from end to here belong to the same column.
 };
 
 // Consecutive entries of a column. An entry is a value, a null or an empty list.

@@ -57,19 +57,12 @@ Status ParquetTable::open_row_group(int group_index) {
   return {};
 }
 
-// Reads ahead by the length of the run so far, so that scattered ranges fetch only their own pages
-// and sequential ones need few requests.
 Status ParquetTable::prefetch_rows(uint64_t begin_row, uint64_t end_row) {
-  if (begin_row != run_end_row_) run_begin_row_ = fetched_end_row_ = begin_row;
-  run_end_row_ = end_row;
-  if (end_row <= fetched_end_row_) return {};
-  fetched_end_row_ =
-      std::min(end_row + (begin_row - run_begin_row_), group_offsets_[group_index_ + 1]);
   const uint64_t first_row = group_offsets_[group_index_];
   std::vector<ByteRange> ranges;
   for (ColumnCursor& cursor : cursors_) {
     std::ranges::copy(
-        cursor.get_chunk().list_byte_ranges(begin_row - first_row, fetched_end_row_ - first_row),
+        cursor.get_chunk().list_byte_ranges(begin_row - first_row, end_row - first_row),
         std::back_inserter(ranges));
   }
   io_status_ = source_.prefetch_ranges(ranges);

@@ -50,10 +50,6 @@ class ParquetTable {
 
   int group_index_ = -1;
   std::vector<ColumnCursor> cursors_;
-  // The latest run of consecutive ranges, and how far its rows have been fetched.
-  uint64_t run_begin_row_ = 0;
-  uint64_t run_end_row_ = 0;
-  uint64_t fetched_end_row_ = 0;
 };
 
 }  // namespace spotps::data
