@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "data/features/schema_compatibility.h"
 #include "data/parallel_scan.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
@@ -28,7 +29,7 @@ Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::inspect_model(model_directory));
   RETURN_IF_ERROR(plan_warm_start(metadata, spec));
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-  return models::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
+  return data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
 }
 
 std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {

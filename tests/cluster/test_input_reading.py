@@ -4,6 +4,7 @@ import gzip
 import random
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from harness import read_export, run_spotps
@@ -105,3 +106,27 @@ def test_predict_applies_the_lists_and_crosses_of_the_model(train_text):
                        "--list-columns", "tags", "--cross", "site,tags")
     predictions = predict_text(model, "site,tags\na,q;x\na,y\nb,x\nb,y;q\n")
     assert [round(float(prediction)) for prediction in predictions] == [1, 0, 0, 1]
+
+
+@pytest.mark.parametrize("model_type, option", [("lr", "--negative-sampling-rate=0.1"),
+                                                ("lr", "--weight-column=weight"),
+                                                ("fm", "--negative-sampling-rate=0.1")])
+def test_a_down_sampled_log_gives_calibrated_predictions(train_text, model_type, option):
+    generator = np.random.default_rng(1)
+    effects = generator.normal(0, 0.5, (3, 200))
+
+    def draw_rows(row_count):
+        values = generator.zipf(1.3, (row_count, 3)) % 200
+        return values, 1 / (1 + np.exp(3.5 - effects[range(3), values].sum(axis=1)))
+
+    values, probabilities = draw_rows(2_000_000)
+    clicks = generator.random(len(values)) < probabilities
+    is_kept = clicks | (generator.random(len(values)) < 0.1)
+    rows = np.column_stack([clicks, np.where(clicks, 1, 10), values])[is_kept]
+    text = "".join(",".join(map(str, row)) + "\n" for row in rows.tolist())
+    ignored_columns = [] if "weight" in option else ["--ignore-columns=weight"]
+    model = train_text("model", "label,weight,a,b,c\n" + text, "--model", model_type, option,
+                       *ignored_columns)
+    values, probabilities = draw_rows(50_000)
+    lines = predict_text(model, "a,b,c\n" + "".join(f"{a},{b},{c}\n" for a, b, c in values))
+    assert np.array(lines, float).sum() / probabilities.sum() == pytest.approx(1, abs=0.02)

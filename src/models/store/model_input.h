@@ -1,6 +1,5 @@
 #pragma once
 
-#include "data/features/schema_compatibility.h"
 #include "data/manifest.h"
 #include "models/workload.pb.h"
 
@@ -8,8 +7,6 @@ namespace spotps::models {
 
 // Returns the schema that a model trained on workload stores.
 pb::InputSchema get_model_schema(const pb::Workload& workload);
-
-using data::check_same_keys;
 
 // Makes the manifest of input for a trained model. Each schema field that options leaves empty is
 // the model's.

@@ -137,7 +137,11 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
   if (options.disables_in_flight_limit) settings["no-in-flight-limit"] = "true";
   if (workload.has_manifest()) {
     settings["data"] = describe_input(workload.manifest());
-    settings["format"] = workload.manifest().schema().ShortDebugString();
+    // These fields follow from the data, and are large for a wide table.
+    pb::InputSchema schema = workload.manifest().schema();
+    schema.clear_inferred_columns();
+    schema.clear_alphabets();
+    settings["format"] = schema.ShortDebugString();
   }
   return settings;
 }

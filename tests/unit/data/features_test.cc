@@ -5,6 +5,7 @@
 
 #include "data/conversion.h"
 #include "data/features/feature_encoder.h"
+#include "data/features/schema_compatibility.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -303,6 +304,21 @@ TEST_F(FeaturesTest, ANewerReadingVersionIsRefused) {
   train_on("label,a\n1,x\n");
   options_.model_schema->set_reading_version(kReadingVersion + 1);
   EXPECT_THAT(get_text_error("label,a\n1,x\n"), HasSubstr("upgrade spotps"));
+}
+
+TEST(SchemaCompatibilityTest, RefusesInputWhoseKeysDiffer) {
+  pb::InputSchema model_schema;
+  model_schema.set_format(pb::FORMAT_CSV);
+  model_schema.add_feature_columns("price");
+  model_schema.add_numeric_columns("price");
+  pb::InputSchema input_schema = model_schema;
+  input_schema.set_label_column("other");
+  EXPECT_TRUE(check_same_keys(model_schema, input_schema).ok());
+  input_schema.clear_numeric_columns();
+  EXPECT_THAT(check_same_keys(model_schema, input_schema).message(),
+              HasSubstr("\"price\" is read as categorical; the model expects numeric"));
+  input_schema.set_format(pb::FORMAT_CRITEO);
+  EXPECT_THAT(check_same_keys(model_schema, input_schema).message(), HasSubstr("trained on csv"));
 }
 
 }  // namespace

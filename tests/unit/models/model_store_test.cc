@@ -5,7 +5,6 @@
 #include <random>
 
 #include "base/file_system.h"
-#include "models/store/model_input.h"
 #include "models/store/record_blocks.h"
 #include "models/store/table_index.h"
 #include "models/store/tsv_export.h"
@@ -166,21 +165,6 @@ TEST_F(ModelTest, WriterRefusesValuesAndStateThatAreNotFinite) {
     }
     EXPECT_TRUE(std::filesystem::is_empty(directory_));
   }
-}
-
-TEST(ModelInputTest, RefusesInputWhoseKeysDiffer) {
-  pb::InputSchema model_schema;
-  model_schema.set_format(pb::FORMAT_CSV);
-  model_schema.add_feature_columns("price");
-  model_schema.add_numeric_columns("price");
-  pb::InputSchema input_schema = model_schema;
-  input_schema.set_label_column("other");
-  EXPECT_TRUE(check_same_keys(model_schema, input_schema).ok());
-  input_schema.clear_numeric_columns();
-  EXPECT_THAT(check_same_keys(model_schema, input_schema).message(),
-              HasSubstr("\"price\" is read as categorical; the model expects numeric"));
-  input_schema.set_format(pb::FORMAT_CRITEO);
-  EXPECT_THAT(check_same_keys(model_schema, input_schema).message(), HasSubstr("trained on csv"));
 }
 
 }  // namespace

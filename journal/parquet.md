@@ -1,0 +1,43 @@
+# Parquet
+
+## Loading Arrow
+
+Debian 12 has no Arrow. conda-forge's needs over 100 shared libraries, among them its own libstdc++,
+OpenSSL, libcurl and Protobuf, and the process has already loaded Debian's.
+
+| Option | Result |
+|---|---|
+| `dlopen` Arrow 25 | Fails: it needs `GLIBCXX_3.4.31` |
+| `dlopen` Arrow 17, the last build with GCC 12 for CPUs | Fails: its libcurl needs `OPENSSL_3.2.0` |
+| The same after loading the system's libcurl | Works, in 30-40 ms. Chosen, with `RTLD_DEEPBIND` for the two Protobufs. |
+| `dlmopen` | Not tried: two C libraries would share thread-specific keys |
+| A decoder process | Not tried. It would allow any Arrow, at the cost of copying every value and relaying reads. |
+
+Pinning `libstdcxx-ng=12` alone still resolved to a GCC 14 build; `libstdcxx=12` is needed too.
+AddressSanitizer refuses `RTLD_DEEPBIND`, so the sanitized build omits the module.
+
+## A row group spans many units
+
+A decoded row group of 2M rows has 600 MB of keys, so it is not cached. Each reader keeps a cursor per
+column instead: the dictionary, the keys of the dictionary values seen so far, and the current page.
+Arrow's page reader is sequential, so the stream under it jumps between pages, which it knows from the
+page index or from the headers that it has passed. Threads share the fetched bytes.
+
+Feature lists per cell took about 1,300 ns per row of 39 columns, and an array of keys per column about
+600 (best passes on a loaded machine).
+
+`train` with 4 workers on 216 MiB in two row groups over loopback HTTP, one run each:
+
+| Read-ahead | Requests without a page index | With one |
+|---|---|---|
+| By the length of a reader's run of consecutive ranges | 7,103 | 24,921 |
+| By the cached bytes before the missing ones | 540 | 4,705 |
+
+The first guess was wrong because consecutive units go to different workers, so no reader has a run.
+
+## What a reader cannot fix
+
+For the same reason every process needs nearly every page, and all the dictionaries. `convert` fetches
+1.0 times the file, but that job fetches 5.0 times: once for planning's scattered samples and once
+per worker. Getting near 1 requires that a worker keeps a row group for many units, and that planning
+and shuffling choose row groups rather than small blocks.
