@@ -71,3 +71,46 @@ drops a partner, and finally uses B, which can lack the last write:
 
 Parsing the WAL kept the last write in these failing cases too. That is the price of this change. Servers
 that have seen a lost write fail the job; see [store-rollback.md](store-rollback.md).
+
+## Evidence
+
+| Planted fault | Result |
+|---|---|
+| No trials | 8 of the 10 `last_write` tests lose an acknowledged write |
+| No trial between the peers, only one with the peer of the higher report | 1 of the 4 cases of `test_last_write_survives_two_logs_that_lack_only_that_write` loses it |
+| No flush | `WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered` fails in 5 of 5 runs |
+
+The stress test of the earlier entry passed 30 rounds, and 8 rounds of 5,000 units, on each of 3.4.23 and
+3.5.16. No test builds a deposed leader's longer log, and the argument has had no independent review.
+
+From the start of three killed coordinators to an active one takes 1.9 to 2.3 s, against 1.0 to 1.4 s
+before (six runs each, on a loaded machine). After SIGSTOP of a standby coordinator and its member, which
+led etcd, commits resumed in 0.5 to 1.0 s (six runs).
+
+## The first election
+
+A single member waits 50 to 500 ms for its first election, and a shorter timeout would stay in force. So
+the cluster now starts with a second, temporary member on the same machine, whose timeout is 10 ms. It
+wins, calls `MoveLeader` and is removed. A slow disk makes that fail, so it is repeated with 50 ms, and
+then left out. I expected it to cost 25 ms more than the forged message, and it costs 70: the temporary
+member waits for the other's peer port, and the next member then misses a heartbeat tick.
+
+`spotps train` on a tiny input, on an idle 32-core machine; medians of three series:
+
+| Version | Before, ms | After, ms |
+|---|---|---|
+| First version (16 integer units) | 407, 415, 419 | 516, 501, 520 |
+| Commits start with two voters, a flush is one write instead of two, the temporary member does not sync (1,000 rows) | 460, 511, 475 | 536, 522, 534 |
+| A linearizable read while a learner waits, which sends it a heartbeat; no such read before the first registration (kept) | 460, 459, 460 | 495, 481, 526 |
+| The same with heartbeats of 20 ms | | 484, 499, 493 |
+| That, and commits wait for three voters again | | 508, 521, 532 |
+| The kept version without deleting the temporary directory | | 487, 507, 517 |
+| The kept version with `GOGC=400`; rejected, as it lets etcd's heap grow fivefold | | 484, 495, 484 |
+
+So the tiny job remains 35 ms slower. With the second version `benchmarks/main_job` took 3.70 s
+(3.51-4.13) against 3.69 s (3.44-3.86), in nine runs each. The next 22 ms could come from running
+`etcd --version` beside the start. Starting all members at once was rejected from etcd's source: each
+queries the others' peer ports before it serves its own, so they wait for each other's 1 s timeout.
+
+A linearizable read that is in flight while the temporary member leaves can be lost, and etcd repeats it
+only after 500 ms. One of three traced starts stalled for that long, so probes now read locally first.

@@ -35,6 +35,8 @@ the member only waits as before. It is sent to a new cluster only. A member that
 `--force-new-cluster` might campaign under its old configuration. Polling every 3 ms instead of 10
 was part of the same change and was not timed by itself.
 
+A temporary member later replaced the message; see [etcd-public-interfaces.md](etcd-public-interfaces.md).
+
 ## etcd's CPU time
 
 etcd took 9% of the job's CPU time on a heavily loaded machine, but 5% on the idle one.
