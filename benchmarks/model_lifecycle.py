@@ -22,6 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY
+from spotps import _native
 
 PART_HEADER_BYTES = 256
 TRAINING_ROW_COUNT = 200_000
@@ -130,14 +131,33 @@ def measure_lifecycle(directory: Path, row_count: int, server_count: int,
     print(f"train: {train.split(',')[0]}")
 
 
+def measure_bucket(directory: Path, url: str, server_count: int,
+                   train_arguments: list[str]) -> None:
+    """Requires measure_lifecycle. Leaves two models under url."""
+    for name, initial_model in [("first", directory / "second" / "model"),
+                                ("second", f"{url}/first/model")]:
+        train = measure_spotps("train", "--data", f"synthetic:rows={TRAINING_ROW_COUNT}",
+                               "--servers", server_count, "--output", f"{url}/{name}",
+                               "--work-directory", directory / "work",
+                               "--init-model", initial_model, *train_arguments)
+    report = json.loads(_native.read_file(f"{url}/second", "report.json"))
+    for name in ("warm_start_seconds", "export_seconds", "evaluation_seconds"):
+        print(f"bucket {name}: {report[name]:.2f}")
+    print(f"bucket train: {train}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--rows", type=int, default=400_000_000)
     parser.add_argument("--servers", type=int, default=8)
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--bucket-url", help="also measure with this unused s3:// prefix")
     arguments, train_arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="lifecycle-", dir=arguments.directory) as directory:
         measure_lifecycle(Path(directory), arguments.rows, arguments.servers, train_arguments)
+        if arguments.bucket_url:
+            measure_bucket(Path(directory), arguments.bucket_url, arguments.servers,
+                           train_arguments)
 
 
 if __name__ == "__main__":
