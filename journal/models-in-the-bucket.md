@@ -36,3 +36,7 @@ decides. A writer buffers at most 32 MiB.
 **No AWS SDK.** Debian 12 has no C++ SDK for S3, and libcurl already signs. The credential chain was checked
 against botocore 1.43's source and its service descriptions. libcurl 8.14 refuses to sign with
 `CURLOPT_PATH_AS_IS`; a URL parsed with `CURLU_PATH_AS_IS` keeps `/../` in keys on 7.88 and 8.23 alike.
+
+**Long file lists** are compressed, and above 512 KiB stored in the output under their checksum. Splitting
+them over etcd keys would need no shared storage, but the list is part of every log snapshot, and one
+coordinator would send megabytes to each of 800 workers. 100,000 local files train exactly in 10 s.

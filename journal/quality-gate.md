@@ -30,6 +30,13 @@ The first version failed that test twice. Three ratings were rejected in 1.5% of
 fitted mean cost a degree of freedom. Two weighted rows were rejected in 5.4%: when both are clicks,
 nothing shows that non-clicks weigh ten times as much. A few clicks alone now decide nothing.
 
+On real data, 180 jobs trained on 30, 200 or 2,000 random rows of Criteo, Frappe and MovieLens, with 0,
+10, 50 or 200 validation rows. A plain comparison would have rejected 77; the gate rejected one, trained on
+30 rows, whose loss was 0.746 against 0.644.
+
+Accepting a time-ordered model that beats the constant on the last tenth of its input was proposed, for
+drifting logs. That is the released rule which exported the second model above, so such jobs need `--validation`.
+
 One enormous prediction of `mf` raises the standard error as much as the mean, so the standard
 deviation is capped. Without `--validation`, 16,000 rows from 64 offsets can only accept; a rejection
 needs 260,000 from 1,024, because consecutive rows may be correlated. A good job therefore scores as
