@@ -29,6 +29,7 @@ TEST(FleetTest, RepeatsAndMovesNothingWithoutFaults) {
   EXPECT_GT(result.efficiency, 0.98);
   EXPECT_EQ(result.counters.repeated_attempt_count(), 0);
   EXPECT_EQ(result.counters.reassignment_count(), 0);
+  EXPECT_EQ(result.counters.backup_attempt_count(), 0);
   EXPECT_EQ(fleet.get_status().wait_reason(), "");
 }
 
@@ -196,7 +197,8 @@ TEST(FleetTest, OverloadedServersCauseFewBackupsAndShortQueues) {
                          .get_unit_time = [](protocol::UnitId) { return 20ms; },
                          .server_delay = 1s});
   const auto result = measure_after_warm_up(fleet, 300s, [] {});
-  EXPECT_LT(result.counters.reassignment_count(), 0.01 * fleet.get_status().committed_unit_count());
+  EXPECT_LT(result.counters.reassignment_count() + result.counters.backup_attempt_count(),
+            0.01 * fleet.get_status().committed_unit_count());
   fleet.run_for(10s);
   EXPECT_LE(fleet.take_measurements().max_leased_count, 2 * 200);
 }
