@@ -13,7 +13,8 @@ HELD_OUT_ROW_COUNT = 500_000
 HELD_OUT_FILE_ROW_COUNT = 200_000
 CLICK_MODELS = ("lr", "fm")
 # Every factorization machine on synthetic input has planted pairwise terms.
-MODEL_PARAMETERS = {"lr": [], "fm": ["pairwise=1", "max_cardinality=200000"], "mf": ["ratings=1"]}
+MODEL_PARAMETERS: dict[str, list[str]] = {
+    "lr": [], "fm": ["pairwise=1", "max_cardinality=200000"], "mf": ["ratings=1"]}
 
 
 @dataclass(frozen=True)
@@ -60,7 +61,8 @@ def make_synthetic_case(suite: str, model: str, row_count: int, parameters: str,
 def write_planted_files(make_dataset: Callable[[], PlantedDataset], row_count: int,
                         directory: Path) -> Inputs:
     dataset = make_dataset()
-    return Inputs(write_chunks(directory / "train.libsvm", dataset.generate_chunks(row_count, False)),
+    return Inputs(write_chunks(directory / "train.libsvm",
+                               dataset.generate_chunks(row_count, False)),
                   write_chunks(directory / "test.libsvm",
                                dataset.generate_chunks(HELD_OUT_FILE_ROW_COUNT, True)))
 
@@ -146,7 +148,8 @@ def list_real_cases(data_directory: Path) -> list[Case]:
 
 def list_cases(seed: int, data_directory: Path | None) -> list[Case]:
     ratings = [make_synthetic_case("mf", "mf", row_count, f"seed={seed},{parameters}")
-               for row_count, parameters in ((1_000_000, "rank=8"), (1_000_000, "noise=0.25,rank=4"),
+               for row_count, parameters in ((1_000_000, "rank=8"),
+                                             (1_000_000, "noise=0.25,rank=4"),
                                              (2_000_000, "noise=1,rank=12,users=5000"))]
     small = [case for row_count in (2000, 20_000)
              for case in list_plain_cases("small", row_count, [seed, seed + 1, seed + 2])]

@@ -1,6 +1,6 @@
 """Compares models trained on real local clusters, with default settings and under revocations,
-with tuned sequential AdaGrad, and with Vowpal Wabbit if `vw` is on the PATH. Prints a Markdown table
-and exits with 1 on any miss.
+with tuned sequential AdaGrad, and with Vowpal Wabbit if `vw` is on the PATH. Prints a Markdown
+table and exits with 1 on any miss.
 """
 
 import argparse
@@ -65,7 +65,8 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[list[Result], int
                        for _ in range(options.repeats)]
             for result in results:
                 spread_percent = 100 * (result.loss / min(other.loss for other in results) - 1)
-                misses = result.list_misses(case) + ["spread"] * (spread_percent > MAX_SPREAD_PERCENT)
+                misses = result.list_misses(case)
+                misses += ["spread"] * (spread_percent > MAX_SPREAD_PERCENT)
                 print_result(case, worker_count, result, misses)
                 miss_count += len(misses)
             all_results += results

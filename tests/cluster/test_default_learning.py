@@ -121,3 +121,10 @@ def test_negative_sampling_rate_restores_the_click_rate(tmp_path):
                                 "--negative-sampling-rate", 0.05)
     assert predict_rows(model_directory, tmp_path / "sites.svm") == pytest.approx([0.01, 0.04],
                                                                                   rel=0.06)
+
+
+def test_small_input_gives_the_same_model_in_every_run(tmp_path):
+    data = "synthetic:rows=40000,pairwise=1,max_cardinality=100"
+    first, second = (predict_rows(run_train(tmp_path / name, "--model", "fm", "--data", data), data)
+                     for name in ("first", "second"))
+    assert np.array_equal(first, second)

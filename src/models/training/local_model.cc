@@ -12,8 +12,6 @@ namespace spotps::models {
 namespace {
 
 constexpr float kFullWeightLengthRatio = 2;
-// Over the job's last rows the steps of frequent keys shrink, which averages out their noise.
-constexpr float kCooldownRowCount = 4096;
 constexpr double kMaxCenteringRatio = 16;
 
 constexpr size_t kLaneCount = 8;
@@ -239,12 +237,13 @@ class RowLearner {
                             float remaining_row_count) const {
     const auto length = static_cast<float>(row.length + 1);
     weight *= std::min(kFullWeightLengthRatio * (settings_.mean_row_length + 1) / length, 1.0F);
-    return {.residual = weight * terms.residual,
-            .curvature = weight * terms.curvature * length,
-            .slowdown = remaining_row_count < kCooldownRowCount && settings_.has_accumulators
-                            ? (kCooldownRowCount / remaining_row_count - 1) /
-                                  std::sqrt(intercept_.accumulator)
-                            : 0};
+    return {
+        .residual = weight * terms.residual,
+        .curvature = weight * terms.curvature * length,
+        .slowdown = remaining_row_count < settings_.cooldown_row_count && settings_.has_accumulators
+                        ? (settings_.cooldown_row_count / remaining_row_count - 1) /
+                              std::sqrt(intercept_.accumulator)
+                        : 0};
   }
 
   // A change that is common to all factors moves a score in proportion to the factor sums, and

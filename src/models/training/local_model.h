@@ -14,7 +14,9 @@ struct LearnerSettings {
   uint32_t factor_count = 0;
   float learning_rate = 0;
   float factor_learning_rate = 0;
-  float factor_decay = 0;  // As in TrainingSettings.
+  // As in TrainingSettings.
+  float factor_decay = 0;
+  float cooldown_row_count = 0;
   float mean_row_length = 0;
 };
 

@@ -39,6 +39,7 @@ LearnerSettings make_learner_settings(const WireRowCodec& codec, const pb::Workl
           .learning_rate = codec.get_groups().front().learning_rate,
           .factor_learning_rate = codec.get_groups().back().learning_rate,
           .factor_decay = workload.training().factor_decay(),
+          .cooldown_row_count = workload.training().cooldown_row_count(),
           .mean_row_length = static_cast<float>(workload.manifest().mean_feature_count())};
 }
 

@@ -54,6 +54,7 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameter
                                  pb::Workload& workload) {
   pb::TrainingSettings& training = *workload.mutable_training();
   training.set_factor_decay(parameters.factor_decay);
+  training.set_cooldown_row_count(parameters.cooldown_row_count);
 
   pb::TableSpec table;
   table.set_name("weights");

@@ -76,7 +76,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   // Integer sums do not depend on the delay, so even a small input can use the whole fleet.
   const double max_clock_row_count = model.is_predictive() ? clock_row_count : total_row_count / 4;
   spec.set_partition_count(options.partition_count.value_or(std::clamp<double>(
-      std::round(max_clock_row_count / unit_row_count), 1, fleet_partition_count)));
+      std::floor(max_clock_row_count / unit_row_count), 1, fleet_partition_count)));
 
   pb::UnitLayout& layout = *workload.mutable_layout();
   layout.set_epoch_count(epoch_count);
@@ -92,6 +92,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   if (model.is_predictive()) {
     // Without damping, concurrent passes would each make the same correction.
     protocol::limit_units_in_flight(options.damping == 0 ? 0 : in_flight_fraction, spec);
+    // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
+    if (spec.partition_count() == 1) spec.set_staleness_bound(0);
   }
   return {};
 }

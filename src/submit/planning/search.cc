@@ -54,14 +54,17 @@ Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& wor
           .factor_initial_accumulator = 1,
           .max_factor_stddev = rate / 3 / 2,
           .factor_decay = options.factor_decay.value_or(has_ratings ? 0.06F : 0),
+          .cooldown_row_count = 4096,
           .epoch_count = options.epoch_count.value_or(has_ratings ? kMaxEpochCount : 1),
           .order = options.order.value_or(is_shuffled ? RowOrder::kShuffle : RowOrder::kTime)};
 }
 
+// The time that a model is for, which decides what is held out if there are no validation rows:
+// random rows, the final rows, or both.
+enum class Purpose { kWholePeriod, kFuture, kUnknown };
+
 class Search {
  public:
-  // Without validation rows, a model in time order may be meant for the input's period or for the
-  // time after it. Random rows and the final rows then count equally.
   Search(const JobOptions& options, const pb::Workload& workload, const SampledRows& sample)
       : options_(options),
         workload_(workload),
@@ -69,19 +72,7 @@ class Search {
         sample_(sample),
         examples_(sample.examples),
         defaults_(make_defaults(options, workload, sample)) {
-    const size_t input_row_count = sample.input_row_count;
-    const size_t first_final_row = input_row_count - input_row_count / kHeldOutDivisor;
-    const bool is_in_time_order = defaults_.order == RowOrder::kTime;
-    const size_t divisor = is_in_time_order ? kHeldOutDivisor : kHeldOutDivisor / 2;
-    for (uint32_t row = 0; row < examples_.get_row_count(); ++row) {
-      if (has_validation()) {
-        (row < input_row_count ? training_rows_ : held_out_rows_).push_back(row);
-      } else if (is_in_time_order && row >= first_final_row) {
-        final_rows_.push_back(row);
-      } else {
-        (base::mix64(row) % divisor == 0 ? held_out_rows_ : training_rows_).push_back(row);
-      }
-    }
+    split_rows(defaults_.order == RowOrder::kTime ? Purpose::kUnknown : Purpose::kWholePeriod);
   }
 
   Hyperparameters run() {
@@ -98,7 +89,7 @@ class Search {
       search_factors(best);
       search_order(best);
     }
-    if (model_.has_factors() || best.order != defaults_.order) search_weights(best);
+    if (model_.has_factors() || is_order_decided_) search_weights(best);
     const bool lacks_epoch_count =
         trained_feature_count_ == 0 && !options_.epoch_count && best.epoch_count > 1;
     return lacks_epoch_count ? run_trial(best).parameters : best;
@@ -107,6 +98,24 @@ class Search {
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
+
+  void split_rows(Purpose purpose) {
+    purpose_ = purpose;
+    for (auto* rows : {&training_rows_, &held_out_rows_, &final_rows_}) rows->clear();
+    const size_t input_row_count = sample_.input_row_count;
+    const size_t first_final_row = input_row_count - input_row_count / kHeldOutDivisor;
+    const size_t divisor = purpose == Purpose::kUnknown ? kHeldOutDivisor : kHeldOutDivisor / 2;
+    for (uint32_t row = 0; row < examples_.get_row_count(); ++row) {
+      if (has_validation()) {
+        (row < input_row_count ? training_rows_ : held_out_rows_).push_back(row);
+      } else if (purpose != Purpose::kWholePeriod && row >= first_final_row) {
+        final_rows_.push_back(row);
+      } else {
+        const bool is_held_out = purpose != Purpose::kFuture && base::mix64(row) % divisor == 0;
+        (is_held_out ? held_out_rows_ : training_rows_).push_back(row);
+      }
+    }
+  }
 
   void search_weights(Hyperparameters& best) {
     if (options_.learning_rate) return;
@@ -120,6 +129,9 @@ class Search {
     if (options_.factor_learning_rate) return;
     search_group(&Hyperparameters::factor_learning_rate,
                  &Hyperparameters::factor_initial_accumulator, best);
+    if (best.factor_learning_rate > 2 * defaults_.factor_learning_rate) {
+      best = search_axis({&Hyperparameters::max_factor_stddev}, best);
+    }
   }
 
   // The second axis shortens a key's first steps by as much as it lengthens its late ones.
@@ -161,22 +173,36 @@ class Search {
                             (lower_excess - upper_excess) / (lower_excess + upper_excess) / 2);
   }
 
-  // The gain counts less for an input that is larger than the sample, whose last steps are shorter.
-  // Drift shows as a loss on the final rows.
+  // The other order's gain counts less for an input that is larger than the sample, whose last
+  // steps are shorter. If time order is the better one for the final rows, the input drifts.
   void search_order(Hyperparameters& best) {
-    const bool can_detect_drift = has_validation() || !final_rows_.empty();
-    if (options_.order || !can_detect_drift || best.order != defaults_.order || is_budget_spent())
-      return;
-    const Hyperparameters start = best;
-    Hyperparameters other = start;
-    other.order = start.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
-    const std::vector<Trial> trials = run_trials({start, other});
+    const bool is_open =
+        options_.order != RowOrder::kShuffle && (has_validation() || purpose_ == Purpose::kUnknown);
+    if (!is_open || is_order_decided_ || is_budget_spent()) return;
+    Hyperparameters other = best;
+    other.order = best.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
+    const std::vector<Trial> trials = run_trials({best, other});
     const double size_ratio = static_cast<double>(workload_.manifest().estimated_row_count()) /
                               static_cast<double>(sample_.input_row_count);
-    const double gain = (trials[0].loss - trials[1].loss - kPriorStrength) / std::sqrt(size_ratio);
-    const bool is_better =
-        gain > kOrderMargin * trials[1].loss && trials[1].final_loss <= trials[0].final_loss;
-    best = trials[is_better ? 1 : 0].parameters;
+    const double gain = trials[0].loss - trials[1].loss;
+    const double final_gain = trials[0].final_loss - trials[1].final_loss;
+    best = trials[0].parameters;
+    const auto is_clear = [](double difference, double loss) {
+      return difference > kPriorStrength + kOrderMargin * loss;
+    };
+    const bool is_drifting =
+        best.order == RowOrder::kTime &&
+        (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
+    if (!options_.order && final_gain >= 0 &&
+        is_clear(gain / std::sqrt(size_ratio), trials[1].loss)) {
+      best = trials[1].parameters;
+      is_order_decided_ = true;
+      split_rows(Purpose::kWholePeriod);
+    } else if (is_drifting) {
+      best.cooldown_row_count = 0;
+      is_order_decided_ = true;
+      split_rows(Purpose::kFuture);
+    }
   }
 
   std::vector<Trial> run_trials(const std::vector<Hyperparameters>& candidates) {
@@ -224,6 +250,7 @@ class Search {
          .learning_rate = parameters.learning_rate,
          .factor_learning_rate = parameters.factor_learning_rate,
          .factor_decay = parameters.factor_decay,
+         .cooldown_row_count = parameters.cooldown_row_count,
          .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())});
     const size_t key_count = examples_.keys.size();
     model.resize(key_count);
@@ -252,6 +279,8 @@ class Search {
   const SampledRows& sample_;
   const models::UnitExamples& examples_;
   const Hyperparameters defaults_;
+  bool is_order_decided_ = false;
+  Purpose purpose_ = Purpose::kUnknown;
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
   std::vector<uint32_t> final_rows_;  // Also held out.

@@ -16,6 +16,7 @@ struct Hyperparameters {
   float factor_initial_accumulator = 0;
   float max_factor_stddev = 0;
   float factor_decay = 0;
+  float cooldown_row_count = 0;
   uint32_t epoch_count = 1;
   RowOrder order = RowOrder::kTime;
 

@@ -89,6 +89,7 @@ TEST(SearchTest, ExplicitOptionsAreKept) {
 TEST(SearchTest, DriftingLogIsShuffledOnlyForValidationRowsOfTheWholePeriod) {
   LogOptions log = {.logit_stddev = 4, .drift_radians = 2};
   EXPECT_EQ(run_search(log).order, RowOrder::kTime);
+  EXPECT_EQ(run_search(log).cooldown_row_count, 0);
   log.validation_row_count = 5000;
   EXPECT_EQ(run_search(log).order, RowOrder::kTime);
   log.validates_whole_period = true;
