@@ -101,13 +101,17 @@ member waits for the other's peer port, and the next member then misses a heartb
 |---|---|---|
 | First version (16 integer units) | 407, 415, 419 | 516, 501, 520 |
 | Commits start with two voters, a flush is one write instead of two, the temporary member does not sync (1,000 rows) | 460, 511, 475 | 536, 522, 534 |
-| A linearizable read while a learner waits, which sends it a heartbeat; no such read before the first registration (kept) | 460, 459, 460 | 495, 481, 526 |
+| A linearizable read while a learner waits, which sends it a heartbeat; no such read before the first registration | 460, 459, 460 | 495, 481, 526 |
 | The same with heartbeats of 20 ms | | 484, 499, 493 |
 | That, and commits wait for three voters again | | 508, 521, 532 |
-| The kept version without deleting the temporary directory | | 487, 507, 517 |
-| The kept version with `GOGC=400`; rejected, as it lets etcd's heap grow fivefold | | 484, 495, 484 |
+| The third version without deleting the temporary directory | | 487, 507, 517 |
+| The third version with `GOGC=400`; rejected, as it lets etcd's heap grow fivefold | | 484, 495, 484 |
 
-So the tiny job remains 35 ms slower. With the second version `benchmarks/main_job` took 3.70 s
+Starting with two voters saved 30 ms but was reverted: a failover test killed the active coordinator before
+the third member had joined, which left no quorum. The final version, the third with three voters, was not
+timed itself; by the nearest row the tiny job is about 60 ms slower than before.
+
+With the second version `benchmarks/main_job` took 3.70 s
 (3.51-4.13) against 3.69 s (3.44-3.86), in nine runs each. The next 22 ms could come from running
 `etcd --version` beside the start. Starting all members at once was rejected from etcd's source: each
 queries the others' peer ports before it serves its own, so they wait for each other's 1 s timeout.

@@ -23,6 +23,8 @@ constexpr base::Duration kMinTimeout = 250ms;
 constexpr base::Duration kMaxTimeout = 4s;
 constexpr base::Duration kConnectPeriod = 500ms;
 constexpr base::Duration kConnectRetryDelay = 4ms;
+// At first all members must vote, so that a job starts with full redundancy.
+constexpr base::Duration kInitialPeriod = 5s;
 constexpr base::Duration kWarningInterval = 5s;
 
 // A connection to one member, whose results a recovery cannot undo.
@@ -116,7 +118,9 @@ class ConnectionPool {
     RETURN_IF_ERROR(read_records(client).status());
     ASSIGN_OR_RETURN(const auto list, client.list_members());
     const int voter_count = count_voters(list);
-    const int required_count = std::min(options_.supervised_member_count, 2);
+    const int required_count = steady_clock::now() < creation_time_ + kInitialPeriod
+                                   ? options_.supervised_member_count
+                                   : std::min(options_.supervised_member_count, 2);
     if (voter_count >= required_count) return {};
     return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",
                       endpoint, voter_count, required_count);
@@ -149,6 +153,7 @@ class ConnectionPool {
   }
 
   const EtcdStoreOptions& options_;
+  const base::TimePoint creation_time_ = steady_clock::now();
   std::atomic<base::Duration> timeout_ = kMinTimeout;
   std::mutex mutex_;
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.

@@ -6,7 +6,6 @@ import shutil
 import signal
 from pathlib import Path
 
-from coordinator_group import ETCD_CLIENT_PORT_OFFSET, offset_address, run_etcdctl
 from harness import is_running, pause_processes, read_trace_events, run_spotps, wait_until
 from integer_job import check_job_result, make_integer_arguments
 
@@ -43,14 +42,9 @@ class PacedJob:
         self.start()
 
     def start(self):
-        """Starts or resumes the job, and waits for commits and for etcd's third voter."""
+        """Starts or resumes the job, and waits for commits."""
         self.train = self.start_train()
         self.train.wait_for_commits(PARTITION_COUNT)
-        if "credentials" in self.train.read_cluster():
-            return  # etcd then accepts only the coordinators.
-        for address in self.train.get_coordinators().split(","):
-            endpoint = offset_address(address, ETCD_CLIENT_PORT_OFFSET)
-            self.train.wait_until(lambda: run_etcdctl(endpoint, "get", "x", timeout_seconds=1))
 
     def set_speed(self, speed):
         for index in range(WORKER_COUNT):
