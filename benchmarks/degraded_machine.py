@@ -37,7 +37,8 @@ FAULTS: dict[str, dict[str, Any]] = {
 
 
 def measure_case(name: str, has_coordinator: bool, arguments: argparse.Namespace) -> str:
-    target: dict[str, Any] = {"active": True} if has_coordinator else {"indexes": [SERVER_COUNT - 1]}
+    target: dict[str, Any] = \
+        {"active": True} if has_coordinator else {"indexes": [SERVER_COUNT - 1]}
     fault = {**FAULTS[name], "role": "machine", "at_seconds": BASELINE_SECONDS} | target
     seconds = BASELINE_SECONDS + arguments.seconds
     with tempfile.TemporaryDirectory(prefix="spotps-") as directory_name:

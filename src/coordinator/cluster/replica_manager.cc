@@ -267,12 +267,13 @@ void ReplicaManager::update_shares() {
     const protocol::ServerId server_id = observations.size();
     const base::Duration delay = std::max<base::Duration>(
         server.silence_duration, std::chrono::milliseconds(server.report.sync_stall_ms()));
-    observations.push_back(
-        {.is_lost = server.liveness == Liveness::kLost,
-         .is_punctual = delay<rpc::kLateHeartbeatDelay,
-                              .is_blocking = 2 * reports.worker_counts_by_server[server_id]>
-                            reports.busy_worker_count ||
-                        !overload_reasons[server_id].empty()});
+    const bool is_late = 2 * reports.worker_counts_by_server[server_id] > reports.busy_worker_count;
+    // A healthy server has a backlog too while it receives replicas.
+    const bool is_overloaded = !overload_reasons[server_id].empty() &&
+                               log_.get_pending_state().count_under_replicated_shards() == 0;
+    observations.push_back({.is_lost = server.liveness == Liveness::kLost,
+                            .is_punctual = delay < rpc::kLateHeartbeatDelay,
+                            .is_blocking = log_.is_job_running() && (is_late || is_overloaded)});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
