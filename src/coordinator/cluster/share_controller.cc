@@ -133,8 +133,10 @@ std::optional<std::string> ShareController::reduce_share(Server& server, bool is
   const bool is_excused = !interval.is_fully_synced && server.fault_count == 0;
   const double tolerated_rate =
       normal_rate_ * (is_excused ? kToleratedRateWhileCopying : kToleratedRate);
+  // A server that was slow from the job's start has kept normal_rate_ low, so the credit is
+  // bounded.
   const double useful_seconds = std::min(interval.unit_count / std::max(tolerated_rate, 1e-9),
-                                         base::to_seconds(rpc::kNodeTimeout));
+                                         2 * base::to_seconds(interval.duration));
   const base::Duration lost_time = interval.duration - base::from_seconds(useful_seconds);
   server.lost_job_time =
       std::max(kZero, server.lost_job_time +
