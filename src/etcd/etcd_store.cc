@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
+#include "etcd/leadership_transfer.h"
 #include "etcd/membership_records.h"
 
 namespace spotps::etcd {
@@ -85,6 +86,18 @@ class ConnectionPool {
       handle_failure(connection.generation, result.status());
     }
     return result;
+  }
+
+  size_t get_endpoint_index() {
+    const std::lock_guard lock(mutex_);
+    return generation_ % options_.endpoints.size();
+  }
+
+  void select_endpoint(size_t index) {
+    const std::lock_guard lock(mutex_);
+    while (++generation_ % options_.endpoints.size() != index) {
+    }
+    idle_clients_.clear();
   }
 
  private:
@@ -181,7 +194,12 @@ class EtcdStore final : public KeyValueStore {
           }
           return result;
         },
-        std::move(done));
+        [this, start_time = executor_.now(),
+         done = std::move(done)](Result<TransactionResult> result) mutable {
+          if (result.ok() && write_monitor_.record_write(start_time, executor_.now()))
+            leave_slow_member();
+          done(std::move(result));
+        });
   }
 
   void read_range(KeyRange range, size_t limit,
@@ -225,6 +243,19 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
+  // A write waits for the member that it is sent to and for the Raft leader, so both change.
+  void leave_slow_member() {
+    if (options_.supervised_member_count < 3) return;
+    executor_.run_in_background(
+        [this] {
+          const Result<size_t> index = transfer_leadership(options_, pool_.get_endpoint_index());
+          if (!index.ok()) return;
+          spdlog::warn("etcd's writes are slow; its leader is now {}", options_.endpoints[*index]);
+          pool_.select_endpoint(*index);
+        },
+        [] {});
+  }
+
   template <typename SendRequest, typename Callback>
   void run_request(SendRequest send_request, Callback done) {
     using Outcome = std::invoke_result_t<SendRequest, DurableClient&>;
@@ -239,6 +270,7 @@ class EtcdStore final : public KeyValueStore {
   const EtcdStoreOptions options_;
   base::Executor& executor_;
   ConnectionPool pool_;
+  SlowWriteMonitor write_monitor_;
   std::atomic<int64_t> last_revision_ = 0;
   int64_t marked_revision_ = 0;  // Compacted once history_retention has passed; 0 if none.
   base::TimePoint mark_time_;

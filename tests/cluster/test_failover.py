@@ -6,6 +6,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 
+from coordinator_group import ETCD_CLIENT_PORT_OFFSET, offset_address, run_etcdctl
 from fault_runs import requires_packet_filter, run_with_faults
 from harness import SPOTPS_BINARY, allocate_loopback_host, pause_processes, run_spotps, wait_until
 from paced_job import (BUSY_SPEED, FULL_SPEED, MACHINE_ROLES, PacedJob, find_server,
@@ -178,6 +179,27 @@ def test_degraded_server_loses_its_replicas(start_process, tmp_path, fault):
                     server_count=4, clock_count=30, restart_delay_seconds=0)
     logs = "".join(path.read_text() for path in (tmp_path / "out" / "logs").glob("coordinator-*"))
     assert "server server-3 is evicted" in logs or "server server-3 is lost" in logs
+
+
+def test_slow_etcd_member_loses_the_raft_leadership(start_job):
+    job = start_job()
+    job.set_speed(BUSY_SPEED / 4)
+    endpoints = [offset_address(address, ETCD_CLIENT_PORT_OFFSET)
+                 for address in job.train.get_coordinators().split(",")]
+    statuses = [run_etcdctl(endpoint, "endpoint", "status")[0]["Status"] for endpoint in endpoints]
+    index = [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
+    pid = job.train.get_process("etcd", index)["pid"]
+
+    def stall_leader():
+        for _ in range(5):  # Each stall is far shorter than the election timeout.
+            signal_pids([pid], SIGSTOP)
+            time.sleep(0.15)
+            signal_pids([pid], SIGCONT)
+            time.sleep(0.02)
+        status = run_etcdctl(endpoints[index - 1], "endpoint", "status")[0]["Status"]
+        return status.get("leader") != statuses[0]["leader"]
+    job.train.wait_until(stall_leader, "another member leads")
+    job.finish()
 
 
 @pytest.mark.parametrize("fault", ["machine-dies", "replica-lags"])
