@@ -131,3 +131,28 @@ def test_a_deep_pipeline_does_not_make_a_job_without_data_diverge(tmp_path):
                 for push in [unit.start_push() for unit in units]:
                     push.wait()
         assert cluster.wait(DEFAULT_TIMEOUT_SECONDS)["w"].values[0, 0] == pytest.approx(1, abs=1e-4)
+
+
+def test_input_sorted_by_label_is_shuffled(tmp_path):
+    label_means = []
+    job = spotps.Job([spotps.Table("w", optimizer="sgd")],
+                     data="synthetic:rows=20000,sorted_by_label")
+    _, report = run_job(job, tmp_path / "out",
+                        lambda unit: label_means.append(unit.examples.labels.mean()),
+                        "--unit-size=1000")
+    assert label_means == pytest.approx([0.25] * 20, abs=0.05)
+    assert report["example_count"] == 20000
+
+
+def test_reported_loss_is_weighted(tmp_path):
+    path = tmp_path / "clicks.csv"
+    path.write_text("label,w,ad\n1,3,x\n0,1,y\n")
+
+    def process_unit(unit):
+        assert unit.examples.weights.tolist() == [3, 1 if unit.is_validation else 10]
+        unit.set_loss(unit.examples.weights @ [0.5, 0.25])
+
+    _, report = run_job(spotps.Job([COUNT_TABLE], data=path, validation=path), tmp_path / "out",
+                        process_unit, "--weight-column=w", "--negative-sampling-rate=0.1",
+                        "--unit-size=2")
+    assert (report["validation_log_loss"], report["validation_mean_label"]) == (1.75 / 4, 3 / 4)

@@ -12,6 +12,7 @@
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
+#include "submit/planning/plan_predictive_job.h"
 #include "submit/planning/sampled_rows.h"
 
 namespace spotps::submit {
@@ -107,13 +108,27 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
       std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
 }
 
-Status choose_order(const JobOptions& options, const pb::JobSpec& spec, pb::Workload& workload) {
+// The planner cannot run a custom model, so it takes the order that suits logistic regression.
+Result<bool> needs_shuffle(const JobOptions& options, const std::string& scratch_directory,
+                           pb::Workload workload, pb::JobSpec spec) {
+  if (workload.manifest().label_type() != pb::LABEL_BINARY) {
+    ASSIGN_OR_RETURN(const SampledRows sample,
+                     sample_rows(workload.manifest(), {.feature_count = 1 << 19}));
+    return is_grouped_by_label(sample);
+  }
+  workload.mutable_model()->set_kind(pb::MODEL_LR);
+  spec.clear_tables();
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
+  return workload.layout().shuffle_block_size() > 0;
+}
+
+Status choose_order(const JobOptions& options, const std::string& scratch_directory,
+                    const pb::JobSpec& spec, pb::Workload& workload) {
   constexpr double kBlocksPerClock = 256;
   const pb::Manifest& manifest = workload.manifest();
   bool is_shuffled = options.order == RowOrder::kShuffle;
   if (!options.order && std::ranges::any_of(spec.tables(), takes_gradients)) {
-    ASSIGN_OR_RETURN(const SampledRows sample, sample_rows(manifest, {.feature_count = 1 << 19}));
-    is_shuffled = is_grouped_by_label(sample);
+    ASSIGN_OR_RETURN(is_shuffled, needs_shuffle(options, scratch_directory, workload, spec));
   }
   if (!is_shuffled) return {};
   workload.mutable_layout()->set_shuffle_block_size(models::estimate_position_count(
@@ -131,7 +146,8 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
     divide_input(options, workload, spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
-  if (workload.has_manifest()) RETURN_IF_ERROR(choose_order(options, spec, workload));
+  if (workload.has_manifest())
+    RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
   if (options.disables_in_flight_limit) return {};
   protocol::limit_units_in_flight(1 / choose_round_count(spec.estimated_example_count()), spec);
