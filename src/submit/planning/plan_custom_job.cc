@@ -23,6 +23,8 @@ constexpr double kMaxRoundCount = 3000;
 // Below this size, a unit's fixed cost in a framework exceeds that of its rows.
 constexpr double kMinUnitRowCount = 512;
 constexpr double kMaxUnitFeatureCount = 1 << 18;
+// Summed gradients oscillate under early delay, which inflates their accumulators for good.
+constexpr double kMaxRampFraction = 1.0 / 32;
 constexpr double kRowLearningRate = 2.3;
 constexpr double kMaxLearningRate = 0.3;
 
@@ -151,6 +153,8 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
   if (options.disables_in_flight_limit) return {};
   protocol::limit_units_in_flight(1 / choose_round_count(spec.estimated_example_count()), spec);
+  spec.mutable_scheduling()->set_ramp_fraction(
+      std::min(spec.scheduling().ramp_fraction(), kMaxRampFraction));
   if (spec.scheduling().max_units_in_flight() < options.worker_count) {
     spdlog::info("the job's size allows {} units in flight, so some of the {} workers will be idle",
                  spec.scheduling().max_units_in_flight(), options.worker_count);
