@@ -63,9 +63,9 @@ MUTATIONS = [
     ),
     Mutation(
         "read wait of a validation unit",
-        "src/protocol/identifiers.h",
-        "if (clock >= training_clock_count)",
-        "if (clock > training_clock_count)",
+        "src/server/services/pull_service.cc",
+        "get_training_clock_count(spec)",
+        "get_training_clock_count(spec) + 1",
     ),
     Mutation(
         "closing a window as soon as the bound requires",
