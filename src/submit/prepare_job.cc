@@ -70,6 +70,8 @@ Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
                                 add_warm_start(options.init_model_directory, spec)));
   }
   *spec.mutable_prices() = options.prices;
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  spec.set_epoch_count(workload.layout().epoch_count());
   return spec;
 }
 

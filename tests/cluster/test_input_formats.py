@@ -43,6 +43,18 @@ def test_feature_counts_are_exact_under_faults(start_train, tmp_path, text_forma
     check_feature_counts(train, count_features(generate_criteo_text(ROW_COUNT), compute_key))
 
 
+def test_bad_rows_are_counted_once_across_epochs(start_train, tmp_path):
+    for name in ["a.tsv", "b.tsv"]:
+        (tmp_path / name).write_text(generate_criteo_text(2000) + "malformed\n")
+    arguments = ["--data", tmp_path / "*.tsv", "--model", "integer", "--epochs", 3]
+    train = start_train(*arguments, "--max-bad-rows", 1)
+    assert train.wait_for_exit() == 1 and "at least 2 malformed rows" in train.read_log()
+    train = start_train(*arguments, "--max-bad-rows", 2)
+    train.wait_for_success()
+    report = train.read_report()
+    assert (report["example_count"], report["bad_row_count"]) == (12000, 2)
+
+
 def test_bad_rows_are_counted_once_across_text_and_gzip(start_train, tmp_path):
     lines = generate_criteo_text(2000).splitlines(keepends=True)
     text = "".join(lines[:700] + ["malformed\n"] + lines[700:] + ["1-2" + lines[0][1:]])

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/job_state.h"
 
 namespace spotps::coordinator {
@@ -8,8 +10,14 @@ inline bool has_shard_map(const protocol::JobState& state) {
   return !state.get_shard_map().shards().empty();
 }
 
+// Each epoch reports the same malformed rows, so this is a lower bound until the last epoch ends.
+inline uint64_t count_distinct_bad_rows(const protocol::JobState& state) {
+  const uint32_t epoch_count = std::max(state.get_spec().epoch_count(), 1U);
+  return (state.get_totals().bad_row_count() + epoch_count - 1) / epoch_count;
+}
+
 inline Status check_bad_row_count(const protocol::JobState& state) {
-  const uint64_t bad_row_count = state.get_totals().bad_row_count();
+  const uint64_t bad_row_count = count_distinct_bad_rows(state);
   if (bad_row_count <= state.get_spec().max_bad_row_count()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the input has at least {} malformed rows; --max-bad-rows is {}", bad_row_count,

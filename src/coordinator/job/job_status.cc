@@ -1,5 +1,6 @@
 #include "coordinator/job/job_status.h"
 
+#include "coordinator/job/job_phase.h"
 #include "protocol/loss_trend.h"
 
 namespace spotps::coordinator {
@@ -48,6 +49,7 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_staleness_bound(spec.staleness_bound());
   status.set_committed_unit_count(state.get_committed_unit_count());
   *status.mutable_totals() = state.get_totals();
+  status.mutable_totals()->set_bad_row_count(count_distinct_bad_rows(state));
   if (spec.validation_clock_count() > 0) {
     *status.mutable_validation_totals() = state.get_validation_totals();
   }
