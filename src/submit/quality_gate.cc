@@ -24,6 +24,9 @@ struct SampleSize {
 constexpr SampleSize kSmallSample = {64, 256};
 constexpr SampleSize kLargeSample = {1024, 256};
 
+// At a click rate of 1e-4, this many rows lack a click once in 20,000 inputs.
+constexpr uint64_t kMinConstantLabelRowCount = 100'000;
+
 // Returns "" unless the model is significantly worse.
 std::string describe_excess_loss(const LossComparison& comparison, std::string_view row_source,
                                  const pb::Workload& workload) {
@@ -100,6 +103,19 @@ class QualityGate {
     ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows());
     evaluation.rejection_reason = describe_excess_loss(comparison, "of its training", workload_);
     return evaluation;
+  }
+
+  // A log that has lost all its clicks gives a model that is no worse than the constant 0.
+  std::string describe_constant_label() const {
+    const pb::UnitMetrics& totals = status_.totals();
+    const uint64_t row_count = totals.example_count() / workload_.layout().epoch_count();
+    const double mean_label = totals.label_sum() / totals.example_count();
+    if (models::get_model(workload_.model().kind()).has_real_labels() ||
+        row_count < kMinConstantLabelRowCount || (mean_label > 0 && mean_label < 1)) {
+      return "";
+    }
+    return fmt::format("all {} training rows have the label {}; check the labels", row_count,
+                       mean_label);
   }
 
  private:
@@ -187,6 +203,9 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobSpec& 
   Evaluation evaluation;
   if (models::get_model(workload.model().kind()).is_predictive()) {
     ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model());
+    if (std::string reason = gate.describe_constant_label(); !reason.empty()) {
+      evaluation.rejection_reason = std::move(reason);
+    }
   } else {
     evaluation = gate.evaluate_custom_model();
   }

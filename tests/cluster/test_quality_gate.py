@@ -65,6 +65,13 @@ def test_a_model_that_fits_only_the_end_of_its_input_is_rejected(start_train, tm
     check_rejection(train, "of its training rows")
 
 
+@pytest.mark.parametrize("label", [0, 1])
+def test_a_model_of_a_constant_label_is_rejected(start_train, tmp_path, label):
+    path = write_clicks(tmp_path / "clicks", 100_000, 1, (label, label))
+    check_rejection(start_train("--data", path, *SMALL_CLUSTER),
+                    f"all 100000 training rows have the label {label}")
+
+
 def test_a_few_unlucky_validation_rows_do_not_reject_a_model(start_train, tmp_path):
     (tmp_path / "validation").write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 2)
     train = start_train("--data", write_clicks(tmp_path / "clicks", 20000, 1), *SMALL_CLUSTER,
