@@ -20,6 +20,7 @@ class BatchBuilder {
     return keys_.data() + key_count_;
   }
   void commit_keys(size_t count) { key_count_ += count; }
+  void commit_keys_through(const uint64_t* end) { key_count_ = end - keys_.data(); }
 
   void add_keys(std::span<const uint64_t> keys) {
     std::ranges::copy(keys, reserve_keys(keys.size()));

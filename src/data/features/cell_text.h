@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -25,15 +26,27 @@ const BooleanSpelling* find_boolean_spelling(std::string_view text);
 // Returns the text that is hashed for a categorical cell; empty for a missing value.
 std::string_view normalize_category(std::string_view cell, uint32_t reading_version);
 
-// A test without branches that most cells pass: whether normalize_category certainly returns cell.
-// Requires !cell.empty().
+// A test without branches that most cells pass: whether cell has no surrounding blanks and
+// normalize_category certainly returns it. Requires !cell.empty().
 inline bool is_normal_category(std::string_view cell) {
-  const char second_last = cell[cell.size() - 1 - (cell.size() > 1)];
-  const bool may_have_zero_fraction =
-      (cell.back() == '0') & ((second_last == '.') | (second_last == '0'));
-  const char first = static_cast<char>(cell.front() | 0x20);
-  const bool may_be_keyword = (cell.size() <= 5) & (first >= 'f');
-  return !(may_have_zero_fraction | may_be_keyword);
+  // By first character, the size from which a cell is no null or boolean.
+  static constexpr auto kMinSizes = [] {
+    std::array<uint32_t, 256> sizes{};
+    for (const char initial : std::string_view("\\NnTtFf")) sizes[initial] = 6;
+    sizes[' '] = sizes['\t'] = UINT32_MAX;
+    return sizes;
+  }();
+  // By last character, the smallest preceding one with which a cell has no fraction of zeros.
+  static constexpr auto kMinSecondLast = [] {
+    std::array<uint16_t, 256> characters{};
+    characters['0'] = '1';
+    characters[' '] = characters['\t'] = UINT16_MAX;
+    return characters;
+  }();
+  const auto* bytes = reinterpret_cast<const uint8_t*>(cell.data());
+  const size_t size = cell.size();
+  const int second_last = bytes[size - 1 - (size > 1)] | (size == 1) << 8;
+  return (size >= kMinSizes[bytes[0]]) & (second_last >= kMinSecondLast[bytes[size - 1]]);
 }
 
 bool is_missing_number(std::string_view cell);

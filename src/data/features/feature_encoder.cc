@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "data/features/text_key.h"
+#include "data/text/separator_scan.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -76,7 +77,7 @@ std::string_view respell_boolean(std::string_view text, const BooleanSpelling& t
 
 inline std::string_view get_category_text(const Column& column, std::string_view cell,
                                           uint32_t reading_version) {
-  if (!is_normal_category(cell)) cell = normalize_category(cell, reading_version);
+  if (!is_normal_category(cell)) cell = normalize_category(trim_blanks(cell), reading_version);
   return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
 }
 
@@ -123,8 +124,9 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
   }
   if (!schema.crosses().empty()) resolve_crosses(schema);
   for (size_t index = 0; index < columns_.size(); ++index) {
-    is_plain_category_.push_back(has_single_keys(index) &&
-                                 columns_[index].type == ColumnType::kCategorical);
+    const Column& column = columns_[index];
+    const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical;
+    plain_seeds_.push_back(is_plain && column.boolean_spelling == nullptr ? column.seed : 0);
   }
 }
 
@@ -169,7 +171,7 @@ Status FeatureEncoder::add_element(size_t column_index, const Cell& element,
   return {};
 }
 
-Status FeatureEncoder::finish_row(BatchBuilder& builder) {
+[[gnu::noinline]] Status FeatureEncoder::finish_row(BatchBuilder& builder) {
   if (!label_ && label_type_ != pb::LABEL_IGNORED) return make_label_error("", label_type_);
   if (!weight_ && has_weight_column_) {
     return make_number_error(*std::ranges::find(columns_, ColumnType::kWeight, &Column::type), "",
@@ -180,28 +182,71 @@ Status FeatureEncoder::finish_row(BatchBuilder& builder) {
   return {};
 }
 
-Status FeatureEncoder::add_text_row(std::span<const std::string_view> cells,
-                                    BatchBuilder& builder) {
+// visit_cells passes each cell to its argument until that returns false. Returns the cell count.
+template <typename CellSource>
+Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuilder& builder) {
+  // The common case uses only local variables, which stay in registers.
+  const size_t column_count = columns_.size();
+  const size_t seed_count = builder.includes_fields() ? 0 : column_count;
+  const uint64_t* const seeds = plain_seeds_.data();
+  uint64_t* next_key = builder.reserve_keys(column_count);
+  size_t cell_count = 0;
+  Status status;
   start_row();
-  // Plain categories are written through a local pointer, which stays in a register.
-  uint64_t* first_key = builder.reserve_keys(cells.size());
-  uint64_t* next_key = first_key;
-  const bool includes_fields = builder.includes_fields();
-  for (size_t index = 0; index < cells.size(); ++index) {
-    const Column& column = columns_[index];
-    const std::string_view cell = cells[index];
-    if (cell.empty() || column.type == ColumnType::kIgnored) continue;
-    if (is_plain_category_[index] && !includes_fields) {
-      const std::string_view text = get_category_text(column, cell, reading_version_);
-      if (!text.empty()) *next_key++ = make_text_key(column.seed, text);
-      continue;
+  visit_cells([&](std::string_view cell) {
+    const size_t index = cell_count++;
+    if (index < seed_count && seeds[index] != 0 && !cell.empty() && is_normal_category(cell))
+        [[likely]] {
+      *next_key++ = make_text_key(seeds[index], cell);
+      return true;
     }
-    builder.commit_keys(next_key - first_key);
-    RETURN_IF_ERROR(add_cell(index, cell, builder));
-    first_key = next_key = builder.reserve_keys(cells.size());
+    if (index == column_count) return false;
+    if (cell.empty()) return true;
+    builder.commit_keys_through(next_key);
+    const bool is_valid = add_text_cell(index, cell, builder, status);
+    next_key = builder.reserve_keys(column_count);
+    return is_valid;
+  });
+  builder.commit_keys_through(next_key);
+  if (!status.ok()) return status;
+  return cell_count;
+}
+
+// As add_cell, with shorter paths for the most frequent cells. Sets error if it returns false.
+[[gnu::noinline]] bool FeatureEncoder::add_text_cell(size_t column_index, std::string_view cell,
+                                                     BatchBuilder& builder, Status& error) {
+  const Column& column = columns_[column_index];
+  if (column.type == ColumnType::kLabel && (cell == "0" || cell == "1")) {
+    label_ = cell.front() - '0';
+  } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index)) {
+    const std::string_view text = get_category_text(column, cell, reading_version_);
+    if (!text.empty()) builder.add_feature(make_text_key(column.seed, text));
+    builder.assign_field(column.field_index);
+  } else if (column.type != ColumnType::kIgnored) {
+    Status status = add_cell(column_index, cell, builder);
+    if (!status.ok()) error = std::move(status);
   }
-  builder.commit_keys(next_key - first_key);
+  return error.ok();
+}
+
+[[gnu::flatten]] Status FeatureEncoder::add_text_row(std::span<const std::string_view> cells,
+                                                     BatchBuilder& builder) {
+  const auto visit_cells = [&](auto visit_cell) {
+    for (const std::string_view cell : cells) {
+      if (!visit_cell(cell)) break;
+    }
+  };
+  RETURN_IF_ERROR(add_text_cells(visit_cells, builder).status());
   return finish_row(builder);
+}
+
+[[gnu::flatten]] bool FeatureEncoder::add_unquoted_row(std::string_view row, char separator,
+                                                       BatchBuilder& builder) {
+  const auto visit_cells = [&](auto visit_cell) { visit_parts(row, separator, visit_cell); };
+  const Result<size_t> cell_count = add_text_cells(visit_cells, builder);
+  if (cell_count.ok() && *cell_count == columns_.size() && finish_row(builder).ok()) return true;
+  builder.discard_row();
+  return false;
 }
 
 bool FeatureEncoder::has_single_keys(size_t column_index) const {

@@ -59,8 +59,11 @@ class FeatureEncoder {
   // Adds the crosses and ends the row.
   Status finish_row(BatchBuilder& builder);
 
-  // Adds a whole row, with one cell for each column. The cells have no surrounding blanks.
+  // Adds a whole row, with one cell for each column.
   Status add_text_row(std::span<const std::string_view> cells, BatchBuilder& builder);
+
+  // As add_text_row, while splitting row. Returns false, and adds nothing, if row is malformed.
+  bool add_unquoted_row(std::string_view row, char separator, BatchBuilder& builder);
 
   // add_cell and add_element in two steps, for columnar input whose values repeat. The first two
   // append to features.
@@ -79,6 +82,10 @@ class FeatureEncoder {
     uint32_t field_index;
   };
 
+  template <typename CellSource>
+  Result<size_t> add_text_cells(CellSource visit_cells, BatchBuilder& builder);
+  bool add_text_cell(size_t column_index, std::string_view cell, BatchBuilder& builder,
+                     Status& error);
   void resolve_crosses(const pb::InputSchema& schema);
   Status encode_text(const Column& column, std::string_view text,
                      std::vector<Feature>& features) const;
@@ -90,8 +97,8 @@ class FeatureEncoder {
   std::vector<Column> columns_;
   absl::flat_hash_map<std::string, size_t> column_indexes_;
   std::vector<Cross> crosses_;
-  std::vector<uint8_t> is_crossed_;  // By column index.
-  std::vector<uint8_t> is_plain_category_;
+  std::vector<uint8_t> is_crossed_;    // By column index.
+  std::vector<uint64_t> plain_seeds_;  // 0 unless a column's cell is only normalized and hashed.
   pb::LabelType label_type_;
   uint32_t reading_version_;
   char list_separator_;

@@ -8,7 +8,7 @@
 
 namespace spotps::data {
 
-[[gnu::flatten]] inline uint64_t make_text_key(uint64_t column_seed, std::string_view text) {
+inline uint64_t make_text_key(uint64_t column_seed, std::string_view text) {
   if (text.size() > 16) return make_hashed_key(base::hash_bytes(text, column_seed));
   return make_hashed_key(XXH3_64bits_withSeed(text.data(), text.size(), column_seed));
 }

@@ -1,5 +1,6 @@
 #include "data/text/cell_splitter.h"
 
+#include "data/text/separator_scan.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -59,6 +60,10 @@ size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) 
 }
 
 Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
+  if (syntax == QuoteSyntax::kNone || row.find('"') == kNotFound) {
+    split_literal_row(row);
+    return {};
+  }
   cells_.clear();
   unescaped_text_.clear();
   unescaped_text_.reserve(row.size());  // Cells point into it, so it must not reallocate.
@@ -78,6 +83,19 @@ Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
     cells_.push_back(trim_blanks(row.substr(begin, index - begin)));
   }
   return {};
+}
+
+void CellSplitter::split_literal_row(std::string_view row) {
+  // Overwriting the previous row's cells is faster than appending.
+  size_t count = 0;
+  visit_parts(row, separator_, [&](std::string_view cell) {
+    if (count == cells_.size()) cells_.emplace_back();
+    cells_[count++] = cell;
+    return true;
+  });
+  cells_.resize(count);
+  if (row.find(' ') == kNotFound && (separator_ == '\t' || row.find('\t') == kNotFound)) return;
+  for (std::string_view& cell : cells_) cell = trim_blanks(cell);
 }
 
 Status CellSplitter::make_quote_error(bool is_closed) const {

@@ -38,6 +38,7 @@ class CellSplitter {
   std::span<const std::string_view> get_cells() const { return cells_; }
 
  private:
+  void split_literal_row(std::string_view row);
   Status make_quote_error(bool is_closed) const;
   std::string_view unescape_quotes(std::string_view text, QuoteSyntax syntax);
 

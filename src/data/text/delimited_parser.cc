@@ -24,6 +24,9 @@ class DelimitedParser final : public RowParser {
         splitter_(schema, layout),
         encoder_(schema, make_columns(schema, layout), label_type),
         header_names_(layout.column_names()) {
+    // A row with a valid label is neither empty nor a header, unless the label's name is one.
+    has_unquoted_path_ = !is_criteo_ && layout.version() > 0 && !layout.has_trailing_separator() &&
+                         !parse_label(schema.label_column(), label_type).ok();
     if (is_published_criteo_order(make_columns(schema, layout)) && schema.crosses().empty() &&
         !layout.has_trailing_separator()) {
       regular_row_parser_ = select_regular_row_parser();
@@ -31,7 +34,8 @@ class DelimitedParser final : public RowParser {
   }
 
   size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
-    if (regular_row_parser_ == nullptr) return 0;
+    if (regular_row_parser_ == nullptr)
+      return has_unquoted_path_ ? parse_unquoted_rows(text, builder) : 0;
     const size_t size = regular_row_parser_(text, layout_.separator().front(), builder);
     builder.assign_fields_from_keys();
     return size;
@@ -53,6 +57,21 @@ class DelimitedParser final : public RowParser {
   }
 
  private:
+  size_t parse_unquoted_rows(std::string_view text, BatchBuilder& builder) {
+    const char separator = layout_.separator().front();
+    size_t size = 0;
+    for (size_t end = 0;
+         !builder.is_full() && (end = text.find('\n', size)) != std::string_view::npos;
+         size = end + 1) {
+      const std::string_view line = text.substr(size, end - size);
+      if (line.size() > kMaxRowBytes || line.find('"') != std::string_view::npos ||
+          !encoder_.add_unquoted_row(trim_line(line), separator, builder)) {
+        break;
+      }
+    }
+    return size;
+  }
+
   // Two stray quotes would make one cell of all the rows between them.
   Status check_joined_lines(std::string_view row) {
     const size_t first_end = row.find('\n');
@@ -125,6 +144,7 @@ class DelimitedParser final : public RowParser {
 
   bool is_criteo_;
   bool checks_multiline_rows_;
+  bool has_unquoted_path_;
   pb::TextLayout layout_;
   pb::LabelType label_type_;
   RowSplitter splitter_;

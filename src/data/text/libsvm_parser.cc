@@ -1,4 +1,3 @@
-#include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstring>
@@ -7,6 +6,7 @@
 #include "data/features/cell_text.h"
 #include "data/features/format_rules.h"
 #include "data/text/row_parser.h"
+#include "data/text/separator_scan.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -14,42 +14,55 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 
-// Parses up to 8 leading digits of text, without a branch per digit. Returns how many.
-size_t append_digits(std::string_view text, uint64_t& number) {
+// Parses 1 to 8 digits without a branch. Sets bits of errors if a character is no digit.
+inline uint64_t parse_digits(const char* text, size_t count, uint64_t& errors) {
   constexpr uint64_t kEveryByte = 0x0101010101010101;
-  static constexpr uint32_t kPowersOfTen[] = {1,      10,      100,      1000,     10000,
-                                              100000, 1000000, 10000000, 100000000};
   uint64_t digits = 0;
-  std::memcpy(&digits, text.data(), sizeof(digits));  // Within the padding.
-  digits ^= '0' * kEveryByte;
-  const uint64_t non_digits = (digits | (digits + 0x76 * kEveryByte)) & 0x80 * kEveryByte;
-  const size_t count = std::min<size_t>(std::countr_zero(non_digits) / 8, text.size());
-  digits = digits << (32 - 4 * count) << (32 - 4 * count);
-  digits = (digits * 10 + (digits >> 8)) & 0x00ff00ff00ff00ff;
-  digits = (digits * 100 + (digits >> 16)) & 0x0000ffff0000ffff;
-  number = number * kPowersOfTen[count] + static_cast<uint32_t>(digits * 10000 + (digits >> 32));
-  return count;
+  std::memcpy(&digits, text, sizeof(digits));  // Within the padding.
+  digits = (digits ^ '0' * kEveryByte) << (64 - 8 * count);
+  errors |= (digits | (digits + 0x76 * kEveryByte)) & 0x80 * kEveryByte;
+  digits = (digits * (10 << 8 | 1) >> 8) & 0x00ff00ff00ff00ff;
+  digits = (digits * (100 << 16 | 1) >> 16) & 0x0000ffff0000ffff;
+  return digits * (uint64_t{10000} << 32 | 1) >> 32;
 }
 
-// Removes "INDEX:1 ", with at most 16 digits, from the front of text if it is there.
-bool take_binary_feature(std::string_view& text, BatchBuilder& builder) {
-  uint64_t index = 0;
-  size_t size = append_digits(text, index);
-  if (size == 8) size += append_digits(text.substr(8), index);
-  if (size == 0 || !text.substr(size).starts_with(":1 ")) return false;
-  builder.add_keys({&index, 1});
-  text.remove_prefix(size + 3);
-  return true;
+// Parses 9 to 16 digits.
+inline uint64_t parse_long_digits(const char* text, size_t count, uint64_t& errors) {
+#ifdef __SSE2__
+  const __m128i zero = _mm_setzero_si128();
+  const __m128i zero_digits = _mm_set1_epi8('0');
+  const __m128i digits =
+      _mm_unpacklo_epi64(_mm_sll_epi64(_mm_xor_si128(_mm_loadu_si64(text), zero_digits),
+                                       _mm_cvtsi32_si128(128 - 8 * count)),
+                         _mm_xor_si128(_mm_loadu_si64(text + count - 8), zero_digits));
+  errors |= _mm_movemask_epi8(_mm_adds_epu8(digits, _mm_set1_epi8(0x76)));
+  const __m128i pairs = _mm_srli_epi16(_mm_mullo_epi16(digits, _mm_set1_epi16(10 << 8 | 1)), 8);
+  const __m128i quads = _mm_madd_epi16(pairs, _mm_set1_epi32(1 << 16 | 100));
+  const uint64_t halves = _mm_cvtsi128_si64(
+      _mm_madd_epi16(_mm_packs_epi32(quads, zero), _mm_set1_epi32(1 << 16 | 10000)));
+  return (halves & UINT32_MAX) * 100'000'000 + (halves >> 32);
+#else
+  return parse_digits(text, count - 8, errors) * 100'000'000 +
+         parse_digits(text + count - 8, 8, errors);
+#endif
 }
 
-// Removes an integer and the terminator after it, or the end of text, from the front of text.
-template <typename Integer>
-bool take_integer(std::string_view& text, std::string_view terminator, Integer& number) {
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  text.remove_prefix(end - text.data());
-  if (error != std::errc() || text.substr(0, 1) != terminator) return false;
-  text.remove_prefix(terminator.size());
-  return true;
+// Parses an index of at most 16 digits.
+inline bool parse_short_index(const char* text, size_t count, uint64_t& index) {
+  if (count - 1 >= 16) return false;
+  uint64_t errors = 0;
+  index = count <= 8 ? parse_digits(text, count, errors) : parse_long_digits(text, count, errors);
+  return errors == 0;
+}
+
+inline bool parse_binary_feature(std::string_view token, uint64_t& index) {
+  return token.ends_with(":1") && parse_short_index(token.data(), token.size() - 2, index);
+}
+
+// Removes the text before the first colon, and the colon. Returns "" if there is none.
+std::string_view take_until_colon(std::string_view& text) {
+  const size_t size = text.find(':');
+  return size == kNotFound ? "" : std::exchange(text, text.substr(size + 1)).substr(0, size);
 }
 
 class LibsvmParser final : public RowParser {
@@ -108,14 +121,41 @@ class LibsvmParser final : public RowParser {
 
   Status parse_features(std::string_view text, BatchBuilder& builder) const {
     const bool is_standard = layout_.feature_syntax() == pb::FEATURE_INDEX_VALUE;
-    while (!text.empty()) {
-      if (is_blank(text.front())) {
-        text.remove_prefix(1);
-      } else if (!is_standard || !take_binary_feature(text, builder)) {
-        RETURN_IF_ERROR(parse_feature(take_token(text), builder));
+    // Keys are written through a local pointer, which stays in a register.
+    const size_t max_key_count = text.size() / 2 + 1;
+    uint64_t* next_key = builder.reserve_keys(max_key_count);
+    Status status;
+    visit_parts(text, ' ', [&](std::string_view part) {
+      if (is_standard && parse_binary_feature(part, *next_key)) {
+        ++next_key;
+        return true;
       }
-    }
+      if (part.empty()) return true;
+      builder.commit_keys_through(next_key);
+      if (!is_standard || !add_regular_feature(part, builder)) status = parse_tokens(part, builder);
+      next_key = builder.reserve_keys(max_key_count);
+      return status.ok();
+    });
+    builder.commit_keys_through(next_key);
     builder.assign_field(0);
+    return status;
+  }
+
+  // Returns false unless token is a valid INDEX:VALUE with a short index.
+  [[gnu::noinline]] bool add_regular_feature(std::string_view token, BatchBuilder& builder) const {
+    const std::string_view index_text = take_until_colon(token);
+    uint64_t index = 0;
+    if (!parse_short_index(index_text.data(), index_text.size(), index)) return false;
+    const std::optional<float> value = parse_number(token);
+    if (!value || std::abs(*value) > max_value_) return false;
+    builder.add_feature(index, *value);
+    return true;
+  }
+
+  [[gnu::noinline]] Status parse_tokens(std::string_view text, BatchBuilder& builder) const {
+    for (std::string_view token; !(token = take_token(text)).empty();) {
+      RETURN_IF_ERROR(parse_feature(token, builder));
+    }
     return {};
   }
 
@@ -123,10 +163,12 @@ class LibsvmParser final : public RowParser {
     const bool has_field = layout_.feature_syntax() == pb::FEATURE_FIELD_INDEX_VALUE;
     const bool has_value = layout_.feature_syntax() != pb::FEATURE_INDEX;
     std::string_view text = token;
-    uint16_t field_index = 0;
-    uint64_t index = 0;
-    if ((has_field && !take_integer(text, ":", field_index)) ||
-        !take_index(text, has_value ? ":" : "", index)) {
+    const std::optional<uint64_t> field_index =
+        has_field ? parse_feature_index(take_until_colon(text)) : 0;
+    const std::optional<uint64_t> index =
+        parse_feature_index(has_value ? take_until_colon(text) : text);
+    if (!index || !field_index || *field_index > UINT16_MAX ||
+        (layout_.version() == 0 && token.starts_with('-'))) {
       return token.starts_with("qid:") ? Status() : make_feature_error(token);
     }
     const std::optional<float> value = !has_value || text == "1" ? 1 : parse_number(text);
@@ -139,20 +181,9 @@ class LibsvmParser final : public RowParser {
                         "feature is {}, whose index is reserved for the intercept",
                         quote_text(token));
     }
-    builder.add_feature(index, *value);
-    builder.assign_field(field_index);
+    builder.add_feature(*index, *value);
+    builder.assign_field(*field_index);
     return {};
-  }
-
-  // A negative index, as Java and SQL hash functions return, is taken modulo 2^64.
-  bool take_index(std::string_view& text, std::string_view terminator, uint64_t& index) const {
-    if (!text.starts_with('-') || layout_.version() == 0) {
-      return take_integer(text, terminator, index);
-    }
-    int64_t signed_index = 0;
-    const bool is_valid = take_integer(text, terminator, signed_index);
-    index = signed_index;
-    return is_valid;
   }
 
   Status make_feature_error(std::string_view token) const {

@@ -116,6 +116,37 @@ TEST_F(FeaturesTest, EverySpellingOfAValueHasItsKey) {
   EXPECT_EQ(read_text("label,mobile,new,id\n1,1,yes,7\n0,0.0,no,nan\n"), expected_rows);
 }
 
+TEST_F(FeaturesTest, QuotedAndUnquotedCellsHaveTheDocumentedKey) {
+  for (const char* name : {"a", "b"}) options_.schema.add_categorical_columns(name);
+  std::string unquoted_text = "a,label,b\n";
+  std::string quoted_text = unquoted_text;
+  std::vector<Row> expected_rows;
+  for (size_t size = 1; size < 140; ++size) {
+    const std::string first_cell(size, 'x');
+    for (const auto& [cell, hashed_text] : {std::pair("", ""),
+                                            {" ", ""},
+                                            {"0", "0"},
+                                            {"100", "100"},
+                                            {"-7.00", "-7"},
+                                            {"7.10", "7.10"},
+                                            {"\tFalse ", "false"},
+                                            {"NULL", ""},
+                                            {"news", "news"},
+                                            {"z ", "z"},
+                                            {"\xff", "\xff"}}) {
+      unquoted_text += fmt::format("{},1,{}\r\n", first_cell, cell);
+      quoted_text += fmt::format("{},1,\"{}\"\n", first_cell, cell);
+      Row& row = expected_rows.emplace_back(Row{1, {}});
+      for (const auto& [name, text] : {std::pair("a", first_cell), {"b", hashed_text}}) {
+        if (text.empty()) continue;
+        row.keys.push_back(make_hashed_key(base::hash_bytes(text, base::hash_bytes(name))));
+      }
+    }
+  }
+  EXPECT_EQ(read_text(unquoted_text), expected_rows);
+  EXPECT_EQ(read_text(quoted_text), expected_rows);
+}
+
 TEST_F(FeaturesTest, CodesAreNotBooleans) {
   EXPECT_EQ(count_keys("label,code\n1,f\n1,n\n1,0\n1,NA\n1,None\n"), 5);
 }
