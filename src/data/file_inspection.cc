@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/file_system.h"
 #include "data/binary/binary_format.h"
 #include "data/binary/binary_reader.h"
 #include "data/conversion.h"
@@ -30,6 +31,7 @@ struct Candidate {
   SplittableFile result;
   TextHeader header;
   pb::InputSchema binary_schema;
+  TextReservoir reservoir;
 
   bool has_named_columns() const { return !header.layout.column_names().empty(); }
   bool needs_conversion() const { return header.is_compressed || header.has_multiline_rows; }
@@ -197,10 +199,11 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
   const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const Candidate& candidate = *selection[index];
     const pb::InputFile& file = candidate.result.file;
-    ASSIGN_OR_RETURN(TableSample part,
-                     file.format() == pb::FORMAT_PARQUET
-                         ? sample_parquet_cells(file, candidate.header.layout, options, size)
-                         : sample_text_cells(file, candidate.header, options.schema, size));
+    ASSIGN_OR_RETURN(
+        TableSample part,
+        file.format() == pb::FORMAT_PARQUET
+            ? sample_parquet_cells(file, candidate.header.layout, options, size)
+            : sample_text_cells(file, candidate.header, options.schema, size, candidate.reservoir));
     return base::Completion([&sample, part = std::move(part)]() mutable {
       for (auto& [name, column] : part) {
         sample[name].is_list |= column.is_list;
@@ -233,15 +236,55 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   }
   // Decompression is sequential within a file, and keeps about this many parsing threads busy.
   constexpr int kMaxThreadsPerFile = 8;
+  const std::vector<const Candidate*> sample_files = select_sample_files(candidates);
   const int cpu_count = base::get_cpu_count();
   return base::run_parallel_tasks(pending.size(), cpu_count, [&](uint64_t index) -> Status {
     SplittableFile& result = pending[index]->result;
+    const bool is_sampled = pending[index]->header.is_compressed &&
+                            std::ranges::binary_search(sample_files, pending[index]);
     const int thread_count = std::clamp<int>(cpu_count / pending.size(), 2, kMaxThreadsPerFile);
-    ASSIGN_OR_RETURN(result.file,
-                     convert_unsplittable_file(result.file, pending[index]->header, options,
-                                               scratch_directory, thread_count));
+    ASSIGN_OR_RETURN(
+        result.file,
+        convert_unsplittable_file(result.file, pending[index]->header, options, scratch_directory,
+                                  thread_count, is_sampled ? &pending[index]->reservoir : nullptr));
     return inspect_binary_file(*pending[index]);
   });
+}
+
+NameSet get_inferred_numeric_names(const pb::InputSchema& schema) {
+  NameSet names;
+  for (const pb::InferredColumn& column : schema.inferred_columns()) {
+    if (column.mantissa_bit_count() > 0) names.insert(column.name());
+  }
+  return names;
+}
+
+// Only conversion sees beyond the start of a compressed file. If what it finds changes a column's
+// type, the files are converted again.
+Status resolve_and_convert(std::vector<Candidate>& candidates, InputOptions& options,
+                           const std::string& scratch_directory) {
+  InputOptions revised_options = options;
+  RETURN_IF_ERROR(resolve_schema(candidates, options));
+  std::vector<Candidate> text_candidates = candidates;
+  RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
+  bool has_new_samples = false;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    has_new_samples |= !candidates[index].reservoir.get_windows().empty();
+    std::swap(text_candidates[index].reservoir, candidates[index].reservoir);
+  }
+  if (!has_new_samples || options.is_scoring) return {};
+  RETURN_IF_ERROR(resolve_schema(text_candidates, revised_options));
+  if (get_inferred_numeric_names(revised_options.schema) ==
+      get_inferred_numeric_names(options.schema)) {
+    return {};
+  }
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.result.file.is_converted()) continue;
+    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(candidate.result.file.location()));
+  }
+  options = std::move(revised_options);
+  candidates = std::move(text_candidates);
+  return convert_candidates(candidates, options, scratch_directory);
 }
 
 }  // namespace
@@ -254,8 +297,7 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
-  RETURN_IF_ERROR(resolve_schema(candidates, options));
-  RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
+  RETURN_IF_ERROR(resolve_and_convert(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {
     candidate.result.layout = std::move(candidate.header.layout);

@@ -70,12 +70,12 @@ int infer_mantissa_bit_count(Cells cells, bool has_decimal_comma) {
   size_t plain_count = 0;
   size_t formatted_count = 0;
   absl::flat_hash_set<float> numbers;
-  absl::flat_hash_set<std::string_view> texts;
+  absl::flat_hash_map<std::string_view, size_t> texts;  // With their counts.
   for (const std::string& cell : cells) {
     if (is_missing_number(cell)) continue;
     ++cell_count;
     if (is_placeholder(cell)) continue;
-    texts.insert(normalize_category(cell, kReadingVersion));
+    ++texts[normalize_category(cell, kReadingVersion)];
     std::optional<float> number = parse_cell_number(cell, has_decimal_comma);
     plain_count += number.has_value();
     if (!number) {
@@ -90,7 +90,11 @@ int infer_mantissa_bit_count(Cells cells, bool has_decimal_comma) {
       absl::c_all_of(numbers, [](float number) { return number == std::trunc(number); })) {
     return 0;
   }
-  if (texts.size() > std::min(kMaxExactValueCount, number_count / kMinCellsPerExactValue)) {
+  // One frequent value, such as 0, must not make the others count as repeating.
+  const size_t unique_count =
+      absl::c_count_if(texts, [](const auto& entry) { return entry.second == 1; });
+  if (texts.size() > std::min(kMaxExactValueCount, number_count / kMinCellsPerExactValue) ||
+      2 * unique_count > texts.size()) {
     return choose_mantissa_bit_count(numbers);
   }
   // Versions such as "1.1", "1.10" and "1.1.2" are distinct only as categories.

@@ -99,7 +99,8 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
   const uint64_t window_count =
       row_count == total_count ? 1 : std::max<uint64_t>(sample_size / kWindowSize, 1);
   for (uint64_t window = 0; window < window_count; ++window) {
-    const uint64_t begin_row = total_count / window_count * window;
+    const uint64_t begin_row =
+        (total_count - row_count / window_count) / std::max<uint64_t>(window_count - 1, 1) * window;
     RETURN_IF_ERROR(table->explain_error(
         sample_rows(*table, begin_row, begin_row + row_count / window_count, samples)));
   }

@@ -58,6 +58,11 @@ Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
     const std::string_view row = trim_line(line);
     const Status status = parser_->parse_row(row, builder_);
     if (status.ok()) continue;
+    if (std::ranges::count(row, '\r') > 2 && row.find('\n') == std::string_view::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}: lines end with a carriage return alone; expected LF or CRLF line ends",
+                        locate_row(begin));
+    }
     // A malformed row of several lines may be several rows joined by a stray quote.
     const bool is_skippable =
         status.code() == ErrorCode::kInvalidArgument && row.find('\n') == std::string_view::npos;

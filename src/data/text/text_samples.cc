@@ -29,7 +29,8 @@ Result<std::vector<std::string>> read_windows(const pb::InputFile& file, const T
   for (uint64_t index = 0; index < windows.size(); ++index) {
     std::string& text = windows[index];
     text.resize(std::min(data_size, sample_size / windows.size()));
-    RETURN_IF_ERROR(source->read_at(header.data_offset + data_size / windows.size() * index, text));
+    const uint64_t offset = (data_size - text.size()) / (kMaxWindowCount - 1) * index;
+    RETURN_IF_ERROR(source->read_at(header.data_offset + offset, text));
     if (!is_whole_file) text.resize(text.rfind('\n') + 1);
     if (index > 0) text.erase(0, text.find('\n') + 1);
   }
@@ -45,6 +46,20 @@ bool skip_to_quoted_line(std::string_view& text) {
 }
 
 }  // namespace
+
+void TextReservoir::add_chunk(std::string_view text) {
+  constexpr size_t kCapacity = 32;
+  constexpr size_t kWindowSize = 16 << 10;
+  // The start of a file is sampled anyway.
+  const uint64_t chunk_index = chunk_count_++;
+  if (chunk_index == 0 || chunk_index % chunks_per_window_ != 0) return;
+  windows_.emplace_back(text.substr(0, text.find('\n', kWindowSize)));
+  if (windows_.size() < kCapacity) return;
+  for (size_t index = 0; index < kCapacity / 2; ++index)
+    windows_[index].swap(windows_[2 * index + 1]);
+  windows_.resize(kCapacity / 2);
+  chunks_per_window_ *= 2;
+}
 
 Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
                                    const pb::InputSchema& schema, uint64_t sample_size) {
@@ -73,8 +88,10 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& 
 }
 
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
-                                      const pb::InputSchema& schema, uint64_t sample_size) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> windows, read_windows(file, header, sample_size));
+                                      const pb::InputSchema& schema, uint64_t sample_size,
+                                      const TextReservoir& reservoir) {
+  ASSIGN_OR_RETURN(std::vector<std::string> windows, read_windows(file, header, sample_size));
+  std::ranges::copy(reservoir.get_windows(), std::back_inserter(windows));
   const NameList& names = header.layout.column_names();
   TableSample sample;
   std::vector<ColumnSample*> columns;

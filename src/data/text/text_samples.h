@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "data/features/type_inference.h"
 #include "data/text/text_header.h"
@@ -9,12 +11,28 @@
 // start if it is compressed.
 namespace spotps::data {
 
+// Keeps a bounded number of evenly spaced excerpts of a file that is read sequentially.
+class TextReservoir {
+ public:
+  // text starts with a row.
+  void add_chunk(std::string_view text);
+
+  const std::vector<std::string>& get_windows() const { return windows_; }
+
+ private:
+  std::vector<std::string> windows_;
+  uint64_t chunk_count_ = 0;
+  uint64_t chunks_per_window_ = 1;
+};
+
 // Whether a quoted cell may continue on the next line. An uncompressed file must show such a cell;
 // a compressed file, which is read sequentially anyway, must only lack stray quotes.
 Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
                                    const pb::InputSchema& schema, uint64_t sample_size);
 
+// Also samples the windows of reservoir.
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
-                                      const pb::InputSchema& schema, uint64_t sample_size);
+                                      const pb::InputSchema& schema, uint64_t sample_size,
+                                      const TextReservoir& reservoir);
 
 }  // namespace spotps::data

@@ -173,6 +173,12 @@ TEST_F(DialectTest, ReadsPostgresBooleansAsLabels) {
               ElementsAre(make_query_row(1, "a"), make_query_row(0, "b")));
 }
 
+TEST_F(DialectTest, RowsThatEndWithACarriageReturnAreNotOneBadRow) {
+  options_.max_bad_row_count = 1;
+  EXPECT_THAT(get_text_error("label,a\n1,x\n0,x\r1,y\r0,y\r1,z\r"),
+              HasSubstr(":3: lines end with a carriage return alone"));
+}
+
 TEST_F(DialectTest, AcceptsTrailingSeparators) {
   for (const char* text : {"label\tquery\n1\ta\t\n0\t\t\n", "label,query,\n1,a\n0,\n"}) {
     EXPECT_THAT(read_text(text), ElementsAre(make_query_row(1, "a"), Row{}));

@@ -106,6 +106,17 @@ TEST_F(FeaturesTest, TypesAreInferredAcrossFiles) {
                           make_bucket_key(base::hash_bytes("y"), 0.25)));
 }
 
+TEST_F(FeaturesTest, FractionsLateInAFileMakeAColumnNumeric) {
+  const std::string padding(100, 'p');
+  std::string text = "label,x,padding\n";
+  for (int index = 0; index < 100'000; ++index) {
+    text += fmt::format("1,{},{}\n", index < 90'000 ? 0 : index * 7919 % 10'000 * 0.001, padding);
+  }
+  for (const std::string& bytes : {text, compress_with_zstd(text)}) {
+    EXPECT_EQ(read_text(bytes).back().keys.at(0), make_bucket_key(base::hash_bytes("x"), 2.081F));
+  }
+}
+
 TEST_F(FeaturesTest, EverySpellingOfAValueHasItsKey) {
   const std::string text = "label,mobile,new,id\n1,true,1,7\n0,false,0,\n";
   const std::vector<Row> expected_rows = read_text(text);

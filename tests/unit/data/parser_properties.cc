@@ -63,7 +63,7 @@ std::vector<uint64_t> decode_text(std::string_view text, pb::InputFormat format,
         encoder.add_batch(batch);
         return Status();
       });
-  SPOTPS_CHECK(status.ok() || format == pb::FORMAT_CSV);
+  SPOTPS_CHECK(status.ok() || format == pb::FORMAT_CSV || std::ranges::count(text, '\r') > 2);
   return words;
 }
 
