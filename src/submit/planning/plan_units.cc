@@ -21,15 +21,16 @@ constexpr double kMaxPlannedValueCount = 1 << 23;  // Features times the dimensi
 
 constexpr double kShuffledBlocksPerUnit = 256;
 
-// Returns the job's rows over those in flight. In each such round a frequent key corrects only
-// 1 / damping of its error, so long rows and factors need more rounds.
-double choose_round_count(const pb::Workload& workload) {
-  constexpr double kMinRoundCount = 100;
+constexpr double kMaxInFlightFraction = 0.01;
+
+// Returns the divisor of the rows in flight. While those rows commit, a frequent key corrects only
+// 1 / damping of its error, so long rows and factors tolerate less delay.
+double get_delay_sensitivity(const pb::Workload& workload) {
   constexpr double kMaxPlainRowLength = 40;
-  constexpr double kRatioPerFactorDamping = 24;
-  return kMinRoundCount *
-         std::max(workload.manifest().mean_feature_count() / kMaxPlainRowLength, 1.0) *
-         std::max(kRatioPerFactorDamping * workload.training().factor_damping_per_feature(), 1.0);
+  constexpr double kSensitivityPerFactorDamping = 24;
+  return std::max(workload.manifest().mean_feature_count() / kMaxPlainRowLength, 1.0) *
+         std::max(kSensitivityPerFactorDamping * workload.training().factor_damping_per_feature(),
+                  1.0);
 }
 
 double get_max_row_count(const pb::Workload& workload) {
@@ -65,7 +66,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double total_row_count = static_cast<double>(manifest.estimated_row_count()) * epoch_count;
   spec.set_estimated_example_count(static_cast<uint64_t>(total_row_count));
 
-  const double in_flight_fraction = 1 / choose_round_count(workload);
+  const double delay_sensitivity = get_delay_sensitivity(workload);
+  const double in_flight_fraction = kMaxInFlightFraction / delay_sensitivity;
   const double clock_row_count = total_row_count * in_flight_fraction;
   const uint32_t fleet_partition_count =
       options.partition_count.value_or(get_fleet_partition_count(options));
@@ -92,6 +94,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   if (model.is_predictive()) {
     // Without damping, concurrent passes would each make the same correction.
     protocol::limit_units_in_flight(options.damping == 0 ? 0 : in_flight_fraction, spec);
+    spec.mutable_scheduling()->set_ramp_fraction(spec.scheduling().ramp_fraction() /
+                                                 delay_sensitivity);
     // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
     if (spec.partition_count() == 1) spec.set_staleness_bound(0);
   }
