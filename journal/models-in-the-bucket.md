@@ -24,7 +24,9 @@ because scripts test for `model/`.
 **The gate does not download the model.** That would bring back the transfer through one machine. It
 collects the keys of its rows in an extra pass and asks the servers for those records. A pull would not
 do: it returns initial values for absent keys and ignores admission and expiry. S3 verifies each body's
-SHA-256, and the submitter each part's size.
+SHA-256, and the submitter each part's size. One run of `benchmarks/model_lifecycle --bucket-url` with 40M rows
+and 1M validation rows, on a loaded machine with MinIO and all files in memory: export 0.64 s against 0.54 s
+locally, evaluation 0.81 s against 0.31 s.
 
 **Servers use their own credentials**, and refuse a URL that they resolve to another endpoint than the
 submitter does. Otherwise a server without `AWS_ENDPOINT_URL_S3` would send the model to whoever owns that

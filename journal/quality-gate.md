@@ -40,7 +40,8 @@ drifting logs. That is the released rule which exported the second model above, 
 One enormous prediction of `mf` raises the standard error as much as the mean, so the standard
 deviation is capped. Without `--validation`, 16,000 rows from 64 offsets can only accept; a rejection
 needs 260,000 from 1,024, because consecutive rows may be correlated. A good job therefore scores as
-many rows as before, and with `--validation` fewer.
+many rows as before, and with `--validation` fewer. Median `evaluation_seconds` of three alternating runs,
+before and after: 4 and 3 ms for 1,000 rows, 23 and 35 ms for 8M, 207 and 205 ms with 1M validation rows.
 
 ## Custom losses
 

@@ -12,10 +12,10 @@ namespace spotps::data {
 // Returns the files that location names, sorted, with location, byte_count and version set.
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
-// Opens the version of the file that the manifest records.
 // Lets readers of manifest accept copies of its local files that have other modification times.
 Status add_fingerprints(pb::Manifest& manifest);
 
+// Opens the version of the file that the manifest records.
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(const pb::InputFile& file);
 
 }  // namespace spotps::data
