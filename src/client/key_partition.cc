@@ -21,13 +21,14 @@ void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count
 
 KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count)
     : table_(table),
-      key_width_(protocol::compute_key_width(keys)),
+      used_key_bits_(shard_count),
       offsets_(shard_count + 1),
       indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())) {
   const auto shards = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
   compute_shards(keys.data(), keys.size(), shard_count, shards.get());
   for (size_t index = 0; index < keys.size(); ++index) {
     ++offsets_[shards[index] + 1];
+    used_key_bits_[shards[index]] |= keys[index];
     // The scatter below has more streams than the hardware prefetcher follows.
     base::prefetch_line(&indexes_[index]);
   }
@@ -56,9 +57,10 @@ std::vector<base::Buffer> KeyPartition::encode_slices(
     protocol::Operation operation, uint32_t row_bytes,
     absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const {
   const size_t shard_count = offsets_.size() - 1;
-  protocol::BlockHeader header{table_, 0, row_bytes, operation, key_width_};
+  protocol::BlockHeader header{table_, 0, row_bytes, operation};
   const auto list_headers = [&](protocol::ShardId shard) {
     header.key_count = static_cast<uint32_t>(get_indexes(shard).size());
+    header.key_width = protocol::compute_key_width({&used_key_bits_[shard], 1});
     return std::span<const protocol::BlockHeader>(&header, header.key_count == 0 ? 0 : 1);
   };
   std::vector<size_t> byte_offsets(shard_count + 1);

@@ -42,7 +42,8 @@ class KeyPartition {
       absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const;
 
   uint32_t table_;
-  uint16_t key_width_;
+  // For each shard, the bitwise OR of its keys, so that a large key widens only its own slice.
+  std::vector<uint64_t> used_key_bits_;
   std::vector<uint32_t> offsets_;
   std::shared_ptr<uint32_t[]> indexes_;
   std::vector<base::Buffer> read_slices_;

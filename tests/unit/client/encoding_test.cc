@@ -108,6 +108,16 @@ TEST(PullPlanTest, WidensBfloat16AndRefusesAWrongOutput) {
   EXPECT_THAT(PullPlan::create(layout, 1, {}).status().message(), HasSubstr("table is 1"));
 }
 
+TEST(PullPlanTest, LargeKeyWidensOnlyTheSliceOfItsShard) {
+  const JobLayout layout = make_layout("t:float32:1:add");
+  Keys keys = {~uint64_t{0}};
+  while (keys.size() < 100) keys.push_back((uint64_t{1} << 39) + keys.size());
+  for (const ShardRead& read : PullPlan::create(layout, 0, keys)->encode_reads()) {
+    EXPECT_EQ(protocol::decode_slices(read.slice)->at(0).blocks.at(0).key_width,
+              read.shard == protocol::get_shard(keys[0], layout.shard_count) ? 8 : 5);
+  }
+}
+
 TEST(PullPlanTest, RefusesAnOversizedPull) {
   const JobLayout layout = make_layout("t:int64:65536:add");
   EXPECT_THAT(PullPlan::create(layout, 0, Keys(1000)).status().message(),
