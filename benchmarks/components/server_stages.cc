@@ -81,7 +81,8 @@ class RowBenchmark {
       validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
       update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
       const protocol::Slice pull = make_slice(generate_key);
-      read_timer.time_call([&] { rows_->read_slice(pull, output.data()); });
+      read_timer.time_call(
+          [&] { rows_->read_slice(pull, output.data(), /*reports_row_ids=*/true); });
     }
     validate_timer.print_rate(fmt::format("validate, {}", distribution), key_count);
     update_timer.print_rate(fmt::format("update, {}", distribution), key_count);

@@ -29,6 +29,9 @@ class CoordinatorLink final : private rpc::LeaderLink::Listener {
   // Returns whether the current session has received its WorkerWelcome.
   bool is_welcomed() const { return is_welcomed_; }
 
+  // Returns the nonce of the last term that welcomed the worker.
+  uint64_t get_term_nonce() const { return term_nonce_; }
+
   // Returns the time since an active coordinator last sent a message.
   base::Duration get_silence_duration() const { return link_.get_silence_duration(); }
 

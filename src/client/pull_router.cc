@@ -11,12 +11,14 @@ PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
     : executor_(executor), channels_(channels) {}
 
 void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
-                            std::vector<ShardRead> reads, PullCallback callback) {
+                            uint64_t term_nonce, std::vector<ShardRead> reads,
+                            PullCallback callback) {
   Batch batch{.pull_id = next_pull_id_++, .read_indexes = ReadIndexes(reads.size())};
   std::iota(batch.read_indexes.begin(), batch.read_indexes.end(), 0);
   Pull& pull = pulls_[batch.pull_id];
   pull.request.set_clock(clock);
   pull.request.set_min_log_index(min_log_index);
+  pull.request.set_term_nonce(term_nonce);
   pull.result.values.resize(reads.size());
   pull.remaining_read_count = reads.size();
   pull.reads = std::move(reads);

@@ -32,7 +32,7 @@ class PullRouter {
   PullRouter(base::Executor& executor, ServerChannels& channels);
 
   // Requires at least one read.
-  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
+  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index, uint64_t term_nonce,
                   std::vector<ShardRead> reads, PullCallback callback);
 
   // Ends every pull with error.

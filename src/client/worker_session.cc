@@ -90,7 +90,7 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   if (attempt.pull_count++ == 0) set_phase(attempt, pb::ATTEMPT_PULLING);
   notify_event(attempt, AttemptEvent::kPullStarted);
   pull_router_.start_pull(
-      attempt.grant.unit.clock, last_commit_index_, std::move(reads),
+      attempt.grant.unit.clock, last_commit_index_, link_.get_term_nonce(), std::move(reads),
       [this, attempt_id, callback = std::move(callback)](Result<PulledValues> result) mutable {
         handle_pull_result(attempt_id, result);
         post_result(executor_, std::move(callback), std::move(result));

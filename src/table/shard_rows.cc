@@ -108,7 +108,8 @@ ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool
   }
 }
 
-void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) const {
+void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output,
+                           bool /*reports_row_ids*/) const {
   prefetch_slice(slice);
   BatchArray<const std::byte*> rows;
   for (const protocol::Block& block : slice.blocks) {

@@ -18,7 +18,7 @@ class ShardRows {
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
 
   // Writes the wire values of a validated pull. Calls can run concurrently with each other.
-  void read_slice(const protocol::Slice& slice, std::byte* output) const;
+  void read_slice(const protocol::Slice& slice, std::byte* output, bool reports_row_ids) const;
 
   // Applies a validated update.
   void apply_slice(const protocol::Slice& slice, float staleness_fraction);

@@ -21,6 +21,8 @@ Status PullService::handle_request(const Request& request) {
                 header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec)),
             .required_index = header.min_log_index(),
             .deadline = request.arrival_time + kRequestTimeout};
+  // After a rollback of etcd, this server may have numbered its rows by another log.
+  pull.shares_log = header.term_nonce() == replicas_.get_log().get_state().get_term().nonce();
   ASSIGN_OR_RETURN(pull.slices, protocol::decode_slices(request.payload));
   for (const protocol::Slice& slice : pull.slices) {
     ASSIGN_OR_RETURN(const uint64_t reply_bytes, replicas_.get_schema().validate_read(slice));
@@ -108,6 +110,7 @@ void PullService::send_values(std::span<Pull> pulls) {
     const table::ShardRows* rows;
     const protocol::Slice* slice;
     std::byte* output;
+    bool shares_log;
     Status status;
   };
   const RetainedLog& log = replicas_.get_log();
@@ -121,8 +124,8 @@ void PullService::send_values(std::span<Pull> pulls) {
     for (size_t index = 0; index < pull.slices.size(); ++index) {
       const protocol::Slice& slice = pull.slices[index];
       const Replica& replica = *replicas_.find_replica(slice.shard);
-      reads.push_back(
-          {replica.get_rows().get(), &slice, values.data() + pull.reply_offsets[index]});
+      reads.push_back({replica.get_rows().get(), &slice, values.data() + pull.reply_offsets[index],
+                       pull.shares_log});
       total_bytes += slice.bytes.size();
       lowest_index = std::min(lowest_index, replica.get_applied_index());
     }
@@ -131,7 +134,7 @@ void PullService::send_values(std::span<Pull> pulls) {
   context_.run_in_parallel(reads.size(), total_bytes, [&](size_t index) {
     Read& read = reads[index];
     read.status = replicas_.get_schema().validate_keys(*read.slice);
-    if (read.status.ok()) read.rows->read_slice(*read.slice, read.output);
+    if (read.status.ok()) read.rows->read_slice(*read.slice, read.output, read.shares_log);
   });
   std::span<const Read> remaining_reads = reads;
   for (size_t index = 0; index < pulls.size(); ++index) {

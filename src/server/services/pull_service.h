@@ -31,6 +31,7 @@ class PullService {
     std::vector<protocol::Slice> slices;
     std::vector<uint64_t> reply_offsets;  // For each slice.
     uint64_t reply_bytes = 0;
+    bool shares_log = false;  // The worker's session is of the last term of this server's log.
     protocol::Clock required_min_clock = 0;
     protocol::LogIndex required_index = 0;
     base::TimePoint deadline;

@@ -37,7 +37,7 @@ class RowsWithModel {
     rows_->read_slice(
         protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kRead, keys))
             ->front(),
-        reinterpret_cast<std::byte*>(values.data()));
+        reinterpret_cast<std::byte*>(values.data()), /*reports_row_ids=*/true);
     for (size_t index = 0; index < values.size(); ++index) {
       const uint64_t key = keys[index / dimension_];
       ASSERT_EQ(values[index], model_.contains(key) ? model_.at(key) : 0) << "key " << key;
