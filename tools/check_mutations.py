@@ -50,6 +50,13 @@ MUTATIONS = [
         "0",
     ),
     Mutation(
+        "row IDs: a snapshot's rows are inserted out of order",
+        "src/table/shard_rows.cc",
+        "const PackedRows source{",
+        "modify_rows(table, PackedRows{packed_rows.last(stride).data(), stride, 1}, [](auto) {});"
+        "const PackedRows source{",
+    ),
+    Mutation(
         "read wait",
         "src/server/services/pull_service.cc",
         ".min_clock >= pull.required_min_clock",

@@ -33,6 +33,7 @@ double measure_microseconds(Function function) {
 void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
   pb::JobSpec spec;
   spec.set_shard_count(shard_count);
+  spec.set_has_row_ids(true);
   *spec.add_tables() = *protocol::parse_table_spec(fmt::format("t:float32:{}:add", dimension));
   const client::JobLayout layout(spec);
   std::mt19937_64 generator(1);
@@ -43,7 +44,10 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
     std::ranges::generate(keys[set], std::ref(generator));
     for (const client::ShardRead& read :
          plans.emplace_back(*client::PullPlan::create(layout, 0, keys[set])).encode_reads()) {
-      replies[set].values.push_back(base::Buffer::copy_from(std::string(read.value_bytes, 0)));
+      // As row IDs, these words make a tenth of the keys new.
+      std::vector<uint32_t> words(read.value_bytes / sizeof(uint32_t));
+      for (uint32_t& word : words) word = generator() % 10 == 0 ? protocol::kNoRowId : generator() % 3'000'000;
+      replies[set].values.push_back(base::Buffer::copy_from(std::as_bytes(std::span(words))));
     }
   }
   std::vector<float> values(key_count * dimension);
@@ -55,13 +59,14 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
   };
   const auto encode_pulled_update = [&](size_t set) {
     client::UpdateBatch batch(layout);
-    SPOTPS_CHECK(batch.add_pulled_updates<float>(plans[set], values).ok());
+    SPOTPS_CHECK(batch.add_pulled_updates<float>(plans[set], values, {plans[set], replies[set]}).ok());
     SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
   const auto encode_update = [&](size_t set) {
     client::UpdateBatch batch(layout);
     SPOTPS_CHECK(batch.add_updates<float>(0, keys[set], values).ok());
-    SPOTPS_CHECK(std::move(batch).encode_slices().ok());
+    const client::PulledRowIds row_ids(plans[set], replies[set]);
+    SPOTPS_CHECK(std::move(batch).encode_slices({{0, row_ids}}).ok());
   };
   fmt::print("{:6} {:9} {:6} {:11.1f} {:11.1f} {:13.1f} {:7.1f}\n", key_count, dimension,
              shard_count, measure_microseconds(encode_pull), measure_microseconds(decode_pull),

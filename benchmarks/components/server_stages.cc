@@ -60,7 +60,7 @@ class RowBenchmark {
     StageTimer touch_timer;
     uint64_t next_key = 0;
     while (next_key < arguments_.key_count) {
-      const protocol::Slice slice = make_slice([&] { return next_key++; });
+      const protocol::Slice slice = make_slice(protocol::Operation::kUpdate, [&] { return next_key++; });
       timer.time_call([&] { rows_->apply_slice(slice, 0); });
       if (pool_->count_missing_slabs() > 0) touch_timer.time_call([&] { pool_->add_slab(); });
     }
@@ -71,16 +71,17 @@ class RowBenchmark {
 
   template <typename GenerateKey>
   void measure_access(std::string_view distribution, GenerateKey generate_key) {
-    std::vector<std::byte> output(arguments_.slice_key_count * layout_.pull_bytes);
+    std::vector<std::byte> output(arguments_.slice_key_count * (layout_.pull_bytes + sizeof(protocol::RowId)));
     StageTimer validate_timer;
     StageTimer update_timer;
     StageTimer read_timer;
     size_t key_count = 0;
     for (; key_count < kMeasuredKeyCount; key_count += arguments_.slice_key_count) {
-      const protocol::Slice update = make_slice(generate_key);
+      // Keys were inserted in ascending order, so each equals its row ID.
+      const protocol::Slice update = make_slice(protocol::Operation::kUpdateByRowId, generate_key);
       validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
       update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
-      const protocol::Slice pull = make_slice(generate_key);
+      const protocol::Slice pull = make_slice(protocol::Operation::kReadWithRowIds, generate_key);
       read_timer.time_call(
           [&] { rows_->read_slice(pull, output.data(), /*reports_row_ids=*/true); });
     }
@@ -100,11 +101,11 @@ class RowBenchmark {
 
  private:
   template <typename GenerateKey>
-  protocol::Slice make_slice(GenerateKey generate_key) const {
+  protocol::Slice make_slice(protocol::Operation operation, GenerateKey generate_key) const {
     std::vector<uint64_t> keys(arguments_.slice_key_count);
     std::ranges::generate(keys, generate_key);
     return protocol::decode_slices(
-               protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys, values_))
+               protocol::encode_slice(0, 0, operation, keys, values_))
         ->front();
   }
 
@@ -145,6 +146,7 @@ Status measure_wal(const std::string& path) {
 Status run_benchmarks(const Arguments& arguments) {
   pb::JobSpec spec;
   spec.set_shard_count(1);
+  spec.set_has_row_ids(true);
   ASSIGN_OR_RETURN(*spec.add_tables(), protocol::parse_table_spec(arguments.table));
   RowBenchmark benchmark(arguments, spec);
   std::mt19937_64 random(1);

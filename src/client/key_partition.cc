@@ -1,5 +1,6 @@
 #include "client/key_partition.h"
 
+#include <array>
 #include <numeric>
 
 #include "base/prefetch.h"
@@ -7,6 +8,9 @@
 
 namespace spotps::client {
 namespace {
+
+using protocol::Operation;
+using protocol::RowId;
 
 // AVX-512 has the 64-bit multiplication that vectorizes the hash.
 SPOTPS_VECTORIZED
@@ -17,10 +21,27 @@ void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count
   }
 }
 
+// Returns the header of a block with those of row_ids that are not kNoRowId.
+SPOTPS_VECTORIZED
+protocol::BlockHeader make_row_id_header(uint32_t table, std::span<const RowId> row_ids,
+                                         uint32_t row_bytes) {
+  uint32_t count = 0;
+  RowId used_bits = 0;
+  for (const RowId row_id : row_ids) {
+    const uint32_t exists = row_id != protocol::kNoRowId;
+    count += exists;
+    used_bits |= row_id & -exists;
+  }
+  return {table, count, row_bytes, Operation::kUpdateByRowId,
+          protocol::compute_key_width(std::array{uint64_t{used_bits}})};
+}
+
 }  // namespace
 
-KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count)
+KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
+                           bool reads_row_ids)
     : table_(table),
+      reads_row_ids_(reads_row_ids),
       used_key_bits_(shard_count),
       offsets_(shard_count + 1),
       indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())) {
@@ -37,48 +58,106 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
   for (size_t index = 0; index < keys.size(); ++index) {
     indexes_[positions[shards[index]]++] = static_cast<uint32_t>(index);
   }
-  read_slices_ = encode_slices(protocol::Operation::kRead, 0,
-                               [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
-                                 writer.gather_keys(0, keys, get_indexes(shard));
-                               });
+  const Operation operation = reads_row_ids ? Operation::kReadWithRowIds : Operation::kRead;
+  read_slices_ =
+      encode_slices(/*has_checksums=*/false,
+                    [&](protocol::ShardId shard) { return list_key_headers(shard, operation, 0); },
+                    [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
+                      writer.gather_keys(0, keys, get_indexes(shard));
+                    });
 }
 
-std::vector<base::Buffer> KeyPartition::encode_write_slices(protocol::Operation operation,
-                                                            uint32_t row_bytes,
+std::span<const uint64_t> KeyPartition::unpack_keys(protocol::ShardId shard,
+                                                    std::vector<uint64_t>& buffer) const {
+  buffer.resize(get_indexes(shard).size());
+  if (buffer.empty()) return {};
+  return protocol::decode_first_block(read_slices_[shard]).unpack_keys(0, buffer);
+}
+
+std::vector<base::Buffer> KeyPartition::encode_write_slices(Operation operation, uint32_t row_bytes,
                                                             RowWriter write_rows) const {
-  return encode_slices(operation, row_bytes,
-                       [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
-                         writer.copy_keys(0, read_slices_[shard]);
-                         write_rows(get_indexes(shard), writer.get_values(0));
-                       });
+  return encode_slices(
+      /*has_checksums=*/true,
+      [&](protocol::ShardId shard) { return list_key_headers(shard, operation, row_bytes); },
+      [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
+        writer.copy_keys(0, protocol::decode_first_block(read_slices_[shard]));
+        write_rows(get_indexes(shard), writer.get_values(0));
+      });
+}
+
+std::vector<base::Buffer> KeyPartition::encode_updates_by_row_id(std::span<const RowId> row_ids,
+                                                                 uint32_t row_bytes,
+                                                                 RowWriter write_rows) const {
+  const auto get_row_ids = [&](protocol::ShardId shard) {
+    return row_ids.subspan(offsets_[shard], get_indexes(shard).size());
+  };
+  const auto list_headers = [&](protocol::ShardId shard) {
+    BlockHeaders headers = list_key_headers(shard, Operation::kUpdate, row_bytes);
+    const protocol::BlockHeader header = make_row_id_header(table_, get_row_ids(shard), row_bytes);
+    if (header.key_count == 0) return headers;
+    headers[0].key_count -= header.key_count;
+    return headers[0].key_count == 0 ? BlockHeaders{header} : BlockHeaders{header, headers[0]};
+  };
+  std::vector<RowId> existing_row_ids;
+  std::vector<uint32_t> existing_indexes;
+  std::vector<uint32_t> new_positions;  // Among the shard's keys.
+  const auto write_blocks = [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
+    const std::span<const uint32_t> indexes = get_indexes(shard);
+    const std::span<const RowId> shard_row_ids = get_row_ids(shard);
+    existing_row_ids.resize(indexes.size());
+    existing_indexes.resize(indexes.size());
+    new_positions.resize(indexes.size());
+    size_t existing_count = 0;
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      const RowId row_id = shard_row_ids[index];
+      const bool exists = row_id != protocol::kNoRowId;
+      existing_row_ids[existing_count] = row_id;
+      existing_indexes[existing_count] = indexes[index];
+      new_positions[index - existing_count] = index;
+      existing_count += size_t{exists};
+    }
+    if (existing_count > 0) {
+      writer.write_row_ids(0, std::span(existing_row_ids).first(existing_count));
+      write_rows(std::span(existing_indexes).first(existing_count), writer.get_values(0));
+    }
+    if (existing_count == indexes.size()) return;
+    const size_t block_index = existing_count > 0 ? 1 : 0;
+    const std::span positions(new_positions.data(), indexes.size() - existing_count);
+    writer.select_keys(block_index, protocol::decode_first_block(read_slices_[shard]), positions);
+    for (uint32_t& position : positions) position = indexes[position];
+    write_rows(positions, writer.get_values(block_index));
+  };
+  return encode_slices(/*has_checksums=*/true, list_headers, write_blocks);
+}
+
+KeyPartition::BlockHeaders KeyPartition::list_key_headers(protocol::ShardId shard,
+                                                          Operation operation,
+                                                          uint32_t row_bytes) const {
+  const uint32_t key_count = get_indexes(shard).size();
+  if (key_count == 0) return {};
+  return {{table_, key_count, row_bytes, operation,
+           protocol::compute_key_width({&used_key_bits_[shard], 1})}};
 }
 
 std::vector<base::Buffer> KeyPartition::encode_slices(
-    protocol::Operation operation, uint32_t row_bytes,
-    absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const {
-  const size_t shard_count = offsets_.size() - 1;
-  protocol::BlockHeader header{table_, 0, row_bytes, operation};
-  const auto list_headers = [&](protocol::ShardId shard) {
-    header.key_count = static_cast<uint32_t>(get_indexes(shard).size());
-    header.key_width = protocol::compute_key_width({&used_key_bits_[shard], 1});
-    return std::span<const protocol::BlockHeader>(&header, header.key_count == 0 ? 0 : 1);
-  };
+    bool has_checksums, absl::FunctionRef<BlockHeaders(protocol::ShardId)> list_headers,
+    absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_blocks) const {
+  const size_t shard_count = get_shard_count();
+  std::vector<BlockHeaders> headers(shard_count);
   std::vector<size_t> byte_offsets(shard_count + 1);
   for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
-    byte_offsets[shard + 1] =
-        byte_offsets[shard] + protocol::compute_slice_size(list_headers(shard));
+    headers[shard] = list_headers(shard);
+    byte_offsets[shard + 1] = byte_offsets[shard] + protocol::compute_slice_size(headers[shard]);
   }
   const base::Buffer storage(byte_offsets.back());
   std::vector<base::Buffer> slices;
   slices.reserve(shard_count);
   for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
     const size_t size = byte_offsets[shard + 1] - byte_offsets[shard];
-    protocol::SliceWriter writer(shard, list_headers(shard),
-                                 storage.slice(byte_offsets[shard], size));
-    if (header.key_count != 0) write_block(shard, writer);
-    slices.push_back(operation == protocol::Operation::kRead
-                         ? std::move(writer).finish_without_checksum()
-                         : std::move(writer).finish_with_checksum());
+    protocol::SliceWriter writer(shard, headers[shard], storage.slice(byte_offsets[shard], size));
+    if (!headers[shard].empty()) write_blocks(shard, writer);
+    slices.push_back(has_checksums ? std::move(writer).finish_with_checksum()
+                                   : std::move(writer).finish_without_checksum());
   }
   return slices;
 }

@@ -19,9 +19,12 @@ class KeyPartition {
   using RowWriter = absl::FunctionRef<void(std::span<const uint32_t> indexes, std::byte* target)>;
 
   // Requires fewer than 2^32 keys.
-  KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count);
+  KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
+               bool reads_row_ids = false);
 
   uint32_t get_table() const { return table_; }
+  uint32_t get_shard_count() const { return offsets_.size() - 1; }
+  bool reads_row_ids() const { return reads_row_ids_; }
   size_t get_key_count() const { return offsets_.back(); }
 
   // Returns the original index of each key of shard.
@@ -31,17 +34,34 @@ class KeyPartition {
 
   const base::Buffer& get_read_slice(protocol::ShardId shard) const { return read_slices_[shard]; }
 
+  // Returns the keys of shard, possibly in buffer.
+  std::span<const uint64_t> unpack_keys(protocol::ShardId shard,
+                                        std::vector<uint64_t>& buffer) const;
+
   // Returns a checksummed slice for each shard, with a row of row_bytes for each key.
   std::vector<base::Buffer> encode_write_slices(protocol::Operation operation, uint32_t row_bytes,
                                                 RowWriter write_rows) const;
 
+  // Like encode_write_slices with kUpdate, but replaces each key that has a row ID by that ID.
+  // row_ids has an element for each key, shard by shard.
+  std::vector<base::Buffer> encode_updates_by_row_id(std::span<const protocol::RowId> row_ids,
+                                                     uint32_t row_bytes,
+                                                     RowWriter write_rows) const;
+
  private:
-  // The slices share one allocation.
+  using BlockHeaders = absl::InlinedVector<protocol::BlockHeader, 2>;
+
+  // Returns the header of a block with all keys of shard, unless it has none.
+  BlockHeaders list_key_headers(protocol::ShardId shard, protocol::Operation operation,
+                                uint32_t row_bytes) const;
+
+  // The slices share one allocation. write_blocks is not called for a slice without blocks.
   std::vector<base::Buffer> encode_slices(
-      protocol::Operation operation, uint32_t row_bytes,
-      absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_block) const;
+      bool has_checksums, absl::FunctionRef<BlockHeaders(protocol::ShardId)> list_headers,
+      absl::FunctionRef<void(protocol::ShardId, protocol::SliceWriter&)> write_blocks) const;
 
   uint32_t table_;
+  bool reads_row_ids_;
   // For each shard, the bitwise OR of its keys, so that a large key widens only its own slice.
   std::vector<uint64_t> used_key_bits_;
   std::vector<uint32_t> offsets_;

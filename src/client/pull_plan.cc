@@ -18,10 +18,11 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
 }
 
 PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys)
-    : layout_(&layout), partition_(table, keys, layout.shard_count) {}
+    : layout_(&layout), partition_(table, keys, layout.shard_count, layout.has_row_ids) {}
 
 std::vector<ShardRead> PullPlan::encode_reads() const {
-  const size_t row_bytes = layout_->rows[partition_.get_table()].pull_bytes;
+  const size_t row_bytes = layout_->rows[partition_.get_table()].pull_bytes +
+                           (partition_.reads_row_ids() ? sizeof(protocol::RowId) : 0);
   std::vector<ShardRead> reads;
   reads.reserve(layout_->shard_count);
   for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {

@@ -67,11 +67,12 @@ Status UpdateBatch::add_updates(TableId table, std::span<const uint64_t> keys,
 }
 
 template <typename Value>
-Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values) {
+Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values,
+                                       const PulledRowIds& pulled_row_ids) {
   const KeyPartition& partition = plan.get_partition();
   RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
   RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
-  encode_updates(partition, values);
+  encode_updates(partition, values, pulled_row_ids);
   return {};
 }
 
@@ -112,22 +113,27 @@ Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
 }
 
 template <typename Value>
-void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
+void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values,
+                                 const PulledRowIds& pulled_row_ids) {
   const protocol::RowLayout& row = layout_->rows[partition.get_table()];
   encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
-              /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values));
+              /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values),
+              pulled_row_ids.find_row_ids(partition));
 }
 
 void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation operation,
                               uint32_t wire_row_bytes, bool is_bfloat16,
-                              std::span<const std::byte> rows) {
+                              std::span<const std::byte> rows,
+                              std::span<const protocol::RowId> row_ids) {
   RowCopier copier(wire_row_bytes, is_bfloat16);
   const auto write_rows = [&](std::span<const uint32_t> indexes, std::byte* target) {
     copier.gather_rows(rows.data(), indexes, target);
   };
-  encoded_rows_.push_back({partition.get_table(), operation,
-                           partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
-                           partition.encode_write_slices(operation, wire_row_bytes, write_rows)});
+  encoded_rows_.push_back(
+      {partition.get_table(), operation,
+       partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
+       row_ids.empty() ? partition.encode_write_slices(operation, wire_row_bytes, write_rows)
+                       : partition.encode_updates_by_row_id(row_ids, wire_row_bytes, write_rows)});
 }
 
 Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
@@ -141,12 +147,13 @@ Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
 }
 
 // Follows the templates that it calls; otherwise Clang 14 does not instantiate them.
-Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
+Result<std::vector<base::Buffer>> UpdateBatch::encode_slices(
+    std::map<TableId, PulledRowIds> pulled_row_ids) && {
   for (auto& [table, variant] : unsummed_rows_) {
-    const auto encode_table = [this, table = table](auto& rows) -> Status {
+    const auto encode_table = [&, table = table](auto& rows) -> Status {
       RETURN_IF_ERROR(sum_rows(table, rows));
       encode_updates(KeyPartition(table, rows.keys, layout_->shard_count),
-                     std::span(std::as_const(rows.values)));
+                     std::span(std::as_const(rows.values)), pulled_row_ids[table]);
       return {};
     };
     RETURN_IF_ERROR(std::visit(encode_table, variant));
@@ -171,7 +178,9 @@ template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
                                          std::span<const float>);
 template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
                                          std::span<const int64_t>);
-template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>);
-template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>);
+template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>,
+                                                const PulledRowIds&);
+template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>,
+                                                const PulledRowIds&);
 
 }  // namespace spotps::client

@@ -7,7 +7,7 @@
 
 #include "client/job_layout.h"
 #include "client/key_partition.h"
-#include "client/pull_plan.h"
+#include "client/pulled_row_ids.h"
 
 namespace spotps::client {
 
@@ -22,14 +22,17 @@ class UpdateBatch {
 
   // Updates the keys of plan, which must be distinct, as the table's only update.
   template <typename Value>
-  Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values);
+  Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values,
+                            const PulledRowIds& pulled_row_ids = {});
 
   Status add_assignments(TableId table, std::span<const uint64_t> keys,
                          std::span<const std::byte> rows,
                          protocol::Operation operation = protocol::Operation::kAssign);
 
-  // Returns a checksummed slice for each shard. Assignments precede updates.
-  Result<std::vector<base::Buffer>> encode_slices() &&;
+  // Returns a checksummed slice for each shard. Assignments precede updates. The keys of
+  // add_updates are looked up in pulled_row_ids.
+  Result<std::vector<base::Buffer>> encode_slices(
+      std::map<TableId, PulledRowIds> pulled_row_ids = {}) &&;
 
  private:
   // The rows of one table and operation.
@@ -52,9 +55,11 @@ class UpdateBatch {
   template <typename Value>
   Status sum_rows(TableId table, UnsummedRows<Value>& rows) const;
   template <typename Value>
-  void encode_updates(const KeyPartition& partition, std::span<const Value> values);
+  void encode_updates(const KeyPartition& partition, std::span<const Value> values,
+                      const PulledRowIds& pulled_row_ids);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
-                   uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
+                   uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows,
+                   std::span<const protocol::RowId> row_ids = {});
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;

@@ -29,6 +29,10 @@ T load_value(const std::byte* bytes) {
   return value;
 }
 
+uint64_t load_key(const std::byte* keys, size_t index, size_t width) {
+  return load_value<uint64_t>(keys + index * width) & (~uint64_t{0} >> (64 - 8 * width));
+}
+
 constexpr uint64_t round_up_to_word(uint64_t size) {
   return (size + kWordBytes - 1) / kWordBytes * kWordBytes;
 }
@@ -85,10 +89,10 @@ Result<Block> consume_block(std::span<const std::byte>& bytes) {
   }
   Block block{load_value<BlockHeader>(bytes.data())};
   bytes = bytes.subspan(sizeof(BlockHeader));
-  if (block.operation > Operation::kAssignIfAbsent || block.key_width < 1 ||
+  if (block.operation > Operation::kReadWithRowIds || block.key_width < 1 ||
       block.key_width > kWordBytes) {
     return make_error(ErrorCode::kDataLoss,
-                      "block has operation {} and key_width {}; expected [0, 3] and [1, 8]",
+                      "block has operation {} and key_width {}; expected [0, 5] and [1, 8]",
                       static_cast<int>(block.operation), block.key_width);
   }
   const uint64_t key_bytes = get_key_bytes(block);
@@ -147,6 +151,11 @@ Result<std::vector<Slice>> decode_slices(const base::Buffer& payload) {
   return slices;
 }
 
+Block decode_first_block(const base::Buffer& slice) {
+  std::span<const std::byte> bytes = slice.span().subspan(sizeof(SliceHeader));
+  return *consume_block(bytes);
+}
+
 Status verify_checksum(const Slice& slice) {
   const uint64_t expected_checksum = load_value<SliceHeader>(slice.bytes.data()).checksum;
   const uint64_t checksum = compute_checksum(slice.bytes);
@@ -162,10 +171,9 @@ std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint6
     return {reinterpret_cast<const uint64_t*>(first_key), count};
   }
   const size_t width = key_width;
-  const uint64_t mask = ~uint64_t{0} >> (64 - 8 * width);
 #pragma GCC unroll 8
   for (size_t index = 0; index < count; ++index) {
-    buffer[index] = load_value<uint64_t>(first_key + index * width) & mask;
+    buffer[index] = load_key(first_key, index, width);
   }
   return buffer.first(count);
 }
@@ -206,20 +214,27 @@ void SliceWriter::write_keys(size_t block_index, std::span<const uint64_t> keys)
   pack_keys(get_block(block_index), keys.size(), [=](size_t index) { return keys[index]; });
 }
 
+void SliceWriter::write_row_ids(size_t block_index, std::span<const RowId> row_ids) {
+  pack_keys(get_block(block_index), row_ids.size(), [=](size_t index) { return row_ids[index]; });
+}
+
 void SliceWriter::gather_keys(size_t block_index, std::span<const uint64_t> keys,
                               std::span<const uint32_t> indexes) {
   pack_keys(get_block(block_index), indexes.size(),
             [=](size_t index) { return keys[indexes[index]]; });
 }
 
-void SliceWriter::copy_keys(size_t block_index, const base::Buffer& slice) {
-  const std::byte* source = slice.data() + sizeof(SliceHeader);
-  const auto source_header = load_value<BlockHeader>(source);
+void SliceWriter::copy_keys(size_t block_index, const Block& source) {
   std::byte* block = get_block(block_index);
   const auto header = load_value<BlockHeader>(block);
-  SPOTPS_CHECK(header.key_count == source_header.key_count &&
-               header.key_width == source_header.key_width);
-  std::memcpy(block + sizeof(BlockHeader), source + sizeof(BlockHeader), get_key_bytes(header));
+  SPOTPS_CHECK(header.key_count == source.key_count && header.key_width == source.key_width);
+  std::memcpy(block + sizeof(BlockHeader), source.keys, get_key_bytes(header));
+}
+
+void SliceWriter::select_keys(size_t block_index, const Block& source,
+                              std::span<const uint32_t> indexes) {
+  pack_keys(get_block(block_index), indexes.size(),
+            [=](size_t index) { return load_key(source.keys, indexes[index], source.key_width); });
 }
 
 std::byte* SliceWriter::get_values(size_t block_index) const {

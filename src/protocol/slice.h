@@ -26,13 +26,35 @@ namespace spotps::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
+// A row's index among its shard's rows of its table. Rows are numbered in the order in which the
+// log inserts them, so all replicas agree, and an ID is valid for the rest of the job.
+using RowId = uint32_t;
+constexpr RowId kNoRowId = UINT32_MAX;
+
 enum class Operation : uint16_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key. A key occurs once among a slice's updates of a table.
   kAssign,  // One whole stored row for each key.
   // As kAssign, but a row that exists keeps its values and state.
   kAssignIfAbsent,
+  // As kUpdate, with row IDs as the keys. Every replica skips an ID that has no row at the commit.
+  kUpdateByRowId,
+  // As kRead, but the reply's values are followed by a RowId for each key, which may be kNoRowId.
+  kReadWithRowIds,
 };
+
+constexpr bool is_read(Operation operation) {
+  return operation == Operation::kRead || operation == Operation::kReadWithRowIds;
+}
+
+constexpr bool is_update(Operation operation) {
+  return operation == Operation::kUpdate || operation == Operation::kUpdateByRowId;
+}
+
+// Returns the size of the reply to a read, for each key.
+constexpr size_t get_reply_bytes(Operation operation, size_t pull_bytes) {
+  return pull_bytes + (operation == Operation::kReadWithRowIds ? sizeof(RowId) : 0);
+}
 
 struct BlockHeader {
   uint32_t table = 0;
@@ -64,6 +86,9 @@ struct Slice {
 // checks the shard, table, operation and row_bytes against the job. Returns kDataLoss if malformed.
 Result<std::vector<Slice>> decode_slices(const base::Buffer& payload);
 
+// Requires a well-formed slice that has a block.
+Block decode_first_block(const base::Buffer& slice);
+
 // Returns kDataLoss unless the slice matches its checksum.
 Status verify_checksum(const Slice& slice);
 
@@ -83,13 +108,17 @@ class SliceWriter {
 
   // Requires key_count keys that fit key_width.
   void write_keys(size_t block_index, std::span<const uint64_t> keys);
+  void write_row_ids(size_t block_index, std::span<const RowId> row_ids);
 
   // Like write_keys, with keys[indexes[i]] as key i.
   void gather_keys(size_t block_index, std::span<const uint64_t> keys,
                    std::span<const uint32_t> indexes);
 
-  // Copies the keys of the first block of slice, which has the same key_count and key_width.
-  void copy_keys(size_t block_index, const base::Buffer& slice);
+  // Copies the keys of source, which has the same key_count and key_width.
+  void copy_keys(size_t block_index, const Block& source);
+
+  // Like write_keys, with key indexes[i] of source as key i.
+  void select_keys(size_t block_index, const Block& source, std::span<const uint32_t> indexes);
 
   // Returns a buffer of key_count * row_bytes bytes, aligned to 8.
   std::byte* get_values(size_t block_index) const;

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <new>
 
 #include "base/errors.h"
+#include "base/prefetch.h"
 
 namespace spotps::table {
 namespace {
 
+constexpr std::align_val_t kAlignment{base::kCacheLineBytes};
 constexpr size_t kSlabBytes = size_t{8} << 20;
 constexpr size_t kMaxReserveBytes = size_t{128} << 20;
 // Below this size the pool uses small pages and keeps no reserve, so that a tiny job stays tiny.
@@ -16,10 +19,14 @@ constexpr size_t kSmallPoolBytes = size_t{8} << 20;
 
 }  // namespace
 
-void MemoryPool::Releaser::operator()(std::byte* extent) const {
+void MemoryPool::Releaser::operator()(std::byte* memory) const {
   const std::scoped_lock lock(pool->mutex_);
-  pool->free_extents_.push_back(extent);
-  pool->used_bytes_ -= pool->extent_bytes_;
+  pool->used_bytes_ -= size;
+  if (size == pool->extent_bytes_) {
+    pool->free_extents_.push_back(memory);
+  } else {
+    ::operator delete(memory, kAlignment);
+  }
 }
 
 MemoryPool::MemoryPool(size_t extent_bytes) : extent_bytes_(extent_bytes) {
@@ -37,16 +44,24 @@ size_t MemoryPool::get_total_bytes() const {
   return used_bytes_ + free_extents_.size() * extent_bytes_;
 }
 
-MemoryPool::Extent MemoryPool::allocate_extent() {
+MemoryPool::Allocation MemoryPool::allocate_bytes(size_t size) {
   std::unique_lock lock(mutex_);
+  Allocation memory(size == extent_bytes_
+                        ? take_extent()
+                        : static_cast<std::byte*>(::operator new(size, kAlignment)),
+                    {this, size});
+  used_bytes_ += size;
+  lock.unlock();
+  std::memset(memory.get(), 0, size);
+  return memory;
+}
+
+std::byte* MemoryPool::take_extent() {
   if (free_extents_.empty()) {
     register_slab(base::AlignedBuffer(used_bytes_ < kSmallPoolBytes ? extent_bytes_ : kSlabBytes));
   }
-  Extent extent(free_extents_.back(), {this});
+  std::byte* const extent = free_extents_.back();
   free_extents_.pop_back();
-  used_bytes_ += extent_bytes_;
-  lock.unlock();
-  std::memset(extent.get(), 0, extent_bytes_);
   return extent;
 }
 

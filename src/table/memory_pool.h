@@ -11,14 +11,15 @@ namespace spotps::table {
 
 // Hands out equal-sized extents of huge-page memory, and reuses the released ones. The first touch
 // of a page can take milliseconds, so the owner keeps a reserve by calling add_slab in the
-// background. Thread-safe. Must outlive its extents.
+// background. Thread-safe. Must outlive its allocations.
 class MemoryPool {
  public:
   struct Releaser {
     MemoryPool* pool = nullptr;
-    void operator()(std::byte* extent) const;
+    size_t size = 0;
+    void operator()(std::byte* memory) const;
   };
-  using Extent = std::unique_ptr<std::byte[], Releaser>;
+  using Allocation = std::unique_ptr<std::byte[], Releaser>;
 
   // extent_bytes is a power of two, at least 1024.
   explicit MemoryPool(size_t extent_bytes);
@@ -29,8 +30,8 @@ class MemoryPool {
   // The unused extents are included.
   size_t get_total_bytes() const;
 
-  // Returns zeroed memory, aligned to a cache line.
-  Extent allocate_extent();
+  // Returns zeroed memory, aligned to a cache line. Any size but an extent's comes from the heap.
+  Allocation allocate_bytes(size_t size);
 
   // Returns how many calls of add_slab would restore the reserve.
   size_t count_missing_slabs() const;
@@ -39,6 +40,7 @@ class MemoryPool {
   void add_slab();
 
  private:
+  std::byte* take_extent();
   void register_slab(base::AlignedBuffer slab);
 
   const size_t extent_bytes_;

@@ -9,37 +9,45 @@
 namespace spotps::table {
 namespace {
 
-constexpr size_t kKeyBytes = sizeof(uint64_t);
+using protocol::Operation;
+using protocol::RowId;
 
 template <typename Value>
 using BatchArray = std::array<Value, RowTable::kMaxBatchSize>;
 
 size_t get_packed_row_bytes(const RowTable& table) {
-  return kKeyBytes + table.get_kernel().get_layout().row_bytes;
+  return RowArray::kKeyBytes + table.get_kernel().get_layout().row_bytes;
 }
 
-// Packed (key, row) pairs, with the interface of Block that for_each_batch needs.
+// Packed (key, row) pairs, with the interface of Block that modify_rows needs.
 struct PackedRows {
   const std::byte* bytes;
   size_t stride;
   size_t key_count;
+  Operation operation = Operation::kAssign;
 
   std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer) const {
     const std::span<uint64_t> keys = buffer.first(std::min(buffer.size(), key_count - first_index));
     for (size_t index = 0; index < keys.size(); ++index) {
-      std::memcpy(&keys[index], bytes + (first_index + index) * stride, kKeyBytes);
+      keys[index] = RowArray::load_key(bytes + (first_index + index) * stride);
     }
     return keys;
   }
 };
 
+// The writable rows of consecutive keys of a block.
+struct RowBatch {
+  size_t first_index;  // In the block.
+  std::span<std::byte* const> rows;
+  const RowId* row_ids;
+};
+
 // Calls process_batch(first_index, keys) for consecutive batches of the keys of source.
 template <typename Source, typename ProcessBatch>
-void for_each_batch(const RowTable& table, const Source& source, ProcessBatch process_batch) {
+void for_each_batch(const Source& source, ProcessBatch process_batch) {
   BatchArray<uint64_t> buffer;
-  const std::span<uint64_t> keys = std::span(buffer).first(table.get_batch_size());
-  for (size_t first_index = 0; first_index < source.key_count; first_index += keys.size()) {
-    process_batch(first_index, source.unpack_keys(first_index, keys));
+  for (size_t first_index = 0; first_index < source.key_count; first_index += buffer.size()) {
+    process_batch(first_index, source.unpack_keys(first_index, buffer));
   }
 }
 
@@ -48,55 +56,20 @@ void prefetch_slice(const protocol::Slice& slice) {
   base::prefetch_bytes(slice.bytes.span(), /*max_bytes=*/8192);
 }
 
-// Overwrites the row of key i of source with the bytes at values + i * stride.
-template <typename Source>
-void assign_rows(RowTable& table, const Source& source, const std::byte* values, size_t stride) {
-  const size_t row_bytes = table.get_kernel().get_layout().row_bytes;
-  BatchArray<std::byte*> rows;
-  for_each_batch(table, source, [&](size_t first_index, auto keys) {
-    table.find_or_insert_rows(keys, rows.data());
-    for (size_t index = 0; index < keys.size(); ++index) {
-      std::memcpy(rows[index], values + (first_index + index) * stride, row_bytes);
-    }
-  });
+// Stores the leading values that are below row_count in row_ids, and returns their number.
+size_t take_valid_row_ids(std::span<const uint64_t> values, uint64_t row_count, RowId* row_ids) {
+  size_t count = 0;
+  for (; count < values.size() && values[count] < row_count; ++count) {
+    row_ids[count] = values[count];
+  }
+  return count;
 }
 
-void update_rows(RowTable& table, const protocol::Block& block, float staleness_fraction) {
-  BatchArray<std::byte*> rows;
-  const auto update_batch = [&](size_t first_index, auto keys) {
-    table.find_or_insert_rows(keys, rows.data());
-    table.get_kernel().apply_updates({rows.data(), keys.size()},
-                                     block.values + first_index * block.row_bytes,
-                                     staleness_fraction);
-  };
-  for_each_batch(table, block, update_batch);
-}
-
-void assign_absent_rows(RowTable& table, const protocol::Block& block) {
-  for_each_batch(table, block, [&](size_t first_index, auto keys) {
-    for (size_t index = 0; index < keys.size(); ++index) {
-      const uint64_t previous_row_count = table.get_row_count();
-      std::byte* row = nullptr;
-      table.find_or_insert_rows(keys.subspan(index, 1), &row);
-      // An existing row takes only the metadata, so that it does not expire.
-      const size_t offset = table.get_row_count() > previous_row_count
-                                ? 0
-                                : table.get_kernel().get_layout().metadata_offset;
-      std::memcpy(row + offset, block.values + (first_index + index) * block.row_bytes + offset,
-                  block.row_bytes - offset);
-    }
-  });
-}
-
-void accumulate_gradients(RowTable& table, const WindowOptimizer& optimizer,
-                          const protocol::Block& block) {
-  BatchArray<std::byte*> rows;
-  for_each_batch(table, block, [&](size_t first_index, auto keys) {
-    table.find_or_insert_rows(keys, rows.data());
-    for (size_t index = 0; index < keys.size(); ++index) {
-      optimizer.add_gradient(rows[index], block.values + (first_index + index) * block.row_bytes);
-    }
-  });
+// Overwrites the row of key i with the row_bytes at values + i * stride.
+void assign_rows(const RowBatch& batch, const std::byte* values, size_t stride, size_t row_bytes) {
+  for (size_t index = 0; index < batch.rows.size(); ++index) {
+    std::memcpy(batch.rows[index], values + (batch.first_index + index) * stride, row_bytes);
+  }
 }
 
 }  // namespace
@@ -109,52 +82,94 @@ ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool
 }
 
 void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output,
-                           bool /*reports_row_ids*/) const {
+                           bool reports_row_ids) const {
   prefetch_slice(slice);
+  BatchArray<RowId> row_ids;
   BatchArray<const std::byte*> rows;
   for (const protocol::Block& block : slice.blocks) {
     const RowTable& table = tables_[block.table];
-    const auto read_batch = [&](size_t /*first_index*/, auto keys) {
-      table.find_rows(keys, rows.data());
-      table.get_kernel().read_rows(keys, {rows.data(), keys.size()}, output);
-      output += keys.size() * table.get_kernel().get_layout().pull_bytes;
-    };
-    for_each_batch(table, block, read_batch);
+    const size_t pull_bytes = table.get_kernel().get_layout().pull_bytes;
+    for_each_batch(block, [&](size_t first_index, auto keys) {
+      table.find_rows(keys, row_ids.data(), rows.data());
+      table.get_kernel().read_rows(keys, {rows.data(), keys.size()},
+                                   output + first_index * pull_bytes);
+      if (block.operation != Operation::kReadWithRowIds) return;
+      if (!reports_row_ids || !schema_.has_row_ids()) row_ids.fill(protocol::kNoRowId);
+      std::memcpy(output + block.key_count * pull_bytes + first_index * sizeof(RowId),
+                  row_ids.data(), keys.size() * sizeof(RowId));
+    });
+    output += block.key_count * protocol::get_reply_bytes(block.operation, pull_bytes);
   }
 }
 
-template <typename Source>
-void ShardRows::record_window_keys(uint32_t table, const Source& source) {
-  if (schema_.find_window_optimizer(table) == nullptr) return;
-  for_each_batch(tables_[table], source, [&](size_t /*first_index*/, auto keys) {
-    for (const uint64_t key : keys) window_keys_.emplace(table, key);
+// Calls modify_batch(RowBatch) for the rows of source, and inserts those that are absent.
+template <typename Source, typename ModifyBatch>
+void ShardRows::modify_rows(uint32_t table, const Source& source, ModifyBatch modify_batch) {
+  RowTable& target = tables_[table];
+  BatchArray<RowId> row_ids;
+  const auto modify_row_ids = [&](size_t first_index, size_t count) {
+    BatchArray<std::byte*> rows;
+    target.get_writable_rows({row_ids.data(), count}, rows.data());
+    modify_batch(RowBatch{first_index, {rows.data(), count}, row_ids.data()});
+    if (schema_.find_window_optimizer(table) == nullptr) return;
+    for (size_t index = 0; index < count; ++index) window_rows_.emplace(table, row_ids[index]);
+  };
+  for_each_batch(source, [&](size_t first_index, std::span<const uint64_t> keys) {
+    if (source.operation != Operation::kUpdateByRowId) {
+      target.find_or_insert_rows(keys, row_ids.data());
+      return modify_row_ids(first_index, keys.size());
+    }
+    // The row count is a function of the log, so every replica skips the same IDs.
+    for (size_t offset = 0; offset < keys.size();) {
+      const size_t count =
+          take_valid_row_ids(keys.subspan(offset), target.get_row_count(), row_ids.data());
+      modify_row_ids(first_index + offset, count);
+      offset += count + 1;
+    }
   });
 }
 
 void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fraction) {
   prefetch_slice(slice);
-  for (const protocol::Block& block : slice.blocks) {
-    RowTable& table = tables_[block.table];
-    record_window_keys(block.table, block);
-    if (block.operation == protocol::Operation::kAssign) {
-      assign_rows(table, block, block.values, block.row_bytes);
-    } else if (block.operation == protocol::Operation::kAssignIfAbsent) {
-      assign_absent_rows(table, block);
-    } else if (const WindowOptimizer* optimizer = schema_.find_window_optimizer(block.table)) {
-      accumulate_gradients(table, *optimizer, block);
+  for (const protocol::Block& block : slice.blocks) apply_block(block, staleness_fraction);
+}
+
+void ShardRows::apply_block(const protocol::Block& block, float staleness_fraction) {
+  const RowKernel& kernel = schema_.get_kernel(block.table);
+  const WindowOptimizer* const window_optimizer = schema_.find_window_optimizer(block.table);
+  uint64_t next_new_row_id = tables_[block.table].get_row_count();
+  modify_rows(block.table, block, [&](const RowBatch& batch) {
+    const auto get_values = [&](size_t index) {
+      return block.values + (batch.first_index + index) * block.row_bytes;
+    };
+    if (block.operation == Operation::kAssign) {
+      assign_rows(batch, block.values, block.row_bytes, block.row_bytes);
+    } else if (block.operation == Operation::kAssignIfAbsent) {
+      for (size_t index = 0; index < batch.rows.size(); ++index) {
+        const bool is_new = batch.row_ids[index] == next_new_row_id;
+        if (is_new) ++next_new_row_id;
+        // An existing row takes only the metadata, so that it does not expire.
+        const size_t offset = is_new ? 0 : kernel.get_layout().metadata_offset;
+        std::memcpy(batch.rows[index] + offset, get_values(index) + offset,
+                    block.row_bytes - offset);
+      }
+    } else if (window_optimizer != nullptr) {
+      for (size_t index = 0; index < batch.rows.size(); ++index) {
+        window_optimizer->add_gradient(batch.rows[index], get_values(index));
+      }
     } else {
-      update_rows(table, block, staleness_fraction);
+      kernel.apply_updates(batch.rows, get_values(0), staleness_fraction);
     }
-  }
+  });
 }
 
 void ShardRows::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
-  for (const auto& [table, key] : window_keys_) {
+  for (const auto& [table, row_id] : window_rows_) {
     std::byte* row = nullptr;
-    tables_[table].find_or_insert_rows({&key, 1}, &row);
+    tables_[table].get_writable_rows({&row_id, 1}, &row);
     schema_.find_window_optimizer(table)->take_step(row, previous_min_clock, min_clock);
   }
-  window_keys_.clear();
+  window_rows_.clear();
 }
 
 Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows) {
@@ -165,8 +180,10 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
   }
   const size_t stride = get_packed_row_bytes(tables_[table]);
   const PackedRows source{packed_rows.data(), stride, packed_rows.size() / stride};
-  assign_rows(tables_[table], source, packed_rows.data() + kKeyBytes, stride);
-  record_window_keys(table, source);
+  modify_rows(table, source, [&](const RowBatch& batch) {
+    assign_rows(batch, packed_rows.data() + RowArray::kKeyBytes, stride,
+                stride - RowArray::kKeyBytes);
+  });
   return {};
 }
 
@@ -175,10 +192,11 @@ std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
   const RowTable& source = tables_[table];
   const size_t row_bytes = source.get_kernel().get_layout().row_bytes;
   std::vector<std::byte> packed_rows;
-  std::array<const std::byte*, RowTable::kMaxBatchSize> rows;
+  BatchArray<RowId> row_ids;
+  BatchArray<const std::byte*> rows;
   while (!keys.empty()) {
-    const size_t key_count = std::min(keys.size(), source.get_batch_size());
-    source.find_rows(keys.first(key_count), rows.data());
+    const size_t key_count = std::min(keys.size(), rows.size());
+    source.find_rows(keys.first(key_count), row_ids.data(), rows.data());
     for (size_t index = 0; index < key_count; ++index) {
       if (rows[index] == nullptr) continue;
       const auto key_bytes = std::as_bytes(keys.subspan(index, 1));
@@ -227,7 +245,12 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
   if (!unfinished_tables_.empty()) {
     chunk.table = row_counts_.size() - unfinished_tables_.size();
     chunk.packed_row_bytes = get_packed_row_bytes(rows_->tables_[chunk.table]);
-    chunk.packed_rows = unfinished_tables_.front().read_chunk();
+    TableSnapshot& table = unfinished_tables_.front();
+    chunk.first_row_id = table.get_next_row_id();
+    chunk.packed_rows = table.read_chunk();
+    chunk.has_final_keys =
+        rows_->schema_.has_row_ids() &&
+        table.get_next_row_id() - chunk.first_row_id == table.get_chunk_row_count();
     drop_finished_tables();
   }
   chunk.is_last = unfinished_tables_.empty();
@@ -235,11 +258,12 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
 }
 
 uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) const {
-  if (chunk.packed_rows.empty()) return 0;
-  const size_t stride = get_packed_row_bytes(rows_->tables_[chunk.table]);
+  const size_t stride = chunk.packed_row_bytes;
   uint64_t digest = 0;
-  for (size_t offset = 0; offset < chunk.packed_rows.size(); offset += stride) {
-    digest += base::hash_bytes(chunk.packed_rows.span().subspan(offset, stride), chunk.table);
+  for (size_t index = 0; index * stride < chunk.packed_rows.size(); ++index) {
+    const uint64_t row_id = rows_->schema_.has_row_ids() ? chunk.first_row_id + index : 0;
+    digest += base::hash_bytes(chunk.packed_rows.span().subspan(index * stride, stride),
+                               row_id << 32 | chunk.table);
   }
   return digest;
 }

@@ -17,7 +17,8 @@ class ShardRows {
  public:
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
 
-  // Writes the wire values of a validated pull. Calls can run concurrently with each other.
+  // Writes the reply to a validated pull; without reports_row_ids, every ID in it is kNoRowId.
+  // Calls can run concurrently with each other.
   void read_slice(const protocol::Slice& slice, std::byte* output, bool reports_row_ids) const;
 
   // Applies a validated update.
@@ -26,7 +27,7 @@ class ShardRows {
   // Takes the step of the windowed optimizers for a log batch that advances min_clock.
   void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
 
-  // Inserts packed (key, row) pairs. Returns kDataLoss if table or the size is invalid.
+  // Inserts the next chunk of a snapshot. Returns kDataLoss if table or the size is invalid.
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
   // Returns the packed (key, row) pairs of those keys that have a row.
@@ -40,14 +41,15 @@ class ShardRows {
  private:
   friend class ShardSnapshot;
 
-  template <typename Source>
-  void record_window_keys(uint32_t table, const Source& source);
+  template <typename Source, typename ModifyBatch>
+  void modify_rows(uint32_t table, const Source& source, ModifyBatch modify_batch);
+  void apply_block(const protocol::Block& block, float staleness_fraction);
 
   const TableSchema& schema_;
   std::shared_ptr<MemoryPool> pool_;
   std::deque<RowTable> tables_;
-  // The (table, key) of every row that may have a gradient in the open window.
-  absl::btree_set<std::pair<uint32_t, uint64_t>> window_keys_;
+  // The (table, row ID) of every row that may have a gradient in the open window.
+  absl::btree_set<std::pair<uint32_t, protocol::RowId>> window_rows_;
 };
 
 // The rows of a shard as they were at construction. It stays valid while they change.
@@ -58,16 +60,19 @@ class ShardSnapshot {
     base::Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
     bool is_last = false;
     size_t packed_row_bytes = 0;
+    protocol::RowId first_row_id = 0;
+    // Every later snapshot of the shard, on any replica, has a chunk with the same keys.
+    bool has_final_keys = false;
   };
 
   ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes);
 
   const std::vector<uint64_t>& get_row_counts() const { return row_counts_; }
 
-  // Tables come in order. Requires that no earlier chunk was the last.
+  // Chunks come in order of table and row ID. Requires that no earlier chunk was the last.
   Chunk read_chunk();
 
-  // Returns the sum of the hashes of a chunk's rows, which does not depend on their order.
+  // Returns the sum of the hashes of a chunk's rows, with their IDs if the job has row IDs.
   uint64_t compute_digest(const Chunk& chunk) const;
 
  private:

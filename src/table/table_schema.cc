@@ -26,7 +26,8 @@ bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
 
 }  // namespace
 
-TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_count()) {
+TableSchema::TableSchema(const pb::JobSpec& spec)
+    : shard_count_(spec.shard_count()), has_row_ids_(spec.has_row_ids()) {
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size()));
@@ -40,11 +41,13 @@ Result<uint64_t> TableSchema::validate_read(const protocol::Slice& slice) const 
   uint64_t reply_bytes = 0;
   for (const protocol::Block& block : slice.blocks) {
     RETURN_IF_ERROR(validate_table(block));
-    if (block.operation != protocol::Operation::kRead) {
+    if (!protocol::is_read(block.operation)) {
       return make_error(ErrorCode::kInvalidArgument, "a pull of table {} contains a write block",
                         table_names_[block.table]);
     }
-    reply_bytes += uint64_t{block.key_count} * get_kernel(block.table).get_layout().pull_bytes;
+    reply_bytes +=
+        uint64_t{block.key_count} *
+        protocol::get_reply_bytes(block.operation, get_kernel(block.table).get_layout().pull_bytes);
   }
   return reply_bytes;
 }
@@ -74,6 +77,18 @@ Status TableSchema::validate_table(const protocol::Block& block) const {
 
 Status TableSchema::validate_block_keys(const protocol::Block& block,
                                         protocol::ShardId shard) const {
+  if (block.operation == protocol::Operation::kUpdateByRowId) {
+    if (!has_row_ids_) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "an update of table {} has row IDs; expected keys in a job of release 0.1.0",
+          table_names_[block.table]);
+    }
+    if (block.key_width <= sizeof(protocol::RowId)) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "row IDs of table {} have key_width {}; expected at most {}",
+                      table_names_[block.table], block.key_width, sizeof(protocol::RowId));
+  }
   std::array<uint64_t, kValidationBatchSize> buffer;
   for (size_t first_index = 0; first_index < block.key_count; first_index += buffer.size()) {
     const std::span<const uint64_t> keys = block.unpack_keys(first_index, buffer);
@@ -89,12 +104,12 @@ Status TableSchema::validate_block_keys(const protocol::Block& block,
 Status TableSchema::validate_block_values(const protocol::Block& block) const {
   const RowKernel& kernel = get_kernel(block.table);
   const std::string& name = table_names_[block.table];
-  if (block.operation == protocol::Operation::kRead) {
+  if (protocol::is_read(block.operation)) {
     return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains a read block",
                       name);
   }
   if (block.key_count == 0) return {};
-  const bool is_update = block.operation == protocol::Operation::kUpdate;
+  const bool is_update = protocol::is_update(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
   const uint32_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
   if (block.row_bytes != expected_row_bytes) {

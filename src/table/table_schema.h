@@ -19,6 +19,9 @@ class TableSchema {
   uint32_t get_table_count() const { return kernels_.size(); }
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
 
+  // Returns whether the replicas of a shard agree on their row IDs.
+  bool has_row_ids() const { return has_row_ids_; }
+
   // Returns nullptr unless the table's optimizer is windowed.
   const WindowOptimizer* find_window_optimizer(uint32_t table) const {
     return window_optimizers_[table].get();
@@ -39,6 +42,7 @@ class TableSchema {
   Status validate_block_values(const protocol::Block& block) const;
 
   uint32_t shard_count_;
+  bool has_row_ids_;
   std::vector<std::string> table_names_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
   std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -10,8 +9,8 @@
 namespace spotps::table {
 
 // The rows of a table as they were at construction, read chunk by chunk while the table changes.
-// Each row is copied once: when the scan reaches it, or just before its first modification.
-// The table must outlive the snapshot.
+// A row that the scan has not reached is saved just before its first modification. The table must
+// outlive the snapshot.
 class TableSnapshot {
  public:
   TableSnapshot(RowTable& table, size_t chunk_bytes);
@@ -19,54 +18,27 @@ class TableSnapshot {
   TableSnapshot& operator=(const TableSnapshot&) = delete;
   ~TableSnapshot();
 
-  bool is_finished() const { return uncopied_row_count_ == 0 && full_chunks_.empty(); }
+  bool is_finished() const { return next_row_id_ == row_count_; }
+  protocol::RowId get_next_row_id() const { return next_row_id_; }
+  // Only the last chunk can have fewer rows.
+  size_t get_chunk_row_count() const { return chunk_row_count_; }
 
-  // Returns packed (key, row) pairs in no particular order. Requires !is_finished().
+  // Returns the next packed (key, row) pairs, in order of row ID. Requires !is_finished().
   base::Buffer read_chunk();
 
  private:
   friend class RowTable;
 
-  static constexpr uint32_t kWordSlotCount = 64;
-
-  uint64_t& get_visited_word(size_t word_index) const {
-    auto* const words =
-        reinterpret_cast<uint64_t*>(visited_extents_[word_index >> extent_word_bits_].get());
-    return words[word_index & ((size_t{1} << extent_word_bits_) - 1)];
-  }
-
-  void prefetch_slot(uint64_t slot) const {
-    base::prefetch_line(&get_visited_word(std::min(slot / kWordSlotCount, word_count_ - 1)));
-  }
-
-  // Marks a slot, numbered across segments, as visited. Returns whether it was unvisited.
-  bool visit_slot(uint64_t slot) {
-    if (slot / kWordSlotCount >= word_count_) return false;
-    uint64_t& word = get_visited_word(slot / kWordSlotCount);
-    const uint64_t bit = uint64_t{1} << (slot % kWordSlotCount);
-    const bool was_unvisited = (word & bit) == 0;
-    word |= bit;
-    return was_unvisited;
-  }
-
-  void copy_row(uint64_t key, const std::byte* row);
-  void copy_word(size_t word_index);
-  void copy_segment(uint32_t segment_index);
+  void preserve_rows(std::span<const protocol::RowId> row_ids, std::byte* const* rows);
 
   RowTable& table_;
-  const size_t packed_row_bytes_;
-  const size_t chunk_row_count_;
-  const size_t segment_word_count_;
-  const size_t word_count_;
-  const int extent_word_bits_;
-  uint64_t uncopied_row_count_;
-  // One bit for each slot. It is in pool memory, because faulting in new pages would hold pulls.
-  std::vector<MemoryPool::Extent> visited_extents_;
-  size_t next_word_index_ = 0;
-
-  base::Buffer open_chunk_;
-  size_t open_chunk_offset_ = 0;
-  std::vector<base::Buffer> full_chunks_;
+  const size_t row_word_count_;  // The size of a row, in 32-bit words.
+  const uint32_t chunk_row_count_;
+  const protocol::RowId row_count_;
+  protocol::RowId next_row_id_ = 0;
+  std::vector<uint64_t> saved_row_bits_;
+  // For each chunk, the ID and then the words of each saved row.
+  std::vector<std::vector<uint32_t>> saved_rows_;
 };
 
 }  // namespace spotps::table

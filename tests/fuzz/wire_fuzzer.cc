@@ -51,6 +51,7 @@ class InputReader {
 class FuzzedServer : public server::ServerFixture {
  public:
   explicit FuzzedServer(std::string_view bytes) : input_(bytes) {
+    spec_.set_has_row_ids(true);
     spec_.clear_tables();
     for (const char* table : kTables) *spec_.add_tables() = *protocol::parse_table_spec(table);
     spec_.mutable_tables(2)->set_admission_count(2);
@@ -139,14 +140,14 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 3);
+    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 6);
     header.key_width = 1 + input_.read_integer() % 8;
     header.row_bytes = input_.read_integer();
     if (header.row_bytes < 200 && header.table < kTables.size()) {
       const protocol::RowLayout layout =
           protocol::make_row_layout(spec_.tables(static_cast<int>(header.table)));
       header.row_bytes = std::array{0U, layout.push_bytes,
-                                    layout.row_bytes}[static_cast<size_t>(header.operation)];
+                                    layout.row_bytes, layout.row_bytes, layout.push_bytes, 0U}[static_cast<size_t>(header.operation)];
     }
     return header;
   }

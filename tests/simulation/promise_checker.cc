@@ -12,6 +12,17 @@ std::string describe_unit(protocol::UnitId unit) {
 
 }  // namespace
 
+SumUpdate::SumUpdate(protocol::UnitId unit) {
+  constexpr uint64_t kKeyCount = 12;
+  constexpr uint64_t kNewKeysPerClock = 4;
+  if (unit.clock == protocol::kLoadClock) return;
+  for (uint64_t index = 0; index < kKeyCount; ++index) {
+    // The order of the keys, and so their row IDs, depend on the partition that commits first.
+    keys.push_back(kNewKeysPerClock * unit.clock + (index + unit.partition + 8) % kKeyCount);
+    values.push_back(static_cast<int64_t>(base::mix64(keys.back() << 32 | unit.partition) >> 32));
+  }
+}
+
 PromiseChecker::PromiseChecker(Simulator& simulator, const pb::JobSpec& spec)
     : simulator_(simulator),
       staleness_bound_(spec.staleness_bound()),
@@ -73,7 +84,24 @@ void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outc
   }
 }
 
+void PromiseChecker::check_sums(const Model& model) {
+  std::map<uint64_t, int64_t> expected_sums;
+  for (const protocol::UnitId unit : units_) {
+    const SumUpdate update(unit);
+    for (size_t index = 0; index < update.keys.size(); ++index) {
+      expected_sums[update.keys[index]] += update.values[index];
+    }
+  }
+  std::map<uint64_t, int64_t> sums;
+  for (const auto& [key, row] : model[kSumTable])
+    std::memcpy(&sums[key], row.data(), sizeof(int64_t));
+  if (sums != expected_sums) {
+    simulator_.report_violation("P5: the rows updated by row ID differ from the sums of all units");
+  }
+}
+
 void PromiseChecker::check_model(const Model& model) {
+  check_sums(model);
   for (const auto& [key, row] : model[kWindowTable]) {
     if (row.starts_with(std::string(kWindowDimension * sizeof(float), 0))) {
       simulator_.report_violation(fmt::format("P5: the window of key {} is open at the seal", key));

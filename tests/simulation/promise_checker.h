@@ -10,17 +10,27 @@ namespace spotps::simulation {
 
 // The simulated job's tables. Each unit adds (1, attempt ID) to its own few rows of kMarkerTable,
 // so the values of a read show which attempts it includes. kWeightTable has a few contended rows
-// whose values depend on the order of application. kWindowTable is optional and has a windowed
-// optimizer: the row of a training unit's first marker key is zero until its window closes, and row
-// 0 is contended.
+// whose values depend on the order of application. The units of nearby clocks share rows of
+// kSumTable, which they update by row ID. kWindowTable is optional and has a windowed optimizer:
+// the row of a training unit's first marker key is zero until its window closes, and row 0 is
+// contended.
 constexpr TableId kMarkerTable = 0;
 constexpr TableId kWeightTable = 1;
-constexpr TableId kWindowTable = 2;
+constexpr TableId kSumTable = 2;
+constexpr TableId kWindowTable = 3;
 constexpr size_t kMarkersPerUnit = 3;
 constexpr size_t kWindowDimension = 4;
 
 // The stored rows of each table, by key.
-using Model = std::array<std::map<uint64_t, std::string>, 3>;
+using Model = std::array<std::map<uint64_t, std::string>, 4>;
+
+// A unit's update of kSumTable.
+struct SumUpdate {
+  explicit SumUpdate(protocol::UnitId unit);
+
+  std::vector<uint64_t> keys;
+  std::vector<int64_t> values;
+};
 
 using CommitHistory = std::vector<std::pair<protocol::UnitId, protocol::AttemptId>>;
 
@@ -49,6 +59,7 @@ class PromiseChecker {
 
  private:
   protocol::Clock get_last_required_clock(protocol::Clock read_clock) const;
+  void check_sums(const Model& model);
   void check_marker(protocol::UnitId unit, int64_t count, protocol::AttemptId attempt_id,
                     std::string_view source);
 

@@ -62,9 +62,13 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
         *client::PullPlan::create(*layout_, kWindowTable, get_checker().get_marker_keys());
     std::ranges::move(window_plan->encode_reads(), std::back_inserter(reads));
   }
+  const size_t first_sum_read_index = reads.size();
+  sum_plan_ = std::make_unique<client::PullPlan>(
+      *client::PullPlan::create(*layout_, kSumTable, SumUpdate(grant.unit).keys));
+  std::ranges::move(sum_plan_->encode_reads(), std::back_inserter(reads));
   session_.pull(
       grant.attempt_id, std::move(reads),
-      [this, grant, plan, window_plan, marker_read_count,
+      [this, grant, plan, window_plan, marker_read_count, first_sum_read_index,
        saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
@@ -77,6 +81,8 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
           is_busy_ = false;
           return start_next_attempt();
         }
+        pulled_sums_.values.assign(pulled->values.begin() + first_sum_read_index,
+                                   pulled->values.end());
         std::vector<int64_t> values(2 * get_checker().get_marker_keys().size());
         SPOTPS_CHECK(plan.decode_values(*pulled, std::span(values)).ok());
         get_checker().check_read(grant, saved_units, values);
@@ -114,6 +120,7 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
 
 std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& grant) const {
   client::UpdateBatch batch(*layout_);
+  std::map<TableId, client::PulledRowIds> row_ids;
   std::vector<int64_t> markers;
   for (size_t index = 0; index < kMarkersPerUnit; ++index) {
     markers.insert(markers.end(), {1, static_cast<int64_t>(grant.attempt_id)});
@@ -128,12 +135,15 @@ std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& gr
     const std::array<uint64_t, 2> keys = {hash % 4, ~uint64_t{0} - hash / 4 % 4};
     const std::array<float, 2> gradients = {static_cast<float>(hash % 1000) / 300, -0.7F};
     SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys, gradients).ok());
+    const SumUpdate sums(grant.unit);
+    SPOTPS_CHECK(batch.add_updates<int64_t>(kSumTable, sums.keys, sums.values).ok());
+    row_ids[kSumTable] = {*sum_plan_, pulled_sums_};
     if (layout_->rows.size() > kWindowTable &&
         grant.unit.clock < protocol::get_training_clock_count(session_.get_spec())) {
       add_window_updates(*layout_, marker_keys[0], gradients[0], batch);
     }
   }
-  return *std::move(batch).encode_slices();
+  return *std::move(batch).encode_slices(row_ids);
 }
 
 }  // namespace spotps::simulation

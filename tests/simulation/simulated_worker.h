@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/job_layout.h"
+#include "client/pull_plan.h"
 #include "simulation/promise_checker.h"
 
 namespace spotps::simulation {
@@ -36,6 +36,9 @@ class SimulatedWorker {
   CheckersByJob& checkers_;
   const base::Duration compute_time_;
   std::optional<client::JobLayout> layout_;
+  // The running attempt's pull of kSumTable.
+  std::unique_ptr<client::PullPlan> sum_plan_;
+  client::PulledValues pulled_sums_;
   std::set<protocol::UnitId> saved_units_;
   bool is_busy_ = false;
 };

@@ -24,6 +24,14 @@ Status wait_for_values(const client::PullState& state, std::span<Value> values) 
   return state.plan.decode_values(*pulled, values, state.first_read_index);
 }
 
+client::PulledRowIds get_row_ids(const client::UnitState& unit, const client::PullState& pull) {
+  if (pull.runtime != unit.runtime || pull.attempt_id != unit.attempt->grant.attempt_id ||
+      !pull.completion->is_ready() || !pull.completion->get_value().ok()) {
+    return {};
+  }
+  return {pull.plan, *pull.completion->get_value(), pull.first_read_index};
+}
+
 template <typename Value>
 Status pull_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
                    std::span<Value> values) {
@@ -92,8 +100,8 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
     request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
     const size_t first_read_index = reads.size();
     std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
-    pulls.push_back(PendingPull(std::make_shared<client::PullState>(
-        client::PullState{state_->runtime, std::move(plan), nullptr, first_read_index})));
+    pulls.push_back(PendingPull(std::make_shared<client::PullState>(client::PullState{
+        state_->runtime, std::move(plan), nullptr, first_read_index, get_attempt_id()})));
   }
   if (request_bytes > kMaxRequestBytes) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -101,7 +109,10 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
                       request_bytes, kMaxRequestBytes);
   }
   const auto completion = state_->runtime->start_pull(get_attempt_id(), std::move(reads));
-  for (const PendingPull& pull : pulls) pull.state_->completion = completion;
+  for (const PendingPull& pull : pulls) {
+    pull.state_->completion = completion;
+    state_->last_pulls[pull.state_->plan.get_partition().get_table()] = pull.state_;
+  }
   return pulls;
 }
 
@@ -127,12 +138,14 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys,
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_pulled_updates(pull.state_->plan, values);
+  return state_->updates.add_pulled_updates(pull.state_->plan, values,
+                                            get_row_ids(*state_, *pull.state_));
 }
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_pulled_updates(pull.state_->plan, values);
+  return state_->updates.add_pulled_updates(pull.state_->plan, values,
+                                            get_row_ids(*state_, *pull.state_));
 }
 
 Status Unit::assign(TableId table, std::span<const uint64_t> keys,
@@ -185,7 +198,10 @@ Result<PendingPush> Unit::start_push() {
   client::UpdateBatch updates =
       std::exchange(state_->updates, client::UpdateBatch(state_->runtime->get_layout()));
   if (is_validation()) updates = client::UpdateBatch(state_->runtime->get_layout());
-  Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices();
+  std::map<TableId, client::PulledRowIds> row_ids;
+  for (const auto& [table, pull] : state_->last_pulls) row_ids[table] = get_row_ids(*state_, *pull);
+  Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices(std::move(row_ids));
+  state_->last_pulls.clear();
   if (!slices.ok()) {
     fail(slices.status());
     return slices.status();

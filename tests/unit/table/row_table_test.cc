@@ -67,7 +67,7 @@ std::vector<uint64_t> generate_keys(std::mt19937_64& random, size_t key_count) {
   return keys;
 }
 
-// The dimensions give inline rows, pooled wide rows and rows wider than a segment.
+// The dimensions give rows that divide an extent, rows that do not, and rows wider than one.
 class RowTableTest : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Dimensions, RowTableTest, testing::Values(1, 3, 200));
 
@@ -108,20 +108,74 @@ TEST_P(RowTableTest, OverlappingSnapshotsIgnoreLaterUpdatesAndGrowth) {
   }
 }
 
-TEST(RowTableMemoryTest, TakesUnder31BytesPerKeyAtEverySizeAndStride) {
+TEST(RowTableMemoryTest, TakesUnder24BytesPerKeyAtEverySizeAndStride) {
   const TableSchema schema(make_integer_spec(1));
   for (const uint64_t stride : {uint64_t{1}, uint64_t{1} << 20, uint64_t{1} << 42}) {
     MemoryPool pool(size_t{64} << 10);
     RowTable table(schema.get_kernel(0), pool, stride);
-    std::vector<uint64_t> keys(table.get_batch_size());
-    std::vector<std::byte*> rows(keys.size());
+    std::vector<uint64_t> keys(RowTable::kMaxBatchSize);
+    std::vector<protocol::RowId> row_ids(keys.size());
     for (uint64_t key_count = 0; key_count < 1'000'000;) {
       for (uint64_t& key : keys) key = stride * key_count++;
-      table.find_or_insert_rows(keys, rows.data());
-      if (key_count < 200'000) continue;
-      ASSERT_LT(table.get_memory_bytes(), 31 * key_count) << "stride " << stride;
+      table.find_or_insert_rows(keys, row_ids.data());
+      ASSERT_EQ(row_ids.back(), key_count - 1);
+      ASSERT_LT(table.get_memory_bytes(), (key_count < 200'000 ? 48 : 24) * key_count) << "stride " << stride;
     }
   }
+}
+
+TEST(RowTableMemoryTest, TableOfOneRowTakesUnder100Bytes) {
+  RowsWithModel table(1, size_t{256} << 10);
+  EXPECT_EQ(table.get_rows()->get_memory_bytes(), 0);
+  table.add_to_keys({5}, 1);
+  EXPECT_LT(table.get_rows()->get_memory_bytes(), 100);
+}
+
+class RowIdTest : public testing::Test {
+ protected:
+  using Words = std::vector<uint64_t>;
+
+  static pb::JobSpec make_spec() {
+    pb::JobSpec spec = make_integer_spec(1);
+    spec.set_has_row_ids(true);
+    return spec;
+  }
+
+  static std::shared_ptr<ShardRows> make_rows(const TableSchema& schema, const Words& packed_rows) {
+    auto rows = std::make_shared<ShardRows>(schema, std::make_shared<MemoryPool>(1024), 7);
+    EXPECT_TRUE(rows->insert_packed_rows(0, std::as_bytes(std::span(packed_rows))).ok());
+    return rows;
+  }
+
+  static uint64_t compute_digest(const std::shared_ptr<ShardRows>& rows) {
+    ShardSnapshot snapshot(rows, 1024);
+    return snapshot.compute_digest(snapshot.read_chunk());
+  }
+
+  static protocol::Slice make_update(const Words& row_ids, const Words& values) {
+    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdateByRowId, row_ids, std::as_bytes(std::span(values))))->front();
+  }
+
+  const TableSchema schema_{make_spec()};
+  const TableSchema released_schema_{make_integer_spec(1)};
+};
+
+TEST_F(RowIdTest, SkipsIdsWithoutARow) {
+  const auto rows = make_rows(schema_, {70, 0, 50, 0});
+  const protocol::Slice update = make_update({2, 1, protocol::kNoRowId, 9, 0, 2}, {1, 2, 3, 4, 5, 6});
+  ASSERT_TRUE(schema_.validate_update(update).ok());
+  rows->apply_slice(update, 0);
+  EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(schema_, {70, 5, 50, 2})));
+}
+
+TEST_F(RowIdTest, RefusesWideIdsAndIdsInAJobOfTheRelease) {
+  EXPECT_THAT(schema_.validate_update(make_update({uint64_t{1} << 32}, {1})).message(), testing::HasSubstr("key_width 5"));
+  EXPECT_THAT(released_schema_.validate_update(make_update({0}, {1})).message(), testing::HasSubstr("expected keys"));
+}
+
+TEST_F(RowIdTest, DigestIncludesIdsExceptInAJobOfTheRelease) {
+  EXPECT_NE(compute_digest(make_rows(schema_, {70, 1, 50, 2})), compute_digest(make_rows(schema_, {50, 2, 70, 1})));
+  EXPECT_EQ(compute_digest(make_rows(released_schema_, {70, 1, 50, 2})), compute_digest(make_rows(released_schema_, {50, 2, 70, 1})));
 }
 
 TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
