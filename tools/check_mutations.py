@@ -57,6 +57,12 @@ MUTATIONS = [
         "const PackedRows source{",
     ),
     Mutation(
+        "syncing a checkpoint's keys",
+        "src/server/storage/key_file.cc",
+        "if (writer_) RETURN_IF_ERROR(writer_->sync_file());",
+        "",
+    ),
+    Mutation(
         "read wait",
         "src/server/services/pull_service.cc",
         ".min_clock >= pull.required_min_clock",

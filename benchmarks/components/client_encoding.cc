@@ -46,7 +46,8 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
          plans.emplace_back(*client::PullPlan::create(layout, 0, keys[set])).encode_reads()) {
       // As row IDs, these words make a tenth of the keys new.
       std::vector<uint32_t> words(read.value_bytes / sizeof(uint32_t));
-      for (uint32_t& word : words) word = generator() % 10 == 0 ? protocol::kNoRowId : generator() % 3'000'000;
+      for (uint32_t& word : words)
+        word = generator() % 10 == 0 ? protocol::kNoRowId : generator() % 3'000'000;
       replies[set].values.push_back(base::Buffer::copy_from(std::as_bytes(std::span(words))));
     }
   }
@@ -59,7 +60,8 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
   };
   const auto encode_pulled_update = [&](size_t set) {
     client::UpdateBatch batch(layout);
-    SPOTPS_CHECK(batch.add_pulled_updates<float>(plans[set], values, {plans[set], replies[set]}).ok());
+    SPOTPS_CHECK(
+        batch.add_pulled_updates<float>(plans[set], values, {plans[set], replies[set]}).ok());
     SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
   const auto encode_update = [&](size_t set) {

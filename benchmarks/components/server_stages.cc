@@ -60,7 +60,8 @@ class RowBenchmark {
     StageTimer touch_timer;
     uint64_t next_key = 0;
     while (next_key < arguments_.key_count) {
-      const protocol::Slice slice = make_slice(protocol::Operation::kUpdate, [&] { return next_key++; });
+      const protocol::Slice slice =
+          make_slice(protocol::Operation::kUpdate, [&] { return next_key++; });
       timer.time_call([&] { rows_->apply_slice(slice, 0); });
       if (pool_->count_missing_slabs() > 0) touch_timer.time_call([&] { pool_->add_slab(); });
     }
@@ -71,7 +72,8 @@ class RowBenchmark {
 
   template <typename GenerateKey>
   void measure_access(std::string_view distribution, GenerateKey generate_key) {
-    std::vector<std::byte> output(arguments_.slice_key_count * (layout_.pull_bytes + sizeof(protocol::RowId)));
+    std::vector<std::byte> output(arguments_.slice_key_count *
+                                  (layout_.pull_bytes + sizeof(protocol::RowId)));
     StageTimer validate_timer;
     StageTimer update_timer;
     StageTimer read_timer;
@@ -104,9 +106,7 @@ class RowBenchmark {
   protocol::Slice make_slice(protocol::Operation operation, GenerateKey generate_key) const {
     std::vector<uint64_t> keys(arguments_.slice_key_count);
     std::ranges::generate(keys, generate_key);
-    return protocol::decode_slices(
-               protocol::encode_slice(0, 0, operation, keys, values_))
-        ->front();
+    return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values_))->front();
   }
 
   const Arguments& arguments_;

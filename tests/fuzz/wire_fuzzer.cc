@@ -146,8 +146,9 @@ class FuzzedServer : public server::ServerFixture {
     if (header.row_bytes < 200 && header.table < kTables.size()) {
       const protocol::RowLayout layout =
           protocol::make_row_layout(spec_.tables(static_cast<int>(header.table)));
-      header.row_bytes = std::array{0U, layout.push_bytes,
-                                    layout.row_bytes, layout.row_bytes, layout.push_bytes, 0U}[static_cast<size_t>(header.operation)];
+      header.row_bytes =
+          std::array{0U, layout.push_bytes, layout.row_bytes, layout.row_bytes, layout.push_bytes,
+                     0U}[static_cast<size_t>(header.operation)];
     }
     return header;
   }

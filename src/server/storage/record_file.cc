@@ -10,7 +10,8 @@ namespace spotps::server {
 namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kMinFormatVersion = 2;  // A subset: it has no row IDs and no key files.
 constexpr size_t kScanBytes = size_t{1} << 20;
 // A chunk is hashed while its copy has left it in the L2 cache.
 constexpr size_t kCopyChunkBytes = size_t{128} << 10;
@@ -49,11 +50,11 @@ std::span<std::byte> reserve_bytes(base::AlignedBuffer& buffer, size_t size) {
 
 }  // namespace
 
-void RecordWriter::start_file(std::unique_ptr<base::File> file, uint64_t file_id) {
+void RecordWriter::start_file(std::unique_ptr<base::File> file, uint64_t file_id, uint64_t offset) {
   file_ = std::move(file);
   file_->bypass_page_cache();
   file_id_ = file_id;
-  offset_ = 0;
+  offset_ = offset;
 }
 
 Status RecordWriter::append_record(std::span<const base::Buffer> parts) {
@@ -119,9 +120,9 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
   if (!header) return std::nullopt;
-  if (header->format_version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}",
-                      path_, header->format_version, kFormatVersion);
+  if (header->format_version < kMinFormatVersion || header->format_version > kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {} to {}",
+                      path_, header->format_version, kMinFormatVersion, kFormatVersion);
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -20,8 +21,8 @@ namespace spotps::server {
 // Blocking; not thread-safe.
 class RecordWriter {
  public:
-  // Subsequent records go to the start of file.
-  void start_file(std::unique_ptr<base::File> file, uint64_t file_id);
+  // Subsequent records go to file, from offset on.
+  void start_file(std::unique_ptr<base::File> file, uint64_t file_id, uint64_t offset = 0);
 
   // Writes one record whose payload is the concatenation of parts.
   Status append_record(std::span<const base::Buffer> parts);
@@ -55,6 +56,8 @@ class RecordReader {
   // Returns the next record's payload, valid until the next call, or nullopt if the file has no
   // valid record at get_offset().
   Result<std::optional<std::span<const std::byte>>> read_record();
+
+  void seek_record(uint64_t offset) { offset_ = std::min(offset, size_); }
 
   // Returns whether a valid record header exists beyond get_offset().
   Result<bool> has_later_record();

@@ -119,7 +119,8 @@ TEST(RowTableMemoryTest, TakesUnder24BytesPerKeyAtEverySizeAndStride) {
       for (uint64_t& key : keys) key = stride * key_count++;
       table.find_or_insert_rows(keys, row_ids.data());
       ASSERT_EQ(row_ids.back(), key_count - 1);
-      ASSERT_LT(table.get_memory_bytes(), (key_count < 200'000 ? 48 : 24) * key_count) << "stride " << stride;
+      ASSERT_LT(table.get_memory_bytes(), (key_count < 200'000 ? 48 : 24) * key_count)
+          << "stride " << stride;
     }
   }
 }
@@ -153,7 +154,10 @@ class RowIdTest : public testing::Test {
   }
 
   static protocol::Slice make_update(const Words& row_ids, const Words& values) {
-    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdateByRowId, row_ids, std::as_bytes(std::span(values))))->front();
+    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdateByRowId,
+                                                          row_ids,
+                                                          std::as_bytes(std::span(values))))
+        ->front();
   }
 
   const TableSchema schema_{make_spec()};
@@ -162,20 +166,25 @@ class RowIdTest : public testing::Test {
 
 TEST_F(RowIdTest, SkipsIdsWithoutARow) {
   const auto rows = make_rows(schema_, {70, 0, 50, 0});
-  const protocol::Slice update = make_update({2, 1, protocol::kNoRowId, 9, 0, 2}, {1, 2, 3, 4, 5, 6});
+  const protocol::Slice update =
+      make_update({2, 1, protocol::kNoRowId, 9, 0, 2}, {1, 2, 3, 4, 5, 6});
   ASSERT_TRUE(schema_.validate_update(update).ok());
   rows->apply_slice(update, 0);
   EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(schema_, {70, 5, 50, 2})));
 }
 
 TEST_F(RowIdTest, RefusesWideIdsAndIdsInAJobOfTheRelease) {
-  EXPECT_THAT(schema_.validate_update(make_update({uint64_t{1} << 32}, {1})).message(), testing::HasSubstr("key_width 5"));
-  EXPECT_THAT(released_schema_.validate_update(make_update({0}, {1})).message(), testing::HasSubstr("expected keys"));
+  EXPECT_THAT(schema_.validate_update(make_update({uint64_t{1} << 32}, {1})).message(),
+              testing::HasSubstr("key_width 5"));
+  EXPECT_THAT(released_schema_.validate_update(make_update({0}, {1})).message(),
+              testing::HasSubstr("expected keys"));
 }
 
 TEST_F(RowIdTest, DigestIncludesIdsExceptInAJobOfTheRelease) {
-  EXPECT_NE(compute_digest(make_rows(schema_, {70, 1, 50, 2})), compute_digest(make_rows(schema_, {50, 2, 70, 1})));
-  EXPECT_EQ(compute_digest(make_rows(released_schema_, {70, 1, 50, 2})), compute_digest(make_rows(released_schema_, {50, 2, 70, 1})));
+  EXPECT_NE(compute_digest(make_rows(schema_, {70, 1, 50, 2})),
+            compute_digest(make_rows(schema_, {50, 2, 70, 1})));
+  EXPECT_EQ(compute_digest(make_rows(released_schema_, {70, 1, 50, 2})),
+            compute_digest(make_rows(released_schema_, {50, 2, 70, 1})));
 }
 
 TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
