@@ -89,8 +89,8 @@ MUTATIONS = [
     Mutation(
         "keeping an open window across a checkpoint or snapshot",
         "src/table/shard_rows.cc",
-        "record_window_keys(table, source);",
-        "",
+        "if (schema_.find_window_optimizer(table) == nullptr) return;",
+        "if (!schema_.find_window_optimizer(table) || std::is_same_v<Source, PackedRows>) return;",
     ),
     Mutation(
         "fdatasync",
