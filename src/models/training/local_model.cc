@@ -12,7 +12,6 @@ namespace spotps::models {
 namespace {
 
 constexpr float kFullWeightLengthRatio = 2;
-constexpr double kMaxCenteringRatio = 16;
 
 constexpr size_t kLaneCount = 8;
 constexpr size_t kMaxVectorCount = kMaxFactorCount / kLaneCount;

@@ -8,6 +8,10 @@
 
 namespace spotps::models {
 
+// Concurrent passes divide the part of the factors' gradient that all keys share by at most this.
+// That takes a pass of at least this many rows for each concurrent one.
+constexpr double kMaxCenteringRatio = 16;
+
 struct LearnerSettings {
   bool has_squared_loss = false;  // Otherwise log-loss.
   bool has_accumulators = true;   // Otherwise the step sizes are constant.

@@ -5,6 +5,7 @@
 
 #include "models/input_sample.h"
 #include "models/model.h"
+#include "models/training/local_model.h"
 #include "protocol/in_flight_limit.h"
 
 namespace spotps::submit {
@@ -96,6 +97,11 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
     protocol::limit_units_in_flight(options.damping == 0 ? 0 : in_flight_fraction, spec);
     spec.mutable_scheduling()->set_ramp_fraction(spec.scheduling().ramp_fraction() /
                                                  delay_sensitivity);
+    const double centering_ratio = unit_row_count / models::kMaxCenteringRatio;
+    if (model.has_factors() && centering_ratio < models::kMaxCenteringRatio) {
+      spec.mutable_scheduling()->set_max_units_in_flight(
+          std::min<uint64_t>(spec.scheduling().max_units_in_flight(), 1 + centering_ratio));
+    }
     // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
     if (spec.partition_count() == 1) spec.set_staleness_bound(0);
   }

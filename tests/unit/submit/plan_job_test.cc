@@ -79,14 +79,24 @@ TEST(PlanJobTest, SmallInputHasNoDelayOnAnyFleet) {
 }
 
 TEST(PlanJobTest, DuplicateFieldsGetMoreFactorDampingAndLessDelay) {
-  const JobOptions options = {
-      .model = "fm", .unit_size = 1, .learning_rate = 0.1F, .factor_learning_rate = 0.01F};
-  const Plan plain = make_plan("rows=1e4", options);
-  const Plan coupled = make_plan("rows=1e4,duplicate_fields=26", options);
+  const JobOptions options = {.model = "fm",
+                              .unit_size = 256,
+                              .order = RowOrder::kShuffle,
+                              .learning_rate = 0.1F,
+                              .factor_learning_rate = 0.01F};
+  const Plan plain = make_plan("rows=3e6", options);
+  const Plan coupled = make_plan("rows=3e6,duplicate_fields=26", options);
   EXPECT_GT(coupled.workload.training().factor_damping_per_feature(),
             2.5 * plain.workload.training().factor_damping_per_feature());
   EXPECT_LT(2.5 * coupled.spec.scheduling().max_units_in_flight(),
             plain.spec.scheduling().max_units_in_flight());
+}
+
+TEST(PlanJobTest, FactorsAllowFewTinyUnitsInFlight) {
+  const Plan plan = make_plan(
+      "rows=2e4",
+      {.model = "fm", .unit_size = 8, .learning_rate = 0.1F, .factor_learning_rate = 0.01F});
+  EXPECT_EQ(plan.spec.scheduling().max_units_in_flight(), 1);
 }
 
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
