@@ -33,6 +33,11 @@ uint64_t get_in_flight_limit(const pb::SchedulingSpec& scheduling, uint64_t comm
   return std::max<uint64_t>({limit, scheduling.min_units_in_flight(), 1});
 }
 
+bool would_end_stale(const pb::SchedulingSpec& scheduling, uint64_t oldest_index,
+                     uint64_t next_index, uint64_t unit_count) {
+  return scheduling.taper_fraction() > 0 && 2 * next_index >= oldest_index + unit_count;
+}
+
 void limit_units_in_flight(double max_fraction, pb::JobSpec& spec) {
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();

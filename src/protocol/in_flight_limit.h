@@ -14,6 +14,11 @@ namespace spotps::protocol {
 uint64_t get_in_flight_limit(const pb::SchedulingSpec& scheduling, uint64_t committed_unit_count,
                              uint64_t unit_count);
 
+// Returns whether the unit of next_index must wait for the uncommitted one of oldest_index, whose
+// update would otherwise be followed by fewer units than it missed. False without a taper.
+bool would_end_stale(const pb::SchedulingSpec& scheduling, uint64_t oldest_index,
+                     uint64_t next_index, uint64_t unit_count);
+
 // Limits the units in flight to max_fraction of all units, with the default ramp and taper. A job
 // of fewer than 2 / max_fraction units runs them one at a time. The limit is stricter if a table's
 // optimizer ignores delay. Requires that the tables, partition_count and clock_count are set.

@@ -123,9 +123,14 @@ std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& 
 
 std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& worker) const {
   if (!pause_reason_.empty() || is_in_flight_limit_reached()) return std::nullopt;
-  const std::optional<protocol::UnitId> unit = fixed_assignment_
-                                                   ? partitions_.find_own_unit(worker.id)
-                                                   : partitions_.find_lowest_unit(worker.id);
+  std::optional<protocol::UnitId> unit = fixed_assignment_
+                                             ? partitions_.find_own_unit(worker.id)
+                                             : partitions_.find_lowest_unit(worker.id);
+  // A model for a drifting input must end on the newest rows.
+  if (unit && !fixed_assignment_ && spec_.taper_fraction() > 0 &&
+      unit->clock == training_clock_count_ - 1) {
+    unit = partitions_.get_first_ungranted_unit();
+  }
   if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_,
                                                 training_clock_count_) > min_clock_) {
     return std::nullopt;
@@ -220,7 +225,13 @@ void Scheduler::update_pending_units() {
 bool Scheduler::is_in_flight_limit_reached() const {
   if (min_clock_ == protocol::kLoadClock || min_clock_ >= training_clock_count_) return false;
   const uint64_t unit_count = uint64_t{partition_count_} * training_clock_count_;
-  return units_.size() >= protocol::get_in_flight_limit(spec_, committed_unit_count_, unit_count);
+  const auto get_index = [this](protocol::UnitId unit) -> uint64_t {
+    return unit.clock * partition_count_ + unit.partition;
+  };
+  return units_.size() >= protocol::get_in_flight_limit(spec_, committed_unit_count_, unit_count) ||
+         (!units_.empty() &&
+          protocol::would_end_stale(spec_, get_index(units_.begin()->first),
+                                    get_index(partitions_.get_first_ungranted_unit()), unit_count));
 }
 
 }  // namespace spotps::coordinator

@@ -13,6 +13,7 @@ PartitionTable::PartitionTable(uint32_t partition_count, protocol::Clock first_c
     skip_committed_units(partition);
     attach_partition(partition);
   }
+  advance_first_ungranted_unit();
 }
 
 uint32_t PartitionTable::count_partitions(WorkerId owner) const {
@@ -61,6 +62,7 @@ void PartitionTable::mark_granted(protocol::UnitId unit) {
   ++passed_unit_count_;
   skip_committed_units(unit.partition);
   attach_partition(unit.partition);
+  advance_first_ungranted_unit();
 }
 
 double PartitionTable::count_ungranted_units(protocol::Clock clock) const {
@@ -73,6 +75,14 @@ void PartitionTable::skip_committed_units(uint32_t partition) {
   while (committed_units_.erase({next_clock, partition}) > 0) {
     ++next_clock;
     ++passed_unit_count_;
+  }
+}
+
+void PartitionTable::advance_first_ungranted_unit() {
+  auto& [clock, partition] = first_ungranted_unit_;
+  while (!partitions_.empty() && partitions_[partition].next_clock > clock) {
+    partition = (partition + 1) % get_partition_count();
+    if (partition == 0) ++clock;
   }
 }
 

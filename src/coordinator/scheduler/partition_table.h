@@ -40,6 +40,9 @@ class PartitionTable {
   // else from an unowned partition, else from the owner with the most partitions.
   std::optional<protocol::UnitId> find_lowest_unit(WorkerId worker_id) const;
 
+  // Returns the lowest ungranted unit by clock and partition; of end_clock if there is none.
+  protocol::UnitId get_first_ungranted_unit() const { return first_ungranted_unit_; }
+
   // Requires that unit is the lowest ungranted one of its partition.
   void mark_granted(protocol::UnitId unit);
 
@@ -55,6 +58,7 @@ class PartitionTable {
   using BacklogKey = std::tuple<protocol::Clock, bool, int64_t, WorkerId>;
 
   void skip_committed_units(uint32_t partition);
+  void advance_first_ungranted_unit();
   void attach_partition(uint32_t partition);
   void detach_partition(uint32_t partition);
   static BacklogKey make_backlog_key(WorkerId owner,
@@ -64,6 +68,7 @@ class PartitionTable {
   protocol::Clock end_clock_;
   std::vector<Partition> partitions_;
   std::set<protocol::UnitId> committed_units_;
+  protocol::UnitId first_ungranted_unit_ = {first_clock_, 0};
   uint64_t passed_unit_count_ = 0;
   // For each owner, kNoWorker included, the next unit of each of its partitions. No set is empty.
   std::map<WorkerId, absl::btree_set<protocol::UnitId>> next_units_by_owner_;

@@ -88,6 +88,31 @@ class SchedulerTest : public ::testing::Test {
   std::map<protocol::UnitId, protocol::AttemptId> attempt_ids_;
 };
 
+TEST_F(SchedulerTest, TaperEndsInInputOrderAndWaitsForAnOldUnit) {
+  pb::JobSpec spec = make_spec(8, 3);
+  spec.set_clock_count(2);
+  spec.mutable_scheduling()->set_taper_fraction(1);
+  start_job(spec);
+  const auto run_worker = [&](WorkerId worker_id) {
+    std::vector<int64_t> indexes;
+    for (auto units = take_grants(worker_id); !units.empty(); units = take_grants(worker_id)) {
+      for (const protocol::UnitId unit : units) {
+        indexes.push_back(8 * unit.clock + unit.partition);
+        accept_commit(unit);
+      }
+      scheduler_->handle_durable_state(state_, now_);
+    }
+    return indexes;
+  };
+  add_worker(1, 1);
+  ASSERT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 0}));
+  add_worker(2, 1);
+  EXPECT_THAT(run_worker(2), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  accept_commit({0, 0});
+  scheduler_->remove_worker(1, now_);
+  EXPECT_THAT(run_worker(2), ElementsAre(8, 9, 10, 11, 12, 13, 14, 15));
+}
+
 TEST_F(SchedulerTest, OnlyDurableCommitsOpenAClock) {
   start_job(make_spec(1, 1));
   add_worker(1, 8);
