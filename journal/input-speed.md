@@ -77,3 +77,18 @@ slower than Criteo text, which I had not expected when I designed it. It is for 
 be split, for CSV and LIBSVM, and for remote storage, where its 100 bytes per row matter more.
 
 The synthetic source takes 170 ns per row on Zen 3: 3 billion rows cost 510 CPU-seconds.
+
+## CSV and LIBSVM by block
+
+Both parsers found each cell from the end of the last. They now find separators 64 bytes at a time,
+so cells overlap in the CPU. Nanoseconds per row, best passes on the loaded machine; the first and last
+lines were timed alternately, the others at other times, so single steps are uncertain.
+
+| Version | Criteo | CSV | LIBSVM |
+|---|---|---|---|
+| Release 0.1.0 | 96 | 566 | 402 |
+| Separators by block | 82 | 467 | 383 |
+| Splitting and hashing in one loop; 16 digits with SSE2 | 140 | 317 | 328 |
+| XXH3 inlined, which took `flatten` on the row function | 92 | 272 | 225 |
+
+Fully quoted CSV (1,259 to 1,059) and LIBSVM with real values (2,454 to 1,504) remain far slower.

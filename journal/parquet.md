@@ -41,3 +41,6 @@ For the same reason every process needs nearly every page, and all the dictionar
 1.0 times the file, but that job fetches 5.0 times: once for planning's scattered samples and once
 per worker. Getting near 1 requires that a worker keeps a row group for many units, and that planning
 and shuffling choose row groups rather than small blocks.
+
+Shuffled blocks are far smaller than pages, so each decodes a page of every column. On 2M local rows,
+`train` took 6.4 s in time order and 99 s shuffled, against 3.2 and 3.9 s for text (one run each).
