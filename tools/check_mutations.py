@@ -63,6 +63,18 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "runs: a run is split while an attempt covers all of it",
+        "src/coordinator/scheduler/runs.cc",
+        "!run.attempt_ids.empty() || length >= run.unit_count",
+        "length >= run.unit_count",
+    ),
+    Mutation(
+        "runs: the commit record covers only the first unit",
+        "src/coordinator/job/commit_service.cc",
+        "commit.set_further_unit_count(lease.unit_count - 1);",
+        "",
+    ),
+    Mutation(
         "read wait",
         "src/server/services/pull_service.cc",
         ".min_clock >= pull.required_min_clock",

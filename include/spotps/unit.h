@@ -92,6 +92,8 @@ class Unit {
   ~Unit();
 
   uint32_t get_partition() const;
+  // The consecutive partitions, from get_partition(), that this attempt pushes together.
+  uint32_t get_run_length() const;
   int64_t get_clock() const;
   uint64_t get_attempt_id() const;
 

@@ -27,6 +27,8 @@ struct WorkerOptions {
   std::string name;
   // The number of units that the caller works on at once.
   uint32_t pipeline_depth = 1;
+  // The largest Unit::get_run_length that the caller handles. Custom jobs have no longer runs.
+  uint32_t max_run_length = 1;
   // Takes the units of clock -1, which load a warm-start model, and no others. A loader takes no
   // default from the environment.
   bool is_loader = false;

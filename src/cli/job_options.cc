@@ -74,9 +74,10 @@ void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
   group.add_count("--servers", options.server_count, "Servers at the start")->capture_default_str();
   group.add_count("--staleness", options.staleness_bound, "Staleness bound, in clocks")
       ->capture_default_str();
-  group.add_count("--partitions", options.partition_count, "Units per clock [2 per worker]");
+  group.add_count("--partitions", options.partition_count,
+                  "Units per clock [from the input, or 2 per worker]");
   group.add_count("--clocks", options.clock_count, "Clocks of a job without --data [100]");
-  group.add_count("--unit-size", options.unit_size, "Rows per unit [from the input and the fleet]");
+  group.add_count("--unit-size", options.unit_size, "Rows per unit [from the input]");
   group.add_count("--shards", options.shard_count, "Virtual shards [6 per server, at least 24]");
   group.add_count("--compute-time-ms", options.compute_time_ms,
                   "Idle time added to each unit, to emulate a heavy model");

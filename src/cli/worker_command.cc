@@ -11,7 +11,8 @@ namespace {
 
 struct WorkerArguments {
   ConnectionOptions connection;
-  WorkerOptions worker{.pipeline_depth = models::kBuiltinPipelineDepth};
+  WorkerOptions worker{.pipeline_depth = models::kBuiltinPipelineDepth,
+                       .max_run_length = UINT32_MAX};
   std::optional<uint32_t> compute_time_ms;
   int spot_notice_exit_status = 0;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());

@@ -131,6 +131,7 @@ pb::Message CoordinatorLink::make_hello(bool has_silent_session) const {
   hello.set_process_nonce(process_nonce_);
   hello.set_is_loader(options_.is_loader);
   hello.set_pipeline_depth(options_.pipeline_depth);
+  hello.set_max_run_length(options_.max_run_length);
   hello.set_term(term_);
   hello.set_term_nonce(term_nonce_);
   hello.set_log_index(log_index_);

@@ -14,6 +14,7 @@ struct WorkerSessionOptions {
   std::string name;
   bool is_loader = false;
   uint32_t pipeline_depth = 1;
+  uint32_t max_run_length = 1;
 
   // The session fails after this long without an active coordinator.
   base::Duration coordinator_timeout = std::chrono::minutes(5);

@@ -16,7 +16,10 @@ namespace spotps::client {
 
 struct Grant {
   protocol::AttemptId attempt_id = 0;
-  protocol::UnitId unit;
+  protocol::UnitId unit;  // The first of a run of consecutive partitions.
+  uint32_t unit_count = 1;
+
+  protocol::UnitId get_unit(uint32_t index) const { return {unit.clock, unit.partition + index}; }
 };
 
 enum class AttemptEvent {

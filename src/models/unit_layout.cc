@@ -62,12 +62,13 @@ uint64_t UnitLocator::get_clock_offset(int64_t clock) const {
                                        clock - ramp_clock, clock_count_ - ramp_clock_count);
 }
 
-std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t clock) const {
+std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t clock,
+                                                    uint32_t unit_count) const {
   const uint64_t clock_offset = get_clock_offset(clock);
   const uint64_t clock_length = get_clock_offset(clock + 1) - clock_offset;
   uint64_t offset = clock_offset + get_part_offset(clock_length, partition, partition_count_);
   const uint64_t end_offset =
-      clock_offset + get_part_offset(clock_length, partition + 1, partition_count_);
+      clock_offset + get_part_offset(clock_length, partition + unit_count, partition_count_);
   std::vector<PositionRange> ranges;
   while (offset < end_offset) {
     const uint64_t block_number = offset / block_size_;

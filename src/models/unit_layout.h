@@ -30,8 +30,10 @@ class UnitLocator {
   UnitLocator(pb::UnitLayout layout, uint64_t position_count, uint32_t partition_count,
               int64_t clock_count);
 
-  // Returns non-empty ranges in ascending order; possibly none.
-  std::vector<PositionRange> list_ranges(uint32_t partition, int64_t clock) const;
+  // Returns the non-empty ranges of a run of unit_count partitions, in ascending order; possibly
+  // none.
+  std::vector<PositionRange> list_ranges(uint32_t partition, int64_t clock,
+                                         uint32_t unit_count = 1) const;
 
  private:
   uint64_t get_clock_offset(int64_t clock) const;

@@ -257,7 +257,10 @@ void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {
 void JobState::commit_unit(const pb::UnitCommitted& commit) {
   const AttemptId attempt_id = commit.attempt_id();
   SPOTPS_CHECK(!decided_attempts_.contains(attempt_id));
-  mark_committed({.clock = commit.clock(), .partition = commit.partition()});
+  const uint32_t unit_count = 1 + commit.further_unit_count();
+  for (uint32_t index = 0; index < unit_count; ++index) {
+    mark_committed({.clock = commit.clock(), .partition = commit.partition() + index});
+  }
   decided_attempts_.insert(attempt_id, attempt_id + 1);
   committed_attempts_.insert(attempt_id, attempt_id + 1);
   if (committed_attempts_.get_interval_count() > kMaxCommittedIntervalCount) {
@@ -265,7 +268,7 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
                                                      committed_attempts_.remove_first_interval()));
   }
   if (commit.clock() == kLoadClock) return;
-  fields_.set_committed_unit_count(get_committed_unit_count() + 1);
+  fields_.set_committed_unit_count(get_committed_unit_count() + unit_count);
   if (commit.clock() >= get_training_clock_count(get_spec())) {
     return add_metrics(commit.metrics(), *fields_.mutable_validation_totals());
   }

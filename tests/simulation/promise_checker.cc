@@ -80,7 +80,9 @@ protocol::Clock PromiseChecker::get_last_required_clock(protocol::Clock read_clo
 void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outcome) {
   outcomes_[grant.attempt_id] = outcome;
   if (outcome == PushOutcome::kSaved || get_winner(grant.unit) == grant.attempt_id) {
-    check_marker(grant.unit, 1, grant.attempt_id, "an acknowledgement");
+    for (uint32_t index = 0; index < grant.unit_count; ++index) {
+      check_marker(grant.get_unit(index), 1, grant.attempt_id, "an acknowledgement");
+    }
   }
 }
 

@@ -29,8 +29,11 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
   cluster_.on_attempt_event = [this](Host& host, const client::Grant& grant,
                                      client::AttemptEvent event) {
     if (event == client::AttemptEvent::kGranted) {
-      held_attempts_[grant.attempt_id] = {&host, grant.unit};
-      last_grants_[grant.unit] = std::max(last_grants_[grant.unit], grant.attempt_id);
+      held_attempts_[grant.attempt_id] = {&host, grant.get_unit(grant.unit_count - 1)};
+      for (uint32_t index = 0; index < grant.unit_count; ++index) {
+        protocol::AttemptId& last_grant = last_grants_[grant.get_unit(index)];
+        last_grant = std::max(last_grant, grant.attempt_id);
+      }
     } else if (event == client::AttemptEvent::kStarted) {
       unit_faults_.handle_start(host, grant);
     } else if (event >= client::AttemptEvent::kRevoked) {

@@ -40,6 +40,12 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job
   shape.staleness_bound = simulator.draw_integer(0, 3);
   shape.load_unit_count = !is_workers_only && simulator.draw_boolean(0.2) ? 3 : 0;
   shape.compute_time = simulator.draw_duration(30ms, is_workers_only ? 400ms : 800ms);
+  if (simulator.draw_boolean(0.3)) {
+    shape.max_run_length = simulator.draw_integer(2, 8);
+    shape.partition_count = simulator.draw_integer(12, 30);
+    shape.clock_count = static_cast<protocol::Clock>(simulator.draw_integer(3, 5));
+    shape.coordinator_options.scheduler.run_time = shape.max_run_length * shape.compute_time;
+  }
   draw_thresholds(simulator, shape);
   return shape;
 }

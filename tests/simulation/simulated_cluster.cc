@@ -26,6 +26,7 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
   spec.set_clock_count(shape.clock_count);
   spec.set_staleness_bound(shape.staleness_bound);
   spec.set_load_unit_count(shape.load_unit_count);
+  spec.mutable_scheduling()->set_max_run_length(shape.max_run_length);
   spec.set_shard_count(shape.shard_count);
   spec.set_server_count(shape.server_count);
   *spec.add_tables() = *protocol::parse_table_spec("markers:int64:2:add");
@@ -254,7 +255,8 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
   auto node = std::make_shared<SimulatedWorker>(
       client::WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
                                    .name = host.name,
-                                   .is_loader = host.is_loader},
+                                   .is_loader = host.is_loader,
+                                   .max_run_length = UINT32_MAX},
       *host.process, transport, simulator, checkers_, shape.compute_time);
   host.node = node;
   host.worker = node.get();

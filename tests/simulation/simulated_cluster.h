@@ -18,6 +18,7 @@ struct ClusterShape {
   protocol::Clock clock_count = 8;
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
+  uint32_t max_run_length = 1;
   bool has_window_table = false;
   protocol::Clock validation_clock_count = 0;
   base::Duration compute_time = 100ms;

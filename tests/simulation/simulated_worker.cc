@@ -1,6 +1,5 @@
 #include "simulation/simulated_worker.h"
 
-#include "client/update_batch.h"
 #include "protocol/training_clocks.h"
 
 namespace spotps::simulation {
@@ -111,7 +110,9 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
         if (!outcome.ok()) {
           return simulator_.report_violation("a push failed: " + outcome.status().message());
         }
-        if (*outcome == PushOutcome::kSaved) saved_units_.insert(grant.unit);
+        for (uint32_t index = 0; index < grant.unit_count; ++index) {
+          if (*outcome == PushOutcome::kSaved) saved_units_.insert(grant.get_unit(index));
+        }
         get_checker().record_outcome(grant, *outcome);
       });
   is_busy_ = false;
@@ -121,6 +122,15 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
 std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& grant) const {
   client::UpdateBatch batch(*layout_);
   std::map<TableId, client::PulledRowIds> row_ids;
+  for (uint32_t index = 0; index < grant.unit_count; ++index) {
+    add_unit_updates({grant.attempt_id, grant.get_unit(index)}, batch);
+  }
+  if (grant.unit.clock != protocol::kLoadClock) row_ids[kSumTable] = {*sum_plan_, pulled_sums_};
+  return *std::move(batch).encode_slices(row_ids);
+}
+
+void SimulatedWorker::add_unit_updates(const client::Grant& grant,
+                                       client::UpdateBatch& batch) const {
   std::vector<int64_t> markers;
   for (size_t index = 0; index < kMarkersPerUnit; ++index) {
     markers.insert(markers.end(), {1, static_cast<int64_t>(grant.attempt_id)});
@@ -137,13 +147,11 @@ std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& gr
     SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys, gradients).ok());
     const SumUpdate sums(grant.unit);
     SPOTPS_CHECK(batch.add_updates<int64_t>(kSumTable, sums.keys, sums.values).ok());
-    row_ids[kSumTable] = {*sum_plan_, pulled_sums_};
     if (layout_->rows.size() > kWindowTable &&
         grant.unit.clock < protocol::get_training_clock_count(session_.get_spec())) {
       add_window_updates(*layout_, marker_keys[0], gradients[0], batch);
     }
   }
-  return *std::move(batch).encode_slices(row_ids);
 }
 
 }  // namespace spotps::simulation

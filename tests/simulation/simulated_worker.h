@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/pull_plan.h"
+#include "client/update_batch.h"
 #include "simulation/promise_checker.h"
 
 namespace spotps::simulation {
@@ -29,6 +30,8 @@ class SimulatedWorker {
   void pull_markers(const client::Grant& grant);
   void finish_computing(const client::Grant& grant);
   std::vector<base::Buffer> encode_update(const client::Grant& grant) const;
+  // grant is for a single unit.
+  void add_unit_updates(const client::Grant& grant, client::UpdateBatch& batch) const;
 
   client::WorkerSession session_;
   base::Executor& executor_;

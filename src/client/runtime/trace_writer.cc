@@ -53,7 +53,9 @@ Result<TraceWriter> TraceWriter::open(const std::string& directory, std::string 
 }
 
 void TraceWriter::write_attempt_event(const Grant& grant, AttemptEvent event) const {
-  write_event(get_event_name(event), grant);
+  for (uint32_t index = 0; index < grant.unit_count; ++index) {
+    write_event(get_event_name(event), {grant.attempt_id, grant.get_unit(index)});
+  }
 }
 
 void TraceWriter::write_event(std::string_view event, const Grant& grant) const {

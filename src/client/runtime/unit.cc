@@ -66,6 +66,7 @@ Unit& Unit::operator=(Unit&& other) noexcept = default;
 Unit::~Unit() = default;
 
 uint32_t Unit::get_partition() const { return state_->attempt->grant.unit.partition; }
+uint32_t Unit::get_run_length() const { return state_->attempt->grant.unit_count; }
 int64_t Unit::get_clock() const { return state_->attempt->grant.unit.clock; }
 uint64_t Unit::get_attempt_id() const { return state_->attempt->grant.attempt_id; }
 bool Unit::is_validation() const {

@@ -61,6 +61,7 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
   WorkerSessionOptions session_options{.name = options.name,
                                        .is_loader = options.is_loader,
                                        .pipeline_depth = is_emulated ? 1 : options.pipeline_depth,
+                                       .max_run_length = is_emulated ? 1 : options.max_run_length,
                                        .coordinator_timeout = options.coordinator_timeout};
   ASSIGN_OR_RETURN(session_options.coordinators, net::parse_address_list(options.coordinators));
   return session_options;

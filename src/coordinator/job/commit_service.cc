@@ -43,7 +43,7 @@ void CommitService::handle_commit(net::ConnectionId connection, const pb::Messag
   } else {
     scheduler->accept_commit(pending.attempt_id, context_.get_running_time());
     log_.set_units_in_flight(scheduler->count_units_in_flight());
-    append_commit(request, lease->unit);
+    append_commit(request, *lease);
     workers_.schedule_flush();
   }
   log_.call_when_durable([this, pending] { send_reply(pending); });
@@ -62,13 +62,14 @@ void CommitService::seal_complete_job() {
   log_.seal_job("");
 }
 
-void CommitService::append_commit(const pb::CommitRequest& request, protocol::UnitId unit) {
+void CommitService::append_commit(const pb::CommitRequest& request, const Lease& lease) {
   const protocol::JobState& state = log_.get_pending_state();
   pb::LogRecord record;
   auto& commit = *record.mutable_unit_committed();
   commit.set_attempt_id(request.attempt_id());
-  commit.set_partition(unit.partition);
-  commit.set_clock(unit.clock);
+  commit.set_partition(lease.unit.partition);
+  commit.set_clock(lease.unit.clock);
+  commit.set_further_unit_count(lease.unit_count - 1);
   commit.set_staleness_fraction(compute_staleness_fraction(state, request));
   *commit.mutable_metrics() = request.metrics();
   commit.mutable_metrics()->DiscardUnknownFields();  // Bounds the record's size.

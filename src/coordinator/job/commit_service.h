@@ -28,7 +28,7 @@ class CommitService {
     bool has_stale_map = false;
   };
 
-  void append_commit(const pb::CommitRequest& request, protocol::UnitId unit);
+  void append_commit(const pb::CommitRequest& request, const Lease& lease);
   bool has_separate_replicas();
   void send_reply(const PendingReply& pending);
   void count_rejection(protocol::AttemptId attempt_id);

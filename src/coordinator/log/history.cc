@@ -31,10 +31,12 @@ pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_in
     for (const auto& record : batch.records()) {
       const auto& commit = record.unit_committed();
       if (!record.has_unit_committed() || commit.clock() == protocol::kLoadClock) continue;
-      if (unit_index++ < first_unit_index) continue;
-      units.add_partitions(commit.partition());
-      units.add_clocks(commit.clock());
-      units.add_attempt_ids(commit.attempt_id());
+      for (uint32_t offset = 0; offset <= commit.further_unit_count(); ++offset) {
+        if (unit_index++ < first_unit_index) continue;
+        units.add_partitions(commit.partition() + offset);
+        units.add_clocks(commit.clock());
+        units.add_attempt_ids(commit.attempt_id());
+      }
     }
   }
   return units;

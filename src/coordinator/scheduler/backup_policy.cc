@@ -11,9 +11,9 @@ bool needs_backup(const Prediction& prediction, base::Duration time_to_block,
   return prediction.remaining_time > std::max(time_to_block, 2 * backup_time);
 }
 
-void BackupBudget::record_commit(uint32_t unit_count, size_t worker_count, base::TimePoint now) {
-  balance_ = std::min(balance_ + fraction_ * unit_count,
-                      std::max(kMaxCharge, static_cast<double>(worker_count)));
+void BackupBudget::record_commit(size_t worker_count, base::TimePoint now) {
+  balance_ =
+      std::min(balance_ + fraction_, std::max(kMaxCharge, static_cast<double>(worker_count)));
   // When a server outage ends, the other blocked attempts are about to finish and need no probe.
   if (now - std::exchange(committed_at_, now) > probe_interval_) probed_at_ = now;
 }
@@ -33,13 +33,14 @@ bool BackupBudget::allows_backup(const Prediction& prediction, base::TimePoint n
   return prediction.misses_deadline || balance_ > 0;
 }
 
-double BackupBudget::charge_backup(const Prediction& prediction, base::Duration unit_time,
+double BackupBudget::charge_backup(const Prediction& prediction, base::Duration attempt_time,
                                    base::TimePoint now) {
   if (prediction.is_uncertain) probed_at_ = now;
   if (prediction.is_uncertain || prediction.remaining_time == Prediction::kInfinite) return 0;
   // The backup loses if the unit is long on every worker; assume that it is halfway.
-  const double amount = std::min(kMaxCharge, 2 * base::to_seconds(unit_time + prediction.overrun) /
-                                                 base::to_seconds(unit_time));
+  const double amount =
+      std::min(kMaxCharge, 2 * base::to_seconds(attempt_time + prediction.overrun) /
+                               base::to_seconds(attempt_time));
   balance_ -= amount;
   return amount;
 }

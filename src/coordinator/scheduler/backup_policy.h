@@ -9,13 +9,13 @@ namespace spotps::coordinator {
 bool needs_backup(const Prediction& prediction, base::Duration time_to_block,
                   base::Duration backup_time);
 
-// Limits repeated work. Amounts are in typical units.
+// Limits repeated work. Amounts are in typical attempts.
 class BackupBudget {
  public:
   BackupBudget(double fraction, base::TimePoint now)
       : fraction_(fraction), probed_at_(now - rpc::kReassignmentDeadline), committed_at_(now) {}
 
-  void record_commit(uint32_t unit_count, size_t worker_count, base::TimePoint now);
+  void record_commit(size_t worker_count, base::TimePoint now);
 
   // Call once per tick. computing_backup_count is the number of backups that are computing.
   void update_probe_interval(base::Duration server_wait, size_t computing_backup_count);
@@ -25,7 +25,8 @@ class BackupBudget {
   bool allows_backup(const Prediction& prediction, base::TimePoint now) const;
 
   // Returns the amount charged, which is the work that is lost if the backup loses.
-  double charge_backup(const Prediction& prediction, base::Duration unit_time, base::TimePoint now);
+  double charge_backup(const Prediction& prediction, base::Duration attempt_time,
+                       base::TimePoint now);
 
   // Call for a backup that wins or is never granted.
   void refund_backup(double amount) { balance_ += amount; }

@@ -107,7 +107,8 @@ void FailurePolicy::record_failure(WorkerState& worker, const pb::WorkerReport::
   if (failures.is_excluded) return;
 
   UnitHistory& history = units_[attempt->unit];
-  history.failed_workers.push_back(worker.failures);
+  // The failure of a run may be that of any of its units.
+  if (attempt->unit_count == 1) history.failed_workers.push_back(worker.failures);
   history.last_failure = description;
   // Without backoff, a unit passes quickly over any number of misconfigured new workers.
   if (!is_first_result) record_fault(history, now);
@@ -191,10 +192,13 @@ void FailurePolicy::check_for_hang(std::span<const AttemptState> attempts,
             attempt.get_compute_time(now) > kActiveTimeoutRatio * timeout);
   });
   if (hung_count == 0 || hung_count < std::min<size_t>(attempts.size(), kConfirmationCount)) return;
-  pause_job(attempts.front().unit,
-            fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
-                        "only slow, raise --outage-timeout-ms",
-                        base::to_seconds(now - attempts.front().granted_at), attempts.size()));
+  const uint32_t further_count = attempts.front().unit_count - 1;
+  pause_job(
+      attempts.front().unit,
+      (further_count > 0 ? fmt::format("or one of the next {} ", further_count) : "") +
+          fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
+                      "only slow, raise --outage-timeout-ms",
+                      base::to_seconds(now - attempts.front().granted_at), attempts.size()));
 }
 
 bool FailurePolicy::is_suspect(protocol::UnitId unit) const {

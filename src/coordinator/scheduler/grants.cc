@@ -4,7 +4,6 @@
 
 #include "base/hash.h"
 #include "coordinator/scheduler/scheduler.h"
-#include "protocol/in_flight_limit.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -94,6 +93,9 @@ bool Scheduler::accepts_pending_unit(const WorkerState& worker, protocol::UnitId
   // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
   if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) return false;
   if (fixed_assignment_) return partitions_.get_owner(unit.partition) == worker.id;
+  if (!unit_state.attempt_ids.empty() && unit_state.unit_count > worker.max_run_length) {
+    return false;
+  }
   if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
     return worker.attempts.empty() && !unit_state.has_failed_on(worker.id);
   }
@@ -121,14 +123,16 @@ std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& 
   return std::nullopt;
 }
 
-std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& worker) const {
+std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& worker) {
+  next_run_length_ = choose_run_length(worker);
   if (!pause_reason_.empty() || is_in_flight_limit_reached()) return std::nullopt;
   std::optional<protocol::UnitId> unit = fixed_assignment_
                                              ? partitions_.find_own_unit(worker.id)
                                              : partitions_.find_lowest_unit(worker.id);
-  // A model for a drifting input must end on the newest rows.
-  if (unit && !fixed_assignment_ && spec_.taper_fraction() > 0 &&
-      unit->clock == training_clock_count_ - 1) {
+  // Runs must leave no gaps, and a model for a drifting input must end on the newest rows.
+  if (unit && !fixed_assignment_ &&
+      (worker.max_run_length > 1 ||
+       (spec_.taper_fraction() > 0 && unit->clock == training_clock_count_ - 1))) {
     unit = partitions_.get_first_ungranted_unit();
   }
   if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_,
@@ -139,13 +143,9 @@ std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& work
 }
 
 void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
-  const auto [entry, is_new_unit] = units_.try_emplace(unit);
-  UnitState& unit_state = entry->second;
-  if (is_new_unit) {
-    partitions_.mark_granted(unit);
-  } else {
-    pending_units_.erase(unit);
-  }
+  const bool is_new_unit = !units_.contains(unit);
+  UnitState& unit_state = is_new_unit ? open_run(worker, unit) : reopen_run(worker, unit);
+  const uint32_t unit_count = unit_state.unit_count;
   if (const auto interrupted_at = std::exchange(unit_state.interrupted_at, std::nullopt)) {
     counters_.set_max_reassignment_seconds(
         std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *interrupted_at)));
@@ -153,15 +153,18 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   if (!unit_state.attempt_ids.empty()) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
   }
-  partitions_.set_owner(unit.partition, worker.id);
+  for (uint32_t index = 0; index < unit_count; ++index) {
+    partitions_.set_owner(unit.partition + index, worker.id);
+  }
 
   const protocol::AttemptId attempt_id = next_attempt_id_++;
   unit_state.attempt_ids.push_back(attempt_id);
   unit_state.accepts_any_worker = false;
-  leases_[attempt_id] = {.worker_id = worker.id, .unit = unit};
+  leases_[attempt_id] = {.worker_id = worker.id, .unit = unit, .unit_count = unit_count};
   if (worker.attempts.empty()) worker.progressed_at = now_;
   worker.attempts.push_back({.id = attempt_id,
                              .unit = unit,
+                             .unit_count = unit_count,
                              .prior_attempt_count = unit_state.attempt_ids.size() - 1,
                              .is_retry = !is_new_unit,
                              .granted_at = now_,
@@ -174,6 +177,7 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   grant.set_attempt_id(attempt_id);
   grant.set_partition(unit.partition);
   grant.set_clock(unit.clock);
+  grant.set_further_unit_count(unit_count - 1);
 }
 
 // Cancels the unit's request for another attempt, if it has one.
@@ -220,18 +224,6 @@ void Scheduler::update_pending_units() {
           return is_preferred(*worker, unit_state) && !holds_unit(*worker, unit);
         });
   }
-}
-
-bool Scheduler::is_in_flight_limit_reached() const {
-  if (min_clock_ == protocol::kLoadClock || min_clock_ >= training_clock_count_) return false;
-  const uint64_t unit_count = uint64_t{partition_count_} * training_clock_count_;
-  const auto get_index = [this](protocol::UnitId unit) -> uint64_t {
-    return unit.clock * partition_count_ + unit.partition;
-  };
-  return units_.size() >= protocol::get_in_flight_limit(spec_, committed_unit_count_, unit_count) ||
-         (!units_.empty() &&
-          protocol::would_end_stale(spec_, get_index(units_.begin()->first),
-                                    get_index(partitions_.get_first_ungranted_unit()), unit_count));
 }
 
 }  // namespace spotps::coordinator

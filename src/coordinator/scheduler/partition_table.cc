@@ -56,6 +56,15 @@ std::optional<protocol::UnitId> PartitionTable::find_lowest_unit(WorkerId worker
   return own_unit && own_unit->clock == lowest_clock ? own_unit : find_own_unit(owner);
 }
 
+uint32_t PartitionTable::count_consecutive_units(protocol::UnitId unit, uint32_t max_count) const {
+  uint32_t count = 0;
+  while (count < max_count && unit.partition + count < partitions_.size() &&
+         partitions_[unit.partition + count].next_clock == unit.clock) {
+    ++count;
+  }
+  return count;
+}
+
 void PartitionTable::mark_granted(protocol::UnitId unit) {
   detach_partition(unit.partition);
   ++partitions_[unit.partition].next_clock;

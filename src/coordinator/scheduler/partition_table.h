@@ -43,6 +43,9 @@ class PartitionTable {
   // Returns the lowest ungranted unit by clock and partition; of end_clock if there is none.
   protocol::UnitId get_first_ungranted_unit() const { return first_ungranted_unit_; }
 
+  // Returns how many consecutive partitions, from that of unit, have a next unit of its clock.
+  uint32_t count_consecutive_units(protocol::UnitId unit, uint32_t max_count) const;
+
   // Requires that unit is the lowest ungranted one of its partition.
   void mark_granted(protocol::UnitId unit);
 

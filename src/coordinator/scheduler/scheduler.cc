@@ -80,6 +80,9 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   worker.is_loader = hello.is_loader();
   worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U,
                                      worker.is_loader ? kMaxPipelineDepth : max_pipeline_depth_);
+  if (!worker.is_loader && spec_.policy() == pb::POLICY_REASSIGN) {
+    worker.max_run_length = std::max(std::min(hello.max_run_length(), spec_.max_run_length()), 1U);
+  }
   worker.clock = min_clock_;
   worker.progressed_at = worker.suspended_until = now_;
   if (!worker.is_loader) ++trainer_count_;
@@ -125,16 +128,16 @@ std::optional<Lease> Scheduler::find_lease(protocol::AttemptId attempt_id) const
 
 void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint now) {
   advance_time(now);
-  const auto [worker_id, unit] = leases_.at(attempt_id);
+  const auto [worker_id, unit, unit_count] = leases_.at(attempt_id);
   WorkerState& winner = workers_.at(worker_id);
   const AttemptState& attempt = *winner.find_attempt(attempt_id);
   servers_verified_at_ = std::max(servers_verified_at_, attempt.granted_at);
   if (attempt.is_backup()) budget_.refund_backup(std::exchange(units_.at(unit).backup_cost, 0));
-  budget_.record_commit(attempt.unit_count, workers_.size(), now_);
+  budget_.record_commit(workers_.size(), now_);
   timing_.record_commit(attempt, now_);
   failure_policy_.record_commit(winner, attempt, now_);
   erase_attempt(winner, attempt_id);
-  ++winner.committed_unit_count;
+  winner.committed_unit_count += unit_count;
   winner.fault_count = winner.displaced_unit_count = 0;
   winner.has_reassigned_units = false;
   winner.suspended_until = winner.progressed_at = now_;
@@ -149,7 +152,8 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   }
   units_.erase(unit);
   pending_units_.erase(unit);
-  ++winner_counts_[unit.clock];
+  in_flight_unit_count_ -= unit_count;
+  winner_counts_[unit.clock] += unit_count;
 }
 
 void Scheduler::handle_durable_state(const protocol::JobState& state, base::TimePoint now) {
@@ -337,7 +341,7 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
 void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                               std::optional<base::TimePoint> interrupted_at) {
   const AttemptState attempt = *worker.find_attempt(attempt_id);
-  if (interrupted_at) worker.displaced_unit_count += attempt.unit_count;
+  if (interrupted_at) ++worker.displaced_unit_count;
   if (attempt.phase != pb::ATTEMPT_QUEUED) {
     counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
   }

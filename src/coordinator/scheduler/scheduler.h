@@ -22,7 +22,8 @@ namespace spotps::coordinator {
 
 struct Lease {
   WorkerId worker_id = 0;
-  protocol::UnitId unit;
+  protocol::UnitId unit;  // The first of a run of consecutive partitions.
+  uint32_t unit_count = 1;
 };
 
 struct [[nodiscard]] SchedulerEffects {
@@ -64,7 +65,7 @@ class Scheduler {
   // Requires find_lease(attempt_id).
   void accept_commit(protocol::AttemptId attempt_id, base::TimePoint now);
 
-  // Returns the number of units that have been granted and have no winner.
+  // Returns the number of runs that have been granted and have no winner.
   size_t count_units_in_flight() const { return units_.size(); }
 
   // Call with the durable state after each batch. Only this opens new clocks for grants.
@@ -91,8 +92,12 @@ class Scheduler {
   void fill_status(bool detailed, pb::JobStatus& status) const;
 
  private:
-  // A unit that has been granted and has no winner.
+  // A run of units that has been granted and has no winner, named by its first unit. All its live
+  // attempts cover exactly these units, so no other attempt overlaps them.
   struct UnitState {
+    uint32_t unit_count = 1;
+    // It has failed or is suspect, so its units are retried one by one to find the cause.
+    bool is_retried_singly = false;
     absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
     // When the fault that the next attempt recovers from began.
     std::optional<base::TimePoint> interrupted_at;
@@ -144,11 +149,17 @@ class Scheduler {
   bool holds_unit(const WorkerState& worker, protocol::UnitId unit) const;
   bool accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const;
   std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker);
-  std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker) const;
+  std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker);
   void grant_unit(WorkerState& worker, protocol::UnitId unit);
   void withdraw_request(protocol::UnitId unit);
   void release_held_units();
   void update_pending_units();
+
+  // runs.cc: how many units an attempt covers.
+  uint32_t choose_run_length(const WorkerState& worker) const;
+  UnitState& open_run(const WorkerState& worker, protocol::UnitId unit);
+  UnitState& reopen_run(const WorkerState& worker, protocol::UnitId unit);
+  uint64_t get_in_flight_limit() const;
   bool is_in_flight_limit_reached() const;
 
   // stragglers.cc: failure detection, recalls and backups.
@@ -193,6 +204,8 @@ class Scheduler {
   PartitionTable partitions_;
   std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
   absl::btree_map<protocol::UnitId, UnitState> units_;
+  uint64_t in_flight_unit_count_ = 0;  // In all runs of units_.
+  uint32_t next_run_length_ = 1;       // Of the worker that last asked for a new run.
   // Members of units_ that need one more attempt. They precede every new unit.
   absl::btree_set<protocol::UnitId> pending_units_;
   // Suspects that return to pending_units_ when their backoff ends.

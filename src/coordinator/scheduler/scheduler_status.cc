@@ -123,7 +123,7 @@ void Scheduler::add_open_clocks(pb::JobStatus& status) const {
   for (const auto& [unit, unit_state] : units_) {
     if (unit_state.attempt_ids.empty()) continue;
     pb::ClockStatus& clock_status = clocks[unit.clock];
-    clock_status.set_leased_unit_count(clock_status.leased_unit_count() + 1);
+    clock_status.set_leased_unit_count(clock_status.leased_unit_count() + unit_state.unit_count);
   }
   for (auto& [clock, clock_status] : clocks) {
     if (static_cast<size_t>(status.open_clocks_size()) == kMaxOpenClockCount) break;

@@ -131,7 +131,8 @@ void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& a
       held_units_.contains(attempt.unit) || (prediction.is_uncertain && !has_unblocked_worker())) {
     return;
   }
-  unit_state.backup_cost = budget_.charge_backup(prediction, timing_.get_attempt_time(1), now_);
+  unit_state.backup_cost =
+      budget_.charge_backup(prediction, timing_.get_attempt_time(attempt.unit_count), now_);
   unit_state.is_probe = prediction.is_uncertain;
   if (prediction.misses_deadline && !prediction.is_uncertain) {
     unit_state.interrupted_at = prediction.delayed_since;

@@ -28,6 +28,11 @@ base::Duration get_max_overrun(const RecentDurations& durations, const AttemptSt
          (1 << std::min(attempt.prior_attempt_count, kMaxDoublingCount));
 }
 
+double get_speed(const WorkerState& worker) {
+  const base::Duration unit_time = worker.get_compute_time();
+  return unit_time > kZero ? 1 / base::to_seconds(unit_time) : 0;
+}
+
 }  // namespace
 
 void RecentDurations::add_sample(base::Duration sample, uint64_t sample_span) {
@@ -57,6 +62,10 @@ void TimingModel::record_computation(WorkerState& worker, const AttemptState& at
   const base::Duration unit_time = attempt.reported_compute_time / attempt.unit_count;
   worker.add_compute_time(unit_time);
   compute_times_.add_sample(unit_time, sample_span_);
+  if (const double speed = get_speed(worker); speed > 0) {
+    mean_speed_ +=
+        (speed - mean_speed_) / (mean_speed_ > 0 ? static_cast<double>(sample_span_) : 1);
+  }
   inactive_times_.add_sample(attempt.max_inactive_time, sample_span_);
 }
 
@@ -75,6 +84,10 @@ base::Duration TimingModel::get_expected_time(const WorkerState& worker) const {
 base::Duration TimingModel::get_attempt_time(uint32_t unit_count) const {
   return options_.tick_interval + unit_count * get_typical_compute_time() +
          get_typical_server_wait();
+}
+
+double TimingModel::get_relative_speed(const WorkerState& worker) const {
+  return mean_speed_ > 0 ? get_speed(worker) / mean_speed_ : 0;
 }
 
 // A pipelined worker's compute times include the waits of its other attempts.

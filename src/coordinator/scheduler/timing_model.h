@@ -58,6 +58,9 @@ class TimingModel {
   // Returns the time from a request for an attempt of unit_count units to its commit.
   base::Duration get_attempt_time(uint32_t unit_count) const;
 
+  // Returns the worker's speed over the fleet's mean speed, or 0 if it is not yet measured.
+  double get_relative_speed(const WorkerState& worker) const;
+
   bool is_slow(const WorkerState& worker) const;
 
   Prediction predict_finish(const WorkerState& worker, const AttemptState& attempt,
@@ -76,6 +79,7 @@ class TimingModel {
  private:
   SchedulerOptions options_;
   uint64_t sample_span_;
+  double mean_speed_ = 0;  // In units per second.
   RecentDurations compute_times_;
   RecentDurations inactive_times_;
   RecentDurations server_waits_;

@@ -27,7 +27,7 @@ struct WorkerFailures;
 // A live attempt, as of its worker's last report.
 struct AttemptState {
   protocol::AttemptId id = 0;
-  protocol::UnitId unit;
+  protocol::UnitId unit;  // The first of its run.
   uint32_t unit_count = 1;
   size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
   bool is_retry = false;           // The unit has had another attempt.
@@ -61,6 +61,7 @@ struct WorkerState {
   std::string name;
   bool is_loader = false;
   uint32_t pipeline_depth = 1;
+  uint32_t max_run_length = 1;
 
   std::vector<AttemptState> attempts;
   // It still reports an aborted attempt as queued or running, so a new one would wait behind that.

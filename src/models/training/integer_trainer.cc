@@ -13,32 +13,37 @@ class FormulaTrainer final : public UnitTrainer {
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
   Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    examples.keys.resize(formula_.keys_per_unit());
-    const uint64_t unit_hash = hash_unit(unit);
-    for (size_t index = 0; index < examples.keys.size(); ++index) {
-      const uint64_t hash = base::mix64(unit_hash + index);
+    examples.keys.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
+    visit_hashes(unit, [&](size_t index, uint64_t hash) {
       examples.keys[index] = (hash % formula_.key_count()) >> (hash >> 60);
-    }
+    });
     return {};
   }
 
   Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
     rows_.resize(examples.keys.size() * kIntegerDimension);
     RETURN_IF_ERROR(pull.wait(rows_));
-    const uint64_t unit_hash = hash_unit(unit);
     const uint64_t attempt_id = unit.get_attempt_id();
-    for (size_t index = 0; index < examples.keys.size(); ++index) {
-      const uint64_t hash = base::mix64(unit_hash + index);
+    visit_hashes(unit, [&](size_t index, uint64_t hash) {
       rows_[index * kIntegerDimension] = static_cast<int32_t>(base::mix64(hash));
       rows_[index * kIntegerDimension + 1] = static_cast<int32_t>(base::mix64(hash ^ attempt_id));
-    }
+    });
     RETURN_IF_ERROR(unit.update(kModelTable, examples.keys, rows_));
     return 0.0;
   }
 
  private:
-  static uint64_t hash_unit(const Unit& unit) {
-    return base::mix64(base::mix64(unit.get_partition()) + unit.get_clock());
+  // Calls visit(index, hash) for each key of each unit of the run.
+  template <typename Visitor>
+  void visit_hashes(const Unit& unit, Visitor visit) const {
+    const size_t key_count = formula_.keys_per_unit();
+    for (uint32_t offset = 0; offset < unit.get_run_length(); ++offset) {
+      const uint64_t unit_hash =
+          base::mix64(base::mix64(unit.get_partition() + offset) + unit.get_clock());
+      for (size_t index = 0; index < key_count; ++index) {
+        visit(offset * key_count + index, base::mix64(unit_hash + index));
+      }
+    }
   }
 
   const pb::IntegerFormula& formula_;
@@ -52,7 +57,8 @@ class CountingTrainer final : public UnitTrainer {
       : reader_(workload, spec.partition_count(), spec.clock_count()) {}
 
   Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    return reader_.read_unit(unit.get_partition(), unit.get_clock(), examples);
+    return reader_.read_units(unit.get_partition(), unit.get_run_length(), unit.get_clock(),
+                              examples);
   }
 
   Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {

@@ -75,12 +75,10 @@ Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int
   collector_.start_examples(examples);
   examples.first_unit_index = clock * partition_count_ + first_partition;
   examples.unit_count = unit_count;
-  for (uint32_t index = 0; index < unit_count; ++index) {
-    for (const PositionRange& range : locator_.list_ranges(first_partition + index, clock)) {
-      RETURN_IF_ERROR(reader_->read_range(
-          range.begin, range.end,
-          [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
-    }
+  for (const PositionRange& range : locator_.list_ranges(first_partition, clock, unit_count)) {
+    RETURN_IF_ERROR(reader_->read_range(
+        range.begin, range.end,
+        [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
   }
   RETURN_IF_ERROR(collector_.finish_examples(get_model(model_.kind()).is_predictive(), examples));
   return check_unit_limit("distinct parameters", examples.keys.size() * (1 + model_.factor_count()),

@@ -15,7 +15,8 @@ class WeightTrainer final : public UnitTrainer {
         pull_dimension_(protocol::make_row_layout(spec.tables(kModelTable)).pull_dimension) {}
 
   Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    return reader_.read_unit(unit.get_partition(), unit.get_clock(), examples);
+    return reader_.read_units(unit.get_partition(), unit.get_run_length(), unit.get_clock(),
+                              examples);
   }
 
   Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {

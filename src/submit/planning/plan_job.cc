@@ -83,6 +83,7 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
     pb::IntegerFormula& formula = *workload.mutable_integer_formula();
     formula.set_key_count(options.key_count.value_or(kDefaultKeyCount));
     formula.set_keys_per_unit(options.keys_per_unit.value_or(kDefaultKeysPerUnit));
+    plan_formula_runs(options, formula.keys_per_unit(), spec);
   }
   spec.set_workload(workload.SerializeAsString());
   for (const auto& [name, value] : describe_job_settings(options, workload)) {

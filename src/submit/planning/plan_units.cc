@@ -14,6 +14,7 @@ namespace {
 // These balance a unit's fixed costs against a worker's memory; the model hardly depends on them.
 constexpr uint32_t kPartitionsPerWorker = 2;
 constexpr uint32_t kMinPartitionCount = 8;
+constexpr uint32_t kMaxPlannedPartitionCount = 20'000;  // Enough for any fleet.
 constexpr double kMinIntegerRowCount = 256;
 constexpr double kMinPlannedRowCount = 4096;
 constexpr double kMaxPlannedRowCount = 16384;
@@ -42,6 +43,15 @@ double get_max_row_count(const pb::Workload& workload) {
       kMaxPlannedRowCount);
 }
 
+// Leaves a margin for rows that are longer than the sampled ones.
+double get_max_run_row_count(const pb::Workload& workload) {
+  const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
+  const double dimension = 1 + workload.model().factor_count();
+  return std::min(models::kMaxUnitRowCount / 2.0, std::min(models::kMaxUnitFeatureCount / 2.0,
+                                                           models::kMaxUnitValueCount / dimension) /
+                                                      feature_count);
+}
+
 Status check_unit_size(const JobOptions& options, const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
   const auto max_unit_size = static_cast<uint32_t>(
@@ -58,7 +68,15 @@ uint32_t get_fleet_partition_count(const JobOptions& options) {
   return std::max(kPartitionsPerWorker * options.worker_count, kMinPartitionCount);
 }
 
-// A clock has as many rows as may be in flight, if the fleet can hold that many.
+void plan_formula_runs(const JobOptions& options, uint32_t keys_per_unit, pb::JobSpec& spec) {
+  if (options.compute_time_ms > 0) return;
+  spec.mutable_scheduling()->set_max_run_length(
+      std::min(spec.partition_count() / get_fleet_partition_count(options),
+               static_cast<uint32_t>(kMaxPlannedFeatureCount / keys_per_unit)));
+}
+
+// A clock has as many rows as may be in flight. Units are small, and the scheduler merges them into
+// runs that suit the fleet, unless an option fixes what one attempt does.
 Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder order,
                   pb::Workload& workload, pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_unit_size(options, workload));
@@ -70,8 +88,11 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double delay_sensitivity = get_delay_sensitivity(workload);
   const double in_flight_fraction = kMaxInFlightFraction / delay_sensitivity;
   const double clock_row_count = total_row_count * in_flight_fraction;
+  const bool has_runs = !options.unit_size && !options.partition_count &&
+                        options.compute_time_ms == 0 && options.policy == pb::POLICY_REASSIGN;
   const uint32_t fleet_partition_count =
-      options.partition_count.value_or(get_fleet_partition_count(options));
+      has_runs ? kMaxPlannedPartitionCount
+               : options.partition_count.value_or(get_fleet_partition_count(options));
   const double min_row_count = model.is_predictive() ? kMinPlannedRowCount : kMinIntegerRowCount;
   const double unit_row_count = options.unit_size.value_or(
       std::min(std::max(clock_row_count / fleet_partition_count, min_row_count),
@@ -80,6 +101,10 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double max_clock_row_count = model.is_predictive() ? clock_row_count : total_row_count / 4;
   spec.set_partition_count(options.partition_count.value_or(std::clamp<double>(
       std::floor(max_clock_row_count / unit_row_count), 1, fleet_partition_count)));
+  if (has_runs) {
+    spec.mutable_scheduling()->set_max_run_length(
+        static_cast<uint32_t>(get_max_run_row_count(workload) / unit_row_count));
+  }
 
   pb::UnitLayout& layout = *workload.mutable_layout();
   layout.set_epoch_count(epoch_count);

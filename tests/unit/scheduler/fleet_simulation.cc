@@ -34,6 +34,12 @@ FleetSimulation::Worker::Attempt* find_attempt(FleetSimulation::Worker& worker,
   return attempt == worker.attempts.end() ? nullptr : &*attempt;
 }
 
+std::vector<protocol::UnitId> list_units(protocol::UnitId first_unit, uint32_t unit_count) {
+  std::vector<protocol::UnitId> units(unit_count, first_unit);
+  for (uint32_t index = 0; index < unit_count; ++index) units[index].partition += index;
+  return units;
+}
+
 }  // namespace
 
 protocol::JobState make_running_job(const pb::JobSpec& spec) {
@@ -70,6 +76,7 @@ FleetSimulation::Worker& FleetSimulation::add_worker() {
     send_to_coordinator([this, &worker] {
       pb::WorkerHello hello;
       hello.set_name(fmt::format("{}:{}", worker.host_name, worker.id));
+      hello.set_max_run_length(UINT32_MAX);
       scheduler_.add_worker(worker.id, hello, get_running_time());
     });
     send_heartbeat(worker);
@@ -197,17 +204,18 @@ void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_
   if (!lease) return drop_attempt(worker, attempt_id);
   scheduler_.accept_commit(attempt_id, get_running_time());
   SPOTPS_CHECK(undecided_attempts_.erase(attempt_id) == 1);
-  schedule(kAppendTime, [=, this, &worker, unit = lease->unit] {
+  schedule(kAppendTime, [=, this, &worker, unit = lease->unit, unit_count = lease->unit_count] {
     run_on_coordinator([=, this, &worker] {
       SPOTPS_CHECK(!state_.is_committed(unit));
       pb::LogRecord record;
       record.mutable_unit_committed()->set_attempt_id(attempt_id);
       record.mutable_unit_committed()->set_partition(unit.partition);
       record.mutable_unit_committed()->set_clock(unit.clock);
+      record.mutable_unit_committed()->set_further_unit_count(unit_count - 1);
       state_.apply_record(record);
       scheduler_.handle_durable_state(state_, get_running_time());
-      ++worker.committed_unit_count;
-      acknowledged_seconds_ += base::to_seconds(get_unit_time(unit));
+      worker.committed_unit_count += unit_count;
+      acknowledged_seconds_ += base::to_seconds(get_run_time(unit, unit_count));
       useful_seconds_ += base::to_seconds(compute_time);
       std::erase_if(worker.attempts, [&](const auto& attempt) { return attempt.id == attempt_id; });
       if (worker.is_draining && worker.attempts.empty()) kill_worker(worker);
@@ -249,8 +257,11 @@ void FleetSimulation::send_report(Worker& worker) {
 void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& update) {
   if (!worker.is_alive || worker.is_silent) return;
   for (const auto& grant : update.grants()) {
-    worker.attempts.push_back(
-        {.id = grant.attempt_id(), .unit = {grant.clock(), grant.partition()}});
+    worker.attempts.push_back({.id = grant.attempt_id(),
+                               .unit = {grant.clock(), grant.partition()},
+                               .unit_count = 1 + grant.further_unit_count()});
+    worker.max_granted_run_length =
+        std::max(worker.max_granted_run_length, worker.attempts.back().unit_count);
   }
   bool has_changed = worker.is_draining;
   for (const Worker::Attempt& attempt : std::vector(worker.attempts)) {
@@ -291,18 +302,22 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
   if (worker.is_silent || !can_advance) {
     return schedule(kRetryInterval, [=, this, &worker] { advance_attempt(worker, attempt_id); });
   }
+  const std::vector<protocol::UnitId> units = list_units(attempt->unit, attempt->unit_count);
   if (attempt->phase == pb::ATTEMPT_PULLING) {
-    if (on_computation) on_computation(worker, attempt->unit);
+    for (const protocol::UnitId unit : units) {
+      if (on_computation) on_computation(worker, unit);
+    }
     const double slowdown = worker.speed > 0 ? 1 / worker.speed : 1;
-    return enter_phase(worker, *attempt, pb::ATTEMPT_COMPUTING,
-                       base::scale_duration(get_unit_time(attempt->unit), slowdown));
+    return enter_phase(
+        worker, *attempt, pb::ATTEMPT_COMPUTING,
+        base::scale_duration(get_run_time(attempt->unit, attempt->unit_count), slowdown));
   }
   if (!is_computing) {
     return send_to_coordinator([=, this, &worker, compute_time = attempt->compute_time] {
       handle_commit(worker, attempt_id, compute_time);
     });
   }
-  const bool has_failed = worker.fails_unit && worker.fails_unit(attempt->unit);
+  const bool has_failed = worker.fails_unit && std::ranges::any_of(units, worker.fails_unit);
   if (has_failed) {
     pb::WorkerReport::Failure& failure = *worker.next_report.add_failures();
     failure.set_attempt_id(attempt_id);
@@ -338,8 +353,13 @@ void FleetSimulation::drop_attempt(Worker& worker, protocol::AttemptId attempt_i
   std::erase_if(worker.attempts, [&](const auto& other) { return other.id == attempt_id; });
 }
 
-base::Duration FleetSimulation::get_unit_time(protocol::UnitId unit) const {
-  return options_.get_unit_time ? options_.get_unit_time(unit) : kUnitTime;
+base::Duration FleetSimulation::get_run_time(protocol::UnitId first_unit,
+                                             uint32_t unit_count) const {
+  base::Duration run_time{0};
+  for (const protocol::UnitId unit : list_units(first_unit, unit_count)) {
+    run_time += options_.get_unit_time ? options_.get_unit_time(unit) : kUnitTime;
+  }
+  return run_time;
 }
 
 base::Duration FleetSimulation::draw_server_delay() {

@@ -44,10 +44,12 @@ class FleetSimulation {
     bool is_draining = false;
     std::optional<base::TimePoint> blocked_at;
     uint64_t committed_unit_count = 0;
+    uint32_t max_granted_run_length = 0;
 
     struct Attempt {
       protocol::AttemptId id = 0;
       protocol::UnitId unit;
+      uint32_t unit_count = 1;
       pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
       base::TimePoint phase_started_at;
       base::Duration compute_time{0};
@@ -113,7 +115,7 @@ class FleetSimulation {
                    base::Duration duration);
   void drop_attempt(Worker& worker, protocol::AttemptId attempt_id);
 
-  base::Duration get_unit_time(protocol::UnitId unit) const;
+  base::Duration get_run_time(protocol::UnitId first_unit, uint32_t unit_count) const;
   base::Duration draw_server_delay();
   bool is_message_lost();
 

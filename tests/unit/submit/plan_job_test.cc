@@ -33,15 +33,16 @@ models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
   return examples;
 }
 
-TEST(PlanJobTest, LargeJobHasLargeUnitsInInputOrder) {
+TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
-  EXPECT_EQ(plan.spec.partition_count(), 1600);
+  EXPECT_EQ(plan.spec.partition_count(), 30'000'000 / 4096);
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * 4096, 120'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
-  EXPECT_NEAR(plan.spec.scheduling().max_units_in_flight(), 3e7 / 16384, 30);
-  EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), 16384, 200);
+  EXPECT_NEAR(plan.spec.scheduling().max_units_in_flight(), 3e7 / 4096, 120);
+  EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), 4096, 50);
 }
 
 TEST(PlanJobTest, UnitsCoverEveryRowForAnyFleet) {
