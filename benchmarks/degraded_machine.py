@@ -32,20 +32,28 @@ FAULTS: dict[str, dict[str, Any]] = {
     "long-stops": {"kind": "pause", **FLAPPING},
     "short-stops": {"kind": "pause", **FLAPPING, "every_seconds": 0.5, "duration_seconds": 0.4},
     "flapping-link": {"kind": "cut", **FLAPPING},
-    "crash-loop": {"kind": "silence", **FLAPPING},
+    "crash-loop": {"kind": "cut", **FLAPPING},  # With a kill, whose TCP resets the cut hides.
 }
+
+
+def format_fault(fault: dict[str, Any]) -> str:
+    return "[[fault]]\n" + "".join(f"{key} = {json.dumps(fault[key])}\n" for key in fault)
 
 
 def measure_case(name: str, has_coordinator: bool, arguments: argparse.Namespace) -> str:
     target: dict[str, Any] = \
         {"active": True} if has_coordinator else {"indexes": [SERVER_COUNT - 1]}
     fault = {**FAULTS[name], "role": "machine", "at_seconds": BASELINE_SECONDS} | target
+    faults = [fault]
+    if name == "crash-loop":
+        faults.append({**fault, "kind": "kill", "at_seconds": BASELINE_SECONDS + 0.2})
+        del faults[-1]["duration_seconds"]
     seconds = BASELINE_SECONDS + arguments.seconds
     with tempfile.TemporaryDirectory(prefix="spotps-") as directory_name:
         directory = Path(directory_name)
         (directory / "scenario.toml").write_text(
-            f"warm_up_seconds = 3\nduration_seconds = {seconds}\nrestart_delay_seconds = 0\n"
-            "[[fault]]\n" + "".join(f"{key} = {json.dumps(fault[key])}\n" for key in fault))
+            f"warm_up_seconds = 3\nduration_seconds = {seconds}\nrestart_delay_seconds = 0\n" +
+            "".join(map(format_fault, faults)))
         run_command(sys.executable, "-m", "spotps.faults", directory / "scenario.toml", "--",
                     arguments.binary, "train", "--model=integer", "--keys=4000000",
                     "--keys-per-unit=1500", f"--workers={WORKER_COUNT}",

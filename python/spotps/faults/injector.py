@@ -50,7 +50,8 @@ class Injector:
         self._packet_filter = packet_filter
         self._environment = environment
         self._occurrences: dict[int, Occurrence] = {}
-        self._kept_indexes: dict[int, list[int]] = {}  # By the id of the FaultSpec.
+        # By the id of the FaultSpec. All those with `active` share the key 0.
+        self._kept_indexes: dict[int, list[int]] = {}
         self._joined_workers: list[subprocess.Popen[bytes]] = []
 
     def start_fault(self, step: Step) -> list[str]:
@@ -58,10 +59,11 @@ class Injector:
         fault = step.fault
         if fault.kind == "join":
             return [self._start_worker() for _ in range(fault.count)]
-        indexes = self._kept_indexes.get(id(fault)) or (
+        target_key = 0 if fault.active and fault.keeps_targets else id(fault)
+        indexes = self._kept_indexes.get(target_key) or (
             self._cluster.find_active_indexes() if fault.active else step.indexes)
         if fault.keeps_targets:
-            self._kept_indexes[id(fault)] = indexes
+            self._kept_indexes[target_key] = indexes
         # A slowdown or a cut belongs to the machine, so it also affects a later replacement.
         processes = [process for process in self._list_targets(fault.role, indexes)
                      if fault.kind in ("slow", "slow_disk", *LINK_KINDS) or
