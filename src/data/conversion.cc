@@ -150,6 +150,7 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
   ASSIGN_OR_RETURN(std::vector<pb::InputFile> files, list_input_files(path));
   if (files.size() != 1) return make_error(ErrorCode::kNotFound, "{} is not a file", path);
   files.front().set_is_converted(true);
+  *files.front().mutable_source() = file;
   return files.front();
 }
 

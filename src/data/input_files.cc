@@ -29,12 +29,18 @@ Result<std::vector<pb::InputFile>> list_input_files(const std::string& location)
 }
 
 Status add_fingerprints(pb::Manifest& manifest) {
+  std::vector<pb::InputFile*> entries;
+  for (pb::InputFile& file : *manifest.mutable_files()) {
+    entries.push_back(&file);
+    if (file.has_source()) entries.push_back(file.mutable_source());
+  }
   std::vector<object_store::FileInfo> files;
-  for (const pb::InputFile& file : manifest.files()) files.push_back(make_file_info(file));
+  files.reserve(entries.size());
+  for (const pb::InputFile* entry : entries) files.push_back(make_file_info(*entry));
   RETURN_IF_ERROR(object_store::add_fingerprints(files));
-  for (int index = 0; index < manifest.files_size(); ++index) {
-    manifest.mutable_files(index)->set_content_hash(files[index].fingerprint.hash);
-    manifest.mutable_files(index)->set_sample_time_ms(files[index].fingerprint.sample_time_ms);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index]->set_content_hash(files[index].fingerprint.hash);
+    entries[index]->set_sample_time_ms(files[index].fingerprint.sample_time_ms);
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <set>
@@ -97,7 +98,8 @@ void renew_urls(const std::vector<std::string>& locations, pb::Manifest& manifes
     const std::string path = object_store::redact_location(location);
     if (path != location) urls_by_path[path].push_back(location);
   }
-  for (pb::InputFile& file : *manifest.mutable_files()) {
+  for (pb::InputFile& stored_file : *manifest.mutable_files()) {
+    pb::InputFile& file = stored_file.has_source() ? *stored_file.mutable_source() : stored_file;
     const auto entry = urls_by_path.find(object_store::redact_location(file.location()));
     if (entry == urls_by_path.end() || entry->second.empty()) continue;
     file.set_location(entry->second.front());
@@ -149,19 +151,31 @@ Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSp
       spec.status().message(), stored_spec.job_id(), command.run.discard_instruction);
 }
 
-Status check_input_is_unchanged(const pb::JobSpec& spec) {
+Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed) {
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   const auto& files = workload.manifest().files();
   const auto read_first_byte = [&](uint64_t index) -> Status {
-    const pb::InputFile& file = files[static_cast<int>(index)];
+    const pb::InputFile& stored_file = files[static_cast<int>(index)];
+    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
     ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
     std::array<char, 1> bytes{};
     return file.byte_count() == 0 ? Status() : source->read_at(0, bytes);
   };
-  Status status = base::run_parallel_tasks(files.size(), base::kIoThreadCount, read_first_byte);
+  std::atomic_flag has_warned;
+  const auto warn_once = [&](const Status& error) {
+    if (is_sealed || has_warned.test_and_set()) return;
+    spdlog::warn("{}; the job pauses if a worker needs this file and cannot read it",
+                 error.message());
+  };
+  // A deleted file must not hide a changed one. Any other error ends the check.
+  Status status = base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
+    Status error = read_first_byte(index);
+    if (error.code() != ErrorCode::kNotFound) return error;
+    warn_once(error);
+    return Status();
+  });
   if (status.ok() || status.code() == ErrorCode::kFailedPrecondition) return status;
-  spdlog::warn("{}; the job pauses if a worker needs this file and cannot read it",
-               status.message());
+  warn_once(status);
   return {};
 }
 

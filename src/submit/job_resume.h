@@ -23,7 +23,7 @@ Result<pb::JobSpec> make_new_spec(const JobCommand& command);
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec);
 
 // Returns kFailedPrecondition if a file of spec's manifest has changed. A file that cannot be read
-// only causes a warning: the workers may reach it, or may have finished it.
-Status check_input_is_unchanged(const pb::JobSpec& spec);
+// is no error, as the workers may reach it or have finished it; unless is_sealed, it is logged.
+Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed);
 
 }  // namespace spotps::submit

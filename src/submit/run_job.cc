@@ -103,11 +103,15 @@ class JobRunner {
     const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
     if (!has_same_id) RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
     const pb::JobSpec& spec = has_same_id ? requested_spec : job.spec();
-    if (const Status error = job.sealed_index() == 0 ? check_input_is_unchanged(spec) : Status();
-        !error.ok()) {
-      return make_error(error.code(),
-                        "cannot resume job {}: {}. Restore the file, or {} to discard the job",
-                        spec.job_id(), error.message(), options_.discard_instruction);
+    // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
+    const bool is_sealed = job.sealed_index() != 0;
+    if (const Status error = check_input_is_unchanged(spec, is_sealed); !error.ok()) {
+      return make_error(error.code(), "cannot resume job {}: {}. {}, or {} to discard the job",
+                        spec.job_id(), error.message(),
+                        is_sealed ? "Its training on the earlier contents is complete. Move the "
+                                    "file away and repeat the command to export that model"
+                                  : "Restore the file",
+                        options_.discard_instruction);
     }
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     resume.set_log_index(job.log_index());

@@ -1,5 +1,6 @@
 """Consecutive jobs on one cluster, and pausing, resuming and cancelling them."""
 
+import gzip
 import shutil
 import signal
 import subprocess
@@ -184,6 +185,46 @@ def test_sealed_job_is_exported_from_its_stored_manifest(cluster, tmp_path, crit
         shutil.rmtree(tmp_path / "input")
     cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
     assert read_counts(tmp_path / "out") == expected_counts
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
+def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
+    text = generate_criteo_text(1000)
+    arguments = write_input(tmp_path, text)
+    path = tmp_path / "input" / "night"
+    path.write_bytes(encode(text.encode()))
+    seal_without_submitter(cluster, "out", arguments)
+    arguments += ["--output", tmp_path / "out"]
+    (tmp_path / "input" / "day.tsv").unlink()
+    path.write_bytes(encode(generate_criteo_text(900).encode()))
+    refusal = cluster.run_command("submit", *arguments, check=False)
+    assert refusal.returncode == 1 and not (tmp_path / "out" / "model").exists()
+    for expected_text in [f"{path} changed", "Move the file away", "spotps cancel"]:
+        assert expected_text in refusal.stderr
+    path.rename(tmp_path / "moved")
+    cluster.run_command("submit", *arguments)
+    assert read_counts(tmp_path / "out") == count_features(text * 2)
+
+
+def test_rewritten_compressed_file_with_equal_bytes_is_accepted(cluster, tmp_path):
+    contents = gzip.compress(generate_criteo_text(1000).encode())
+    (tmp_path / "day.gz").write_bytes(contents)
+    arguments = [*DATA_ARGUMENTS, "--data", tmp_path / "day.gz"]
+    seal_without_submitter(cluster, "out", arguments)
+    (tmp_path / "day.gz").write_bytes(contents)
+    assert "resuming job" in cluster.run_command("submit", *arguments, "--output",
+                                                 tmp_path / "out").stderr
+
+
+def test_sealed_job_is_exported_after_its_url_has_expired(cluster, tmp_path):
+    text = generate_criteo_text(1000)
+    with StorageServer() as storage:
+        storage.objects["/day.tsv"] = (text.encode(), '"tag"')
+        arguments = [*DATA_ARGUMENTS, "--data", f"{storage.url}/day.tsv?signature=old"]
+        seal_without_submitter(cluster, "out", arguments)
+        storage.select_request_fault = lambda request: "deny"
+        cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
+    assert read_counts(tmp_path / "out") == count_features(text)
 
 
 def test_renewed_url_reaches_the_running_workers(cluster, tmp_path, criteo_text, expected_counts):
