@@ -242,6 +242,14 @@ TEST_F(CoordinatorFaultsTest, StatusNamesTheDisksThatShardsWithoutACopyNeed) {
 // A large fleet that connects at once can delay a server's hello.
 class LargeFleetFaultsTest : public CoordinatorFaultsTest {
  protected:
+  LargeFleetFaultsTest() : CoordinatorFaultsTest(make_shape()) {}
+
+  static ClusterShape make_shape() {
+    ClusterShape shape = make_long_job_shape();
+    shape.partition_count = 2 * shape.worker_count;
+    return shape;
+  }
+
   void hold_server_hellos() {
     scenario.set_action(PacketAction::kHold, [&](const Packet& packet) {
       return packet.sender == server.name && packet.message.has_server_hello();
@@ -264,6 +272,28 @@ TEST_F(LargeFleetFaultsTest, ASilentMachineGetsNoGraceAfterAFailover) {
     cluster.start_host(worker);
   }
   EXPECT_LT(measure_recovery(), 5s);
+}
+
+TEST_F(LargeFleetFaultsTest, ANewTermDoesNotDelayTheEvictionOfAServerThatWorkersCannotReach) {
+  simulator.run_for(15s);
+  cut_links(leader, cluster.workers);
+  cut_links(server, cluster.workers);
+  EXPECT_LT(measure_recovery(), 6500ms);
+  EXPECT_EQ(get_server_status(server).state(), "evicted");
+}
+
+TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsBrieflyQueuedAfterAPowerLossKeepsItsReplicas) {
+  const uint64_t map_version = get_map_version();
+  hold_server_hellos();
+  for (auto* hosts : {&cluster.servers, &cluster.coordinators}) {
+    for (Host& host : *hosts) cluster.crash_host(host, /*is_power_loss=*/true);
+    for (Host& host : *hosts) cluster.start_host(host);
+  }
+  scenario.wait_until([&] { return get_term() > 1; });
+  simulator.run_for(800ms);
+  cluster.network.set_filter(nullptr);
+  measure_recovery();
+  EXPECT_EQ(get_map_version(), map_version + cluster.servers.size());
 }
 
 TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAFailoverKeepsItsReplicas) {
