@@ -119,8 +119,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] size_t KeyIndex::advance_probes(const uint64_
   return unresolved_count;
 }
 
-void KeyIndex::find_keys(std::span<const uint64_t> keys, uint32_t used_bytes, RowId* row_ids,
-                         const std::byte** rows) const {
+[[gnu::noinline]] void KeyIndex::find_keys(std::span<const uint64_t> keys, uint32_t used_bytes,
+                                           RowId* row_ids, const std::byte** rows) const {
   if (directory_.empty()) {
     std::fill_n(row_ids, keys.size(), protocol::kNoRowId);
     std::fill_n(rows, keys.size(), nullptr);
@@ -157,7 +157,8 @@ void KeyIndex::find_keys(std::span<const uint64_t> keys, uint32_t used_bytes, Ro
   }
 }
 
-SPOTPS_VECTORIZED [[gnu::flatten]] RowId KeyIndex::insert_key(uint64_t key, RowId min_row_id) {
+// Requires that no row below min_row_id has key.
+[[gnu::always_inline]] inline RowId KeyIndex::insert_key(uint64_t key, RowId min_row_id) {
   if (directory_.empty()) {
     directory_.resize(1);
     segments_.push_back({pool_.allocate_bytes(get_segment_bytes())});
@@ -184,11 +185,29 @@ SPOTPS_VECTORIZED [[gnu::flatten]] RowId KeyIndex::insert_key(uint64_t key, RowI
     if (bucket.is_full()) continue;
     bucket.slots[bucket.count_used_slots()] = (hash & ~id_mask) | (new_row_id + 1);
     ++segments_[entry.segment_index].key_count;
+    rows_.append_row(key);
     return new_row_id;
   }
 }
 
-void KeyIndex::widen_row_ids(uint32_t segment_index, uint32_t previous_id_mask, uint32_t id_mask) {
+SPOTPS_VECTORIZED [[gnu::flatten]] void KeyIndex::find_or_insert_keys(
+    std::span<const uint64_t> keys, RowId* row_ids) {
+  BatchArray<const std::byte*> rows;
+  find_keys(keys, /*used_bytes=*/0, row_ids, rows.data());
+  BatchArray<uint16_t> absent_indexes;
+  size_t absent_count = 0;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    absent_indexes[absent_count] = index;
+    absent_count += size_t{row_ids[index] == protocol::kNoRowId};
+  }
+  const RowId first_new_row_id = rows_.get_row_count();  // The batch may repeat a key.
+  for (const uint16_t index : std::span(absent_indexes).first(absent_count)) {
+    row_ids[index] = insert_key(keys[index], first_new_row_id);
+  }
+}
+
+[[gnu::noinline]] void KeyIndex::widen_row_ids(uint32_t segment_index, uint32_t previous_id_mask,
+                                               uint32_t id_mask) {
   auto* const buckets = reinterpret_cast<Bucket*>(segments_[segment_index].memory.get());
   for (Bucket& bucket : std::span(buckets, bucket_mask_ + 1)) {
     for (uint32_t& slot : bucket.slots) slot &= ~id_mask | previous_id_mask;

@@ -20,7 +20,7 @@ class KeyIndex {
   static constexpr size_t kMaxBatchSize = 512;
 
   // salt randomizes the layout; results do not depend on it.
-  KeyIndex(const RowArray& rows, MemoryPool& pool, uint64_t salt)
+  KeyIndex(RowArray& rows, MemoryPool& pool, uint64_t salt)
       : rows_(rows), pool_(pool), salt_(salt) {}
 
   uint64_t get_memory_bytes() const { return segments_.size() * get_segment_bytes(); }
@@ -30,9 +30,8 @@ class KeyIndex {
   void find_keys(std::span<const uint64_t> keys, uint32_t used_bytes, protocol::RowId* row_ids,
                  const std::byte** rows) const;
 
-  // Requires that no row below min_row_id has key. Returns the ID of key. If that is the array's
-  // row count, the key is new, and the caller must append it before the next call.
-  protocol::RowId insert_key(uint64_t key, protocol::RowId min_row_id);
+  // Stores the ID of keys[i] in row_ids[i], and appends a row for each absent key, in order.
+  void find_or_insert_keys(std::span<const uint64_t> keys, protocol::RowId* row_ids);
 
  private:
   static constexpr uint32_t kBucketSlotCount = 16;
@@ -59,6 +58,7 @@ class KeyIndex {
   template <typename GetIndex>
   size_t advance_probes(const uint64_t* keys, size_t probe_count, GetIndex get_index,
                         Probes& probes) const;
+  protocol::RowId insert_key(uint64_t key, protocol::RowId min_row_id);
   void widen_row_ids(uint32_t segment_index, uint32_t previous_id_mask, uint32_t id_mask);
   void grow_segment(DirectoryEntry entry);
   void insert_rows(std::span<const protocol::RowId> row_ids, uint32_t id_mask,
@@ -66,7 +66,7 @@ class KeyIndex {
   void double_directory();
   void register_segment(uint32_t segment_index, uint32_t id_mask);
 
-  const RowArray& rows_;
+  RowArray& rows_;
   MemoryPool& pool_;
   const uint64_t salt_;
   uint32_t bucket_mask_ = 0;

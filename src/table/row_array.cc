@@ -11,18 +11,11 @@ RowArray::RowArray(MemoryPool& pool, uint32_t row_bytes)
       block_row_count_(block_bytes_ / packed_row_bytes_),
       reciprocal_(UINT64_MAX / block_row_count_) {}
 
-std::byte* RowArray::append_row(uint64_t key) {
-  const bool has_unused_row_id = row_count_ < protocol::kNoRowId;
-  SPOTPS_CHECK(has_unused_row_id);
-  if (row_count_ == capacity_) add_capacity();
-  std::byte* const packed_row = get_view().get_packed_row(row_count_++);
-  std::memcpy(packed_row, &key, kKeyBytes);
-  return packed_row + kKeyBytes;
-}
-
 void RowArray::add_capacity() {
   if (capacity_ >= block_row_count_) {
     capacity_ += block_row_count_;
+    const bool has_enough_row_ids = capacity_ <= protocol::kNoRowId;
+    SPOTPS_CHECK(has_enough_row_ids);
     allocations_.push_back(pool_.allocate_bytes(block_bytes_));
     blocks_.push_back(allocations_.back().get());
     return;

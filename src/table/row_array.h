@@ -55,8 +55,11 @@ class RowArray {
     return {blocks_.data(), packed_row_bytes_, block_row_count_, reciprocal_};
   }
 
-  // Returns the new row, which is zeroed.
-  std::byte* append_row(uint64_t key);
+  // The new row is zeroed.
+  void append_row(uint64_t key) {
+    if (row_count_ == capacity_) add_capacity();
+    std::memcpy(get_view().get_packed_row(row_count_++), &key, kKeyBytes);
+  }
 
   // Fills output with the packed rows from first_row_id on.
   void copy_packed_rows(protocol::RowId first_row_id, std::span<std::byte> output) const;

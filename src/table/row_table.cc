@@ -1,7 +1,5 @@
 #include "table/row_table.h"
 
-#include <array>
-
 #include "table/table_snapshot.h"
 
 namespace spotps::table {
@@ -18,17 +16,12 @@ void RowTable::find_rows(std::span<const uint64_t> keys, RowId* row_ids,
 }
 
 void RowTable::find_or_insert_rows(std::span<const uint64_t> keys, RowId* row_ids) {
-  std::array<const std::byte*, kMaxBatchSize> found_rows;
-  index_.find_keys(keys, /*used_bytes=*/0, row_ids, found_rows.data());
   const RowId first_new_row_id = rows_.get_row_count();
-  const bool has_zero_initial_rows = kernel_.has_zero_initial_rows();
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (row_ids[index] != protocol::kNoRowId) continue;
-    // The batch may repeat a key.
-    row_ids[index] = index_.insert_key(keys[index], first_new_row_id);
-    if (row_ids[index] < rows_.get_row_count()) continue;
-    std::byte* const row = rows_.append_row(keys[index]);
-    if (!has_zero_initial_rows) kernel_.initialize_row(keys[index], row);
+  index_.find_or_insert_keys(keys, row_ids);
+  if (kernel_.has_zero_initial_rows()) return;
+  for (RowId row_id = first_new_row_id; row_id < rows_.get_row_count(); ++row_id) {
+    std::byte* const packed_row = rows_.get_view().get_packed_row(row_id);
+    kernel_.initialize_row(RowArray::load_key(packed_row), packed_row + RowArray::kKeyBytes);
   }
 }
 
