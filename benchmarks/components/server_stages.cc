@@ -1,11 +1,14 @@
 // Measures each stage of a server by itself, on one core: validation, insertion, update, read,
 // snapshot, and WAL writes. Keys are synthetic.
 
+#include <absl/container/flat_hash_set.h>
+
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <cmath>
 #include <random>
 
+#include "protocol/row_id_order.h"
 #include "protocol/table_spec.h"
 #include "server/storage/wal_directory.h"
 #include "table/shard_rows.h"
@@ -60,8 +63,8 @@ class RowBenchmark {
     StageTimer touch_timer;
     uint64_t next_key = 0;
     while (next_key < arguments_.key_count) {
-      const protocol::Slice slice =
-          make_slice(protocol::Operation::kUpdate, [&] { return next_key++; });
+      const protocol::Slice slice = make_slice(protocol::Operation::kUpdate,
+                                               generate_distinct_keys([&] { return next_key++; }));
       timer.time_call([&] { rows_->apply_slice(slice, 0); });
       if (pool_->count_missing_slabs() > 0) touch_timer.time_call([&] { pool_->add_slab(); });
     }
@@ -78,18 +81,21 @@ class RowBenchmark {
     StageTimer update_timer;
     StageTimer read_timer;
     size_t key_count = 0;
-    for (; key_count < kMeasuredKeyCount; key_count += arguments_.slice_key_count) {
-      // Keys were inserted in ascending order, so each equals its row ID.
-      const protocol::Slice update = make_slice(protocol::Operation::kUpdateByRowId, generate_key);
+    size_t read_key_count = 0;
+    while (key_count < kMeasuredKeyCount) {
+      const protocol::Slice update = make_update(generate_distinct_keys(generate_key));
       validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
       update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
-      const protocol::Slice pull = make_slice(protocol::Operation::kReadWithRowIds, generate_key);
+      key_count += update.blocks[0].key_count;
+      const protocol::Slice pull =
+          make_slice(protocol::Operation::kReadWithRowIds, generate_distinct_keys(generate_key));
       read_timer.time_call(
           [&] { rows_->read_slice(pull, output.data(), /*reports_row_ids=*/true); });
+      read_key_count += pull.blocks[0].key_count;
     }
     validate_timer.print_rate(fmt::format("validate, {}", distribution), key_count);
     update_timer.print_rate(fmt::format("update, {}", distribution), key_count);
-    read_timer.print_rate(fmt::format("read, {}", distribution), key_count);
+    read_timer.print_rate(fmt::format("read, {}", distribution), read_key_count);
   }
 
   void measure_snapshot() {
@@ -103,10 +109,28 @@ class RowBenchmark {
 
  private:
   template <typename GenerateKey>
-  protocol::Slice make_slice(protocol::Operation operation, GenerateKey generate_key) const {
+  std::vector<uint64_t> generate_distinct_keys(GenerateKey generate_key) const {
     std::vector<uint64_t> keys(arguments_.slice_key_count);
     std::ranges::generate(keys, generate_key);
-    return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values_))->front();
+    absl::flat_hash_set<uint64_t> seen_keys(keys.size());
+    std::erase_if(keys, [&](uint64_t key) { return !seen_keys.insert(key).second; });
+    return keys;
+  }
+
+  protocol::Slice make_slice(protocol::Operation operation,
+                             const std::vector<uint64_t>& keys) const {
+    const auto values = std::span(values_).first(keys.size() * layout_.push_bytes);
+    return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values))->front();
+  }
+
+  // Keys were inserted in ascending order, so each equals its row ID.
+  protocol::Slice make_update(const std::vector<uint64_t>& keys) const {
+    const std::vector<protocol::RowId> row_ids(keys.begin(), keys.end());
+    const auto header = protocol::make_row_id_header(0, row_ids, layout_.push_bytes);
+    protocol::SliceWriter writer(0, {&header, 1});
+    writer.gather_row_ids(0, row_ids, protocol::RowIdSorter().sort_indexes(header, row_ids));
+    std::copy_n(values_.begin(), keys.size() * layout_.push_bytes, writer.get_values(0));
+    return protocol::decode_slices(std::move(writer).finish_with_checksum())->front();
   }
 
   const Arguments& arguments_;

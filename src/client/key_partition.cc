@@ -1,10 +1,10 @@
 #include "client/key_partition.h"
 
-#include <array>
 #include <numeric>
 
 #include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "protocol/row_id_order.h"
 
 namespace spotps::client {
 namespace {
@@ -19,21 +19,6 @@ void compute_shards(const uint64_t* keys, size_t key_count, uint32_t shard_count
   for (size_t index = 0; index < key_count; ++index) {
     shards[index] = static_cast<uint16_t>(protocol::get_shard(keys[index], shard_count));
   }
-}
-
-// Returns the header of a block with those of row_ids that are not kNoRowId.
-SPOTPS_VECTORIZED
-protocol::BlockHeader make_row_id_header(uint32_t table, std::span<const RowId> row_ids,
-                                         uint32_t row_bytes) {
-  uint32_t count = 0;
-  RowId used_bits = 0;
-  for (const RowId row_id : row_ids) {
-    const uint32_t exists = row_id != protocol::kNoRowId;
-    count += exists;
-    used_bits |= row_id & -exists;
-  }
-  return {table, count, row_bytes, Operation::kUpdateByRowId,
-          protocol::compute_key_width(std::array{uint64_t{used_bits}})};
 }
 
 }  // namespace
@@ -93,39 +78,30 @@ std::vector<base::Buffer> KeyPartition::encode_updates_by_row_id(std::span<const
   };
   const auto list_headers = [&](protocol::ShardId shard) {
     BlockHeaders headers = list_key_headers(shard, Operation::kUpdate, row_bytes);
-    const protocol::BlockHeader header = make_row_id_header(table_, get_row_ids(shard), row_bytes);
+    const protocol::BlockHeader header =
+        protocol::make_row_id_header(table_, get_row_ids(shard), row_bytes);
     if (header.key_count == 0) return headers;
     headers[0].key_count -= header.key_count;
     return headers[0].key_count == 0 ? BlockHeaders{header} : BlockHeaders{header, headers[0]};
   };
-  std::vector<RowId> existing_row_ids;
-  std::vector<uint32_t> existing_indexes;
-  std::vector<uint32_t> new_positions;  // Among the shard's keys.
+  protocol::RowIdSorter sorter;
   const auto write_blocks = [&](protocol::ShardId shard, protocol::SliceWriter& writer) {
     const std::span<const uint32_t> indexes = get_indexes(shard);
-    const std::span<const RowId> shard_row_ids = get_row_ids(shard);
-    existing_row_ids.resize(indexes.size());
-    existing_indexes.resize(indexes.size());
-    new_positions.resize(indexes.size());
-    size_t existing_count = 0;
-    for (size_t index = 0; index < indexes.size(); ++index) {
-      const RowId row_id = shard_row_ids[index];
-      const bool exists = row_id != protocol::kNoRowId;
-      existing_row_ids[existing_count] = row_id;
-      existing_indexes[existing_count] = indexes[index];
-      new_positions[index - existing_count] = index;
-      existing_count += size_t{exists};
+    // These index the shard's keys, until they are replaced by the original indexes.
+    std::span<uint32_t> positions = sorter.sort_indexes(writer.get_header(0), get_row_ids(shard));
+    for (size_t block_index = 0; !positions.empty(); ++block_index) {
+      const protocol::BlockHeader header = writer.get_header(block_index);
+      const std::span<uint32_t> block_positions = positions.first(header.key_count);
+      positions = positions.subspan(header.key_count);
+      if (header.operation == Operation::kUpdateByRowId) {
+        writer.gather_row_ids(block_index, get_row_ids(shard), block_positions);
+      } else {
+        writer.select_keys(block_index, protocol::decode_first_block(read_slices_[shard]),
+                           block_positions);
+      }
+      for (uint32_t& position : block_positions) position = indexes[position];
+      write_rows(block_positions, writer.get_values(block_index));
     }
-    if (existing_count > 0) {
-      writer.write_row_ids(0, std::span(existing_row_ids).first(existing_count));
-      write_rows(std::span(existing_indexes).first(existing_count), writer.get_values(0));
-    }
-    if (existing_count == indexes.size()) return;
-    const size_t block_index = existing_count > 0 ? 1 : 0;
-    const std::span positions(new_positions.data(), indexes.size() - existing_count);
-    writer.select_keys(block_index, protocol::decode_first_block(read_slices_[shard]), positions);
-    for (uint32_t& position : positions) position = indexes[position];
-    write_rows(positions, writer.get_values(block_index));
   };
   return encode_slices(/*has_checksums=*/true, list_headers, write_blocks);
 }

@@ -47,7 +47,8 @@ uint64_t get_value_bytes(const BlockHeader& header) {
 }
 
 uint64_t get_block_bytes(const BlockHeader& header) {
-  return sizeof(BlockHeader) + get_key_bytes(header) + get_value_bytes(header);
+  return sizeof(BlockHeader) + get_key_bytes(header) + get_value_bytes(header) +
+         header.count_bitmap_words() * kWordBytes;
 }
 
 uint64_t compute_checksum(const base::Buffer& slice) {
@@ -82,6 +83,48 @@ void pack_keys(std::byte* block, size_t key_count, GetKey get_key) {
   }
 }
 
+SPOTPS_VECTORIZED uint64_t count_set_bits(const std::byte* words, size_t word_count) {
+  uint64_t count = 0;
+  for (size_t index = 0; index < word_count; ++index) {
+    count += std::popcount(load_value<uint64_t>(words + index * kWordBytes));
+  }
+  return count;
+}
+
+// Completes the low bytes of the row IDs from first_index on. Requires at least one.
+SPOTPS_VECTORIZED void add_high_bits(const Block& block, size_t first_index,
+                                     uint64_t previous_row_id, std::span<uint64_t> row_ids) {
+  const uint32_t shift = 8 * block.key_width;
+  const uint64_t min_position = (previous_row_id >> shift) + first_index;
+  uint64_t word_position = min_position / 64 * 64;
+  uint64_t word =
+      load_value<uint64_t>(block.bitmap + word_position / 8) & ~uint64_t{0} << (min_position % 64);
+  for (size_t index = 0; index < row_ids.size(); ++index, word &= word - 1) {
+    while (word == 0) {
+      word_position += 64;
+      word = load_value<uint64_t>(block.bitmap + word_position / 8);
+    }
+    row_ids[index] |= (word_position + std::countr_zero(word) - first_index - index) << shift;
+  }
+}
+
+// Removes the bitmap of block from the front of bytes.
+Status consume_bitmap(Block& block, std::span<const std::byte>& bytes) {
+  const uint64_t word_count = block.count_bitmap_words();
+  if (block.operation != Operation::kUpdateByRowId || block.key_width >= sizeof(RowId) ||
+      word_count * kWordBytes > bytes.size() ||
+      count_set_bits(bytes.data(), word_count) != block.key_count) {
+    return make_error(ErrorCode::kDataLoss,
+                      "block with operation {} and key_width {} has bitmap_scale {}; expected row "
+                      "IDs of under 4 bytes and a bitmap with {} set bits",
+                      static_cast<int>(block.operation), block.key_width, block.bitmap_scale,
+                      block.key_count);
+  }
+  block.bitmap = bytes.data();
+  bytes = bytes.subspan(word_count * kWordBytes);
+  return {};
+}
+
 // Removes one block from the front of bytes.
 Result<Block> consume_block(std::span<const std::byte>& bytes) {
   if (bytes.size() < sizeof(BlockHeader)) {
@@ -105,6 +148,7 @@ Result<Block> consume_block(std::span<const std::byte>& bytes) {
   block.keys = bytes.data();
   block.values = bytes.data() + key_bytes;
   bytes = bytes.subspan(key_bytes + value_bytes);
+  if (block.bitmap_scale != 0) RETURN_IF_ERROR(consume_bitmap(block, bytes));
   return block;
 }
 
@@ -164,7 +208,8 @@ Status verify_checksum(const Slice& slice) {
                     slice.shard, checksum, expected_checksum);
 }
 
-std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint64_t> buffer) const {
+std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint64_t> buffer,
+                                             uint64_t previous_key) const {
   const size_t count = std::min(buffer.size(), key_count - first_index);
   const std::byte* const first_key = keys + first_index * key_width;
   if (key_width == kWordBytes && reinterpret_cast<uintptr_t>(keys) % kWordBytes == 0) {
@@ -175,13 +220,16 @@ std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint6
   for (size_t index = 0; index < count; ++index) {
     buffer[index] = load_key(first_key, index, width);
   }
+  if (bitmap_scale != 0 && count > 0) {
+    add_high_bits(*this, first_index, previous_key, buffer.first(count));
+  }
   return buffer.first(count);
 }
 
-SPOTPS_VECTORIZED uint16_t compute_key_width(std::span<const uint64_t> keys) {
+SPOTPS_VECTORIZED uint8_t compute_key_width(std::span<const uint64_t> keys) {
   uint64_t used_bits = 1;
   for (const uint64_t key : keys) used_bits |= key;
-  return static_cast<uint16_t>((std::bit_width(used_bits) + 7) / 8);
+  return static_cast<uint8_t>((std::bit_width(used_bits) + 7) / 8);
 }
 
 size_t compute_slice_size(std::span<const BlockHeader> headers) {
@@ -210,12 +258,34 @@ SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, ba
   }
 }
 
+BlockHeader SliceWriter::get_header(size_t block_index) const {
+  return load_value<BlockHeader>(get_block(block_index));
+}
+
 void SliceWriter::write_keys(size_t block_index, std::span<const uint64_t> keys) {
   pack_keys(get_block(block_index), keys.size(), [=](size_t index) { return keys[index]; });
 }
 
-void SliceWriter::write_row_ids(size_t block_index, std::span<const RowId> row_ids) {
-  pack_keys(get_block(block_index), row_ids.size(), [=](size_t index) { return row_ids[index]; });
+void SliceWriter::gather_row_ids(size_t block_index, std::span<const RowId> row_ids,
+                                 std::span<const uint32_t> indexes) {
+  const BlockHeader header = get_header(block_index);
+  const uint32_t shift = 8 * header.key_width;
+  const uint64_t mask = (uint64_t{1} << shift) - 1;
+  pack_keys(get_block(block_index), indexes.size(),
+            [=](size_t index) { return row_ids[indexes[index]] & mask; });
+  if (header.bitmap_scale == 0) return;
+  auto* const words =
+      reinterpret_cast<uint64_t*>(get_values(block_index) + get_value_bytes(header));
+  std::fill_n(words, header.count_bitmap_words(), 0);
+  // The current word stays in a register.
+  uint64_t word = 0;
+  uint64_t word_index = 0;
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    const uint64_t position = (row_ids[indexes[index]] >> shift) + index;
+    word = (word & -uint64_t{position / 64 == word_index}) | uint64_t{1} << (position % 64);
+    word_index = position / 64;
+    words[word_index] = word;
+  }
 }
 
 void SliceWriter::gather_keys(size_t block_index, std::span<const uint64_t> keys,

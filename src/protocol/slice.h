@@ -16,11 +16,15 @@
 // slices. Integers are little-endian, and every part starts at a multiple of 8 bytes.
 //
 //   slice: u16 format version, u16 shard, u32 size of the slice, u64 checksum, blocks
-//   block: u32 table, u32 key_count, u32 row_bytes, u16 operation, u16 key_width, keys, values
+//   block: u32 table, u32 key_count, u32 row_bytes, u16 operation, u8 key_width, u8 bitmap_scale,
+//          keys, values, bitmap
 //
 // The checksum is the XXH3-64 of the blocks, seeded with the slice's first 8 bytes; pulls have 0.
 // A key takes key_width bytes. The keys are zero-padded so that an 8-byte load of the last one
 // stays within them. The values are key_count rows of row_bytes, zero-padded.
+//
+// Only row IDs can have a bitmap (Elias-Fano coding). Key i is then the low bytes of an ID, and the
+// position of the bitmap's set bit number i, less i, is the rest of it.
 
 namespace spotps::protocol {
 
@@ -56,22 +60,33 @@ constexpr size_t get_reply_bytes(Operation operation, size_t pull_bytes) {
   return pull_bytes + (operation == Operation::kReadWithRowIds ? sizeof(RowId) : 0);
 }
 
+constexpr uint64_t kBitmapScaleKeyCount = 16;
+
 struct BlockHeader {
   uint32_t table = 0;
   uint32_t key_count = 0;
   uint32_t row_bytes = 0;
   Operation operation = Operation::kRead;
-  uint16_t key_width = 8;  // In [1, 8].
+  uint8_t key_width = 8;     // In [1, 8].
+  uint8_t bitmap_scale = 0;  // The bitmap's bits for every kBitmapScaleKeyCount keys.
+
+  uint64_t count_bitmap_words() const {
+    constexpr uint64_t kDivisor = 64 * kBitmapScaleKeyCount;
+    return (uint64_t{key_count} * bitmap_scale + kDivisor - 1) / kDivisor;
+  }
 };
 
 // A decoded block. It points into the bytes of its slice.
 struct Block : BlockHeader {
   const std::byte* keys = nullptr;
   const std::byte* values = nullptr;  // Aligned to 8 if the slice is.
+  const std::byte* bitmap = nullptr;
 
   // Returns up to buffer.size() keys from first_index on, in buffer unless they are 8 bytes wide.
-  // Requires first_index <= key_count.
-  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer) const;
+  // Requires first_index <= key_count. A block with a bitmap also requires the key before
+  // first_index, if there is one.
+  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer,
+                                        uint64_t previous_key = 0) const;
   std::span<const std::byte> get_values() const { return {values, size_t{key_count} * row_bytes}; }
 };
 
@@ -93,7 +108,7 @@ Block decode_first_block(const base::Buffer& slice);
 Status verify_checksum(const Slice& slice);
 
 // Returns the narrowest key_width that holds every key.
-uint16_t compute_key_width(std::span<const uint64_t> keys);
+uint8_t compute_key_width(std::span<const uint64_t> keys);
 
 // Returns the size of a slice with these blocks.
 size_t compute_slice_size(std::span<const BlockHeader> headers);
@@ -106,13 +121,18 @@ class SliceWriter {
   SliceWriter(ShardId shard, std::span<const BlockHeader> headers)
       : SliceWriter(shard, headers, base::Buffer(compute_slice_size(headers))) {}
 
+  BlockHeader get_header(size_t block_index) const;
+
   // Requires key_count keys that fit key_width.
   void write_keys(size_t block_index, std::span<const uint64_t> keys);
-  void write_row_ids(size_t block_index, std::span<const RowId> row_ids);
 
   // Like write_keys, with keys[indexes[i]] as key i.
   void gather_keys(size_t block_index, std::span<const uint64_t> keys,
                    std::span<const uint32_t> indexes);
+
+  // Like gather_keys, for the header and the indexes of row_id_order.h.
+  void gather_row_ids(size_t block_index, std::span<const RowId> row_ids,
+                      std::span<const uint32_t> indexes);
 
   // Copies the keys of source, which has the same key_count and key_width.
   void copy_keys(size_t block_index, const Block& source);

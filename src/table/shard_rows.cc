@@ -26,7 +26,8 @@ struct PackedRows {
   size_t key_count;
   Operation operation = Operation::kAssign;
 
-  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer) const {
+  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer,
+                                        uint64_t /*previous_key*/) const {
     const std::span<uint64_t> keys = buffer.first(std::min(buffer.size(), key_count - first_index));
     for (size_t index = 0; index < keys.size(); ++index) {
       keys[index] = RowArray::load_key(bytes + (first_index + index) * stride);
@@ -46,8 +47,11 @@ struct RowBatch {
 template <typename Source, typename ProcessBatch>
 void for_each_batch(const Source& source, ProcessBatch process_batch) {
   BatchArray<uint64_t> buffer;
+  uint64_t previous_key = 0;
   for (size_t first_index = 0; first_index < source.key_count; first_index += buffer.size()) {
-    process_batch(first_index, source.unpack_keys(first_index, buffer));
+    const std::span<const uint64_t> keys = source.unpack_keys(first_index, buffer, previous_key);
+    previous_key = keys.back();
+    process_batch(first_index, keys);
   }
 }
 

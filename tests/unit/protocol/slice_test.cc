@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "protocol/row_id_order.h"
 #include "unit/protocol/block_keys.h"
 
 namespace spotps::protocol {
@@ -50,6 +51,50 @@ TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
       EXPECT_EQ(reinterpret_cast<uintptr_t>(block.values) % 8, 0);
     }
   }
+}
+
+// Each row's value is its ID.
+base::Buffer encode_row_ids(const std::vector<RowId>& row_ids) {
+  const BlockHeader header = make_row_id_header(0, row_ids, sizeof(RowId));
+  RowIdSorter sorter;
+  const auto indexes = sorter.sort_indexes(header, row_ids).first(header.key_count);
+  SliceWriter writer(0, {&header, 1});
+  writer.gather_row_ids(0, row_ids, indexes);
+  std::ranges::transform(indexes, reinterpret_cast<RowId*>(writer.get_values(0)),
+                         [&](uint32_t index) { return row_ids[index]; });
+  return std::move(writer).finish_with_checksum();
+}
+
+TEST(SliceTest, RoundTripsRowIdsOfEveryRangeAndDensity) {
+  std::mt19937_64 generator(3);
+  for (int bit_count = 1; bit_count <= 32; ++bit_count) {
+    for (const size_t count : {1, 2, 17, 64, 333, 5000}) {
+      std::vector<RowId> row_ids(count + 1, kNoRowId);
+      for (size_t index = 1; index <= count; ++index) {
+        row_ids[index] = (generator() >> (64 - bit_count)) % kNoRowId >> (generator() % 2 * 8);
+      }
+      const base::Buffer bytes = encode_row_ids(row_ids);
+      ASSERT_TRUE(is_intact(bytes));
+      const Block block = decode_first_block(bytes);
+      std::vector<uint64_t> decoded_ids = list_keys(block);
+      ASSERT_TRUE(std::ranges::equal(
+          decoded_ids, std::span(reinterpret_cast<const RowId*>(block.values), count)));
+      std::ranges::sort(decoded_ids);
+      std::ranges::sort(row_ids);
+      ASSERT_TRUE(std::ranges::equal(decoded_ids, std::span(row_ids).first(count)));
+      if (bit_count == 21 && count == 5000) {
+        EXPECT_LT(bytes.size(), (sizeof(RowId) + 1.4) * count);
+      }
+    }
+  }
+}
+
+TEST(SliceTest, RefusesABitmapWithoutOneBitForEachRowId) {
+  std::vector<RowId> row_ids(100);
+  for (size_t index = 0; index < row_ids.size(); ++index) row_ids[index] = 300 * index;
+  const base::Buffer bytes = encode_row_ids(row_ids);
+  bytes.span().back() ^= std::byte{1};
+  EXPECT_THAT(decode_slices(bytes).status().message(), HasSubstr("a bitmap with 100 set bits"));
 }
 
 TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {
