@@ -94,10 +94,12 @@ SPOTPS_VECTORIZED [[gnu::flatten]] size_t KeyIndex::advance_probes(const uint64_
   const size_t prefetched_bytes = RowArray::kKeyBytes + probes.used_bytes;
   RowId* const row_ids = probes.row_ids;
   const std::byte** const rows = probes.rows;
+  BatchArray<uint16_t> full_bucket_flags;  // The rows may evict the buckets from the L1 cache.
   for (size_t probe = 0; probe < probe_count; ++probe) {
     const size_t index = get_index(probe);
     row_ids[index] = probes.buckets[index]->find_candidate(
         probes.hashes[index], probes.id_masks[index], probes.min_row_ids[index]);
+    full_bucket_flags[probe] = probes.buckets[index]->is_full();
   }
   for (size_t probe = 0; probe < probe_count; ++probe) {
     const size_t index = get_index(probe);
@@ -114,7 +116,7 @@ SPOTPS_VECTORIZED [[gnu::flatten]] size_t KeyIndex::advance_probes(const uint64_
     rows[index] = std::bit_cast<const std::byte*>(
         std::bit_cast<uintptr_t>(rows[index] + RowArray::kKeyBytes) & -is_found);
     probes.unresolved_indexes[unresolved_count] = index;
-    unresolved_count += (has_candidate | uintptr_t{probes.buckets[index]->is_full()}) - is_found;
+    unresolved_count += (has_candidate | full_bucket_flags[probe]) - is_found;
   }
   return unresolved_count;
 }
