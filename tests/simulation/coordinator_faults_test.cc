@@ -282,17 +282,14 @@ TEST_F(LargeFleetFaultsTest, ANewTermDoesNotDelayTheEvictionOfAServerThatWorkers
   EXPECT_EQ(get_server_status(server).state(), "evicted");
 }
 
-TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsBrieflyQueuedAfterAPowerLossKeepsItsReplicas) {
+TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAPowerLossKeepsItsReplicas) {
   const uint64_t map_version = get_map_version();
   hold_server_hellos();
   for (auto* hosts : {&cluster.servers, &cluster.coordinators}) {
     for (Host& host : *hosts) cluster.crash_host(host, /*is_power_loss=*/true);
     for (Host& host : *hosts) cluster.start_host(host);
   }
-  scenario.wait_until([&] { return get_term() > 1; });
-  simulator.run_for(800ms);
-  cluster.network.set_filter(nullptr);
-  measure_recovery();
+  release_hellos_late_in_next_term();
   EXPECT_EQ(get_map_version(), map_version + cluster.servers.size());
 }
 
@@ -302,17 +299,6 @@ TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAFailoverKeepsItsRepl
   cluster.crash_host(leader, /*is_power_loss=*/true);
   release_hellos_late_in_next_term();
   EXPECT_EQ(get_map_version(), map_version);
-}
-
-TEST_F(LargeFleetFaultsTest, AServerWhoseHelloIsQueuedAfterAPowerLossIsNotLost) {
-  hold_server_hellos();
-  for (auto* hosts : {&cluster.servers, &cluster.coordinators}) {
-    for (Host& host : *hosts) cluster.crash_host(host, /*is_power_loss=*/true);
-    for (Host& host : *hosts) cluster.start_host(host);
-  }
-  release_hellos_late_in_next_term();
-  // Until its start is logged it serves nothing, so the job goes on without it.
-  EXPECT_THAT(get_server_status(server).last_error(), testing::HasSubstr("too slow"));
 }
 
 }  // namespace

@@ -271,9 +271,11 @@ void ReplicaManager::update_shares() {
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
+    // Until a server's hello arrives, only its failure detector may replace it.
+    const bool is_serving = log_.is_job_running() && server.liveness == Liveness::kLive;
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
-                            .is_blocking = log_.is_job_running() && (is_late || is_overloaded)});
+                            .is_blocking = is_serving && (is_late || is_overloaded)});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
