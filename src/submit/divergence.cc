@@ -12,6 +12,8 @@ namespace {
 constexpr double kStopFactor = 30;
 // With labels of 0 and 1, a higher initial loss is already a divergence.
 constexpr double kMaxInitialBinaryLoss = 5;
+// The loss of a density may settle below 0, so a negative loss may grow by this further factor.
+constexpr double kNegativeLossFactor = 100;
 
 bool has_weight_column(const pb::Manifest& manifest) {
   return !manifest.schema().weight_column().empty() ||
@@ -38,6 +40,14 @@ std::string describe_divergence(double max_growth, const pb::Workload& workload,
   const double reference_loss = has_unweighted_binary_labels(workload, status.totals())
                                     ? std::min(initial_loss, kMaxInitialBinaryLoss)
                                     : std::max(initial_loss, label_variance);
+  const pb::UnitMetrics& totals = status.totals();
+  const double min_loss = -kNegativeLossFactor * max_growth * reference_loss;
+  if (totals.example_count() > 0 && totals.loss_sum() / totals.example_count() < min_loss) {
+    return fmt::format(
+        "training diverged: after {} units the mean reported loss is {:.4g}; expected at least "
+        "{:.4g} (see --max-loss-growth); check the sign of the loss and the labels",
+        status.committed_unit_count(), totals.loss_sum() / totals.example_count(), min_loss);
+  }
   const double recent_loss = status.smoothed_loss();
   if (recent_loss <= max_growth * reference_loss) return "";
   return fmt::format(

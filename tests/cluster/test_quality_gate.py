@@ -103,10 +103,14 @@ def test_a_limit_tightens_the_gate(start_train, tmp_path, option, violated_limit
     start_train(*arguments, option, met_limit).wait_for_success()
 
 
-@pytest.mark.parametrize("later_loss", [5, 194])
+@pytest.mark.parametrize("later_loss", [5, 194, -1000])
 def test_a_custom_model_with_a_diverged_loss_is_rejected(start_train, later_loss):
     check_rejection(start_custom_job(start_train, later_loss, 30), "training diverged")
     start_custom_job(start_train, later_loss, 30, "--max-loss-growth", 1000).wait_for_success()
+
+
+def test_a_loss_may_settle_below_zero(start_train):
+    start_custom_job(start_train, -20, 30).wait_for_success()
 
 
 def test_an_exploding_loss_stops_the_job_early(start_train):
