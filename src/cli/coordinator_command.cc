@@ -60,6 +60,10 @@ Result<coordinator::CoordinatorOptions> make_node_options(const CoordinatorArgum
       .coordinator_addresses = addresses,
       .key_prefix = arguments.etcd_key_prefix,
       .get_cpu_time = [] { return base::from_seconds(1.0 * std::clock() / CLOCKS_PER_SEC); },
+      .get_disk_error =
+          std::bind_front(etcd::describe_full_disk, arguments.etcd_data_directory.empty()
+                                                        ? arguments.data_directory
+                                                        : arguments.etcd_data_directory),
       .scheduler = {.outage_timeout = std::chrono::milliseconds(arguments.outage_timeout_ms),
                     .describe_unit_input = models::describe_unit_input}};
 }

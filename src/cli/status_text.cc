@@ -178,6 +178,9 @@ std::string format_status_text(const pb::JobStatus& status, bool lists_all_worke
   summary.push_back(
       {"Coordinator", fmt::format("{}, term {}, log index {}", status.active_coordinator(),
                                   status.term(), status.log_index())});
+  for (const auto& [address, error] : status.coordinator_disk_errors()) {
+    summary.push_back({"Disk", fmt::format("coordinator {}: {}", address, error)});
+  }
   std::string text = format_table(summary);
   for (const Table& table :
        {make_server_table(status), make_worker_table(status, lists_all_workers)}) {

@@ -131,6 +131,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   const protocol::JobState& state = log_.get_durable_state();
   pb::JobStatus status = make_job_status(state);
   replicas_->fill_status(status);
+  standbys_.fill_status(status);
   if (!has_unfinished_job(state)) servers_.fill_idle_status(status);
   rate_meter_.fill_status(state, context_.executor.now(), status);
   if (const Scheduler* scheduler = workers_.find_scheduler()) {

@@ -60,6 +60,8 @@ struct CoordinatorOptions {
   std::function<base::Duration()> get_cpu_time = [] {
     return base::Duration();
   };  // Of the process.
+  // Returns "" unless this coordinator's disk is full.
+  std::function<std::string()> get_disk_error = [] { return ""; };
   // No more is queued for a peer that has not read this much.
   size_t max_queued_bytes = size_t{8} << 20;
 

@@ -19,14 +19,6 @@ namespace {
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 constexpr uint64_t kWalSegmentBytes = 64'000'000;
 
-// On a full disk, etcd cannot log the cause of its exit.
-std::string describe_full_disk(const std::filesystem::path& log_path) {
-  const std::string directory = log_path.parent_path();
-  const Result<base::DiskSpace> space = base::get_posix_file_system().measure_disk_space(directory);
-  if (!space.ok() || space->free_bytes >= kWalSegmentBytes) return "";
-  return fmt::format("; {} is out of disk space ({} bytes free)", directory, space->free_bytes);
-}
-
 std::string strip_scheme(const std::string& url) { return url.substr(url.rfind('/') + 1); }
 
 // etcd matches other members by peer URL, so their names need only be distinct.
@@ -168,11 +160,20 @@ Status MemberProcess::check_running() {
   if (exit_status_.ok() && ::waitpid(pid_, &wait_status_, WNOHANG) == pid_) {
     std::string message = "etcd " + base::describe_wait_status(wait_status_);
     if (!base::is_killed_externally(wait_status_)) {
-      message += describe_full_disk(log_path_) + "; " + base::read_log_tail(log_path_);
+      // On a full disk, etcd cannot log the cause of its exit.
+      const std::string cause = describe_full_disk(std::filesystem::path(log_path_).parent_path());
+      if (!cause.empty()) message += "; " + cause;
+      message += "; " + base::read_log_tail(log_path_);
     }
     exit_status_ = {ErrorCode::kAborted, std::move(message)};
   }
   return exit_status_;
+}
+
+std::string describe_full_disk(const std::string& directory) {
+  const Result<base::DiskSpace> space = base::get_posix_file_system().measure_disk_space(directory);
+  if (!space.ok() || space->free_bytes >= kWalSegmentBytes) return "";
+  return fmt::format("{} is out of disk space ({} bytes free)", directory, space->free_bytes);
 }
 
 }  // namespace spotps::etcd

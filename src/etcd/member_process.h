@@ -61,4 +61,7 @@ class MemberProcess {
   Status exit_status_;
 };
 
+// Returns "" unless directory exists and lacks the space for another segment of etcd's log.
+std::string describe_full_disk(const std::string& directory);
+
 }  // namespace spotps::etcd

@@ -12,7 +12,7 @@ MOUNT_COMMAND = ["unshare", "--map-root-user", "--mount", "sh", "-c",
                  'mount -t tmpfs -o size=400m tmpfs "$0" && exec "$@"']
 
 
-def test_jobs_go_on_and_the_coordinator_names_the_resource(start_process, tmp_path):
+def test_jobs_go_on_and_status_names_the_resource(start_process, tmp_path):
     directory = tmp_path / "coordinator-0"
     directory.mkdir()
     if subprocess.run([*MOUNT_COMMAND, directory, "true"]).returncode != 0:
@@ -23,6 +23,10 @@ def test_jobs_go_on_and_the_coordinator_names_the_resource(start_process, tmp_pa
         return start_process([*prefix, *make_command(arguments)])
 
     cluster = StandingCluster(start_node, tmp_path)
+    cluster.coordinators.processes[0].kill()
+    wait_until(lambda: cluster.find_active_index() != 0, "another coordinator is active")
+    cluster.coordinators.start(0)
+    cluster.coordinators.wait_for_voters()
     coordinator = cluster.coordinators.processes[0]
     with pytest.raises(OSError, match="No space left"), \
             open(f"/proc/{coordinator.pid}/root{directory}/filler", "wb", buffering=0) as file:
@@ -36,3 +40,7 @@ def test_jobs_go_on_and_the_coordinator_names_the_resource(start_process, tmp_pa
     wait_until(grow_database, "the coordinator names the resource")
     for output_name in ["first", "second"]:
         cluster.run_integer_job(output_name)
+    assert f"{directory} is out of disk space" in cluster.run_command("status").stdout
+    coordinator.kill()
+    cluster.coordinators.start(0)
+    cluster.wait_for_status(lambda status: not status["coordinator_disk_errors"])

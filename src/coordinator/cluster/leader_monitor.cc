@@ -103,6 +103,8 @@ void LeaderMonitor::tick() {
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
   ping.set_term(term_.term());
+  ping.set_address(context_.options.address);
+  ping.set_disk_error(context_.options.get_disk_error());
   ping.set_can_read_store(has_recent_read() &&
                           last_read_time_ - first_read_time_ >= rpc::kNodeTimeout);
   ping.set_is_leader_late(late_duration_ >= rpc::kNodeTimeout);

@@ -6,6 +6,11 @@ namespace spotps::coordinator {
 
 void StandbySessions::handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping) {
   standbys_[connection] = {.ping = ping, .ping_time = context_.get_running_time()};
+  if (ping.disk_error().empty()) {
+    disk_errors_by_address_.erase(ping.address());
+  } else {
+    disk_errors_by_address_[ping.address()] = ping.disk_error();
+  }
   pb::Message reply;
   reply.mutable_coordinator_ping()->set_term(term_);
   reply.mutable_coordinator_ping()->set_is_active(true);
@@ -58,6 +63,14 @@ bool StandbySessions::may_standby_reach_store() const {
   if (standbys_.empty()) return context_.options.coordinator_addresses.size() > 1;
   return std::ranges::any_of(standbys_,
                              [](const auto& entry) { return entry.second.ping.can_read_store(); });
+}
+
+void StandbySessions::fill_status(pb::JobStatus& status) const {
+  auto& errors = *status.mutable_coordinator_disk_errors();
+  errors.insert(disk_errors_by_address_.begin(), disk_errors_by_address_.end());
+  if (std::string error = context_.options.get_disk_error(); !error.empty()) {
+    errors[context_.options.address] = std::move(error);
+  }
 }
 
 }  // namespace spotps::coordinator

@@ -35,6 +35,9 @@ class StandbySessions {
   // Returns false if no standby is configured, or if those that ping all fail to read the store.
   bool may_standby_reach_store() const;
 
+  // Sets coordinator_disk_errors, for this coordinator too.
+  void fill_status(pb::JobStatus& status) const;
+
  private:
   struct Standby {
     pb::CoordinatorPing ping;
@@ -46,6 +49,7 @@ class StandbySessions {
   CoordinatorContext& context_;
   uint64_t term_;
   std::map<net::ConnectionId, Standby> standbys_;
+  std::map<std::string, std::string> disk_errors_by_address_;
   base::TimePoint load_sample_time_;  // The executor's.
   base::Duration cpu_time_{};
   bool is_busy_ = false;
