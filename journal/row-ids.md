@@ -66,6 +66,9 @@ namespace of its own, one run each. The job is short, so it inserts 1.5 keys per
 | Fixed-width row IDs (`d2beee6`) | 231 | 11.0 | 2.1 |
 | Elias-Fano (`1cebbd0`) | 214 | 11.2 | 2.5 |
 
+Vectorizing the reply's conversion to bfloat16, and initializing only the intercept's row, then took the table from 11.0
+to 10.5 s in a second series, against 10.4 before all this. The job writes 2.6 GB instead of 4.8.
+
 The intercept now widens one shard's keys instead of all. That small fix saves more of the total traffic than IDs do,
 because a reply's 4 bytes for each ID cancel most of what two pushes save on 5-byte keys. What IDs reduce is the
 traffic into the servers, and the WAL.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <limits>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kUsualFactorCount = 16;
 constexpr size_t kAdagradBatchSize = 64;
+constexpr size_t kReadBatchSize = 256;
 
 template <size_t kCount>
 using ColumnCount = std::integral_constant<size_t, kCount>;
@@ -42,7 +44,7 @@ class IntegerKernel final : public RowKernel {
  public:
   explicit IntegerKernel(const pb::TableSpec& spec) : RowKernel(protocol::make_row_layout(spec)) {}
 
-  bool has_zero_initial_rows() const override { return true; }
+  bool has_zero_initial_row(uint64_t /*key*/) const override { return true; }
 
   void initialize_row(uint64_t /*key*/, std::byte* row) const override {
     std::memset(row, 0, get_layout().row_bytes);
@@ -165,8 +167,9 @@ class FloatKernel final : public RowKernel {
         has_random_values_(std::ranges::any_of(
             groups_, [](const auto& group) { return group.initial_stddev > 0; })) {}
 
-  bool has_zero_initial_rows() const override {
-    return !has_random_values_ && intercept_value_ == 0 && admission_count_ == 0;
+  bool has_zero_initial_row(uint64_t key) const override {
+    return !has_random_values_ && (key != intercept_key_ || intercept_value_ == 0) &&
+           admission_count_ == 0;
   }
 
   void initialize_row(uint64_t key, std::byte* row) const override {
@@ -226,16 +229,26 @@ class FloatKernel final : public RowKernel {
   }
 
   template <size_t kCount>
-  void read_narrow_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
-                        std::byte* wire_values) const {
+  SPOTPS_VECTORIZED [[gnu::flatten]] void read_narrow_rows(std::span<const uint64_t> keys,
+                                                           std::span<const std::byte* const> rows,
+                                                           std::byte* wire_values) const {
     const float initial_rows[2][kCount] = {{0}, {intercept_value_}};
     const uint64_t intercept_key = intercept_key_;
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const auto* const row = reinterpret_cast<const float*>(rows[index]);
-      const float* const initial_row = initial_rows[keys[index] == intercept_key];
-      const float* const values = row == nullptr ? initial_row : row;
-      for (size_t column = 0; column < kCount; ++column) {
-        write_wire_value(values[column], wire_values, index * kCount + column);
+    // The rows are gathered first, so that their conversion vectorizes.
+    std::array<float, kReadBatchSize * kCount> values;
+    for (size_t first_index = 0; first_index < rows.size(); first_index += kReadBatchSize) {
+      const size_t count = std::min(kReadBatchSize, rows.size() - first_index);
+      for (size_t index = 0; index < count; ++index) {
+        const auto row = std::bit_cast<uintptr_t>(rows[first_index + index]);
+        const auto initial_row =
+            std::bit_cast<uintptr_t>(&initial_rows[keys[first_index + index] == intercept_key]);
+        // A branch on absent rows would be unpredictable.
+        const uintptr_t source = row | (initial_row & -uintptr_t{row == 0});
+        std::memcpy(&values[index * kCount], std::bit_cast<const void*>(source),
+                    sizeof(initial_rows[0]));
+      }
+      for (size_t index = 0; index < count * kCount; ++index) {
+        write_wire_value(values[index], wire_values, first_index * kCount + index);
       }
     }
   }

@@ -20,9 +20,9 @@ class RowKernel {
 
   const protocol::RowLayout& get_layout() const { return layout_; }
 
-  // True if every initial row is all zero bytes, so that initialize_row need not be called on
+  // True if key's initial row is all zero bytes, so that initialize_row need not be called on
   // zeroed memory.
-  virtual bool has_zero_initial_rows() const = 0;
+  virtual bool has_zero_initial_row(uint64_t key) const = 0;
 
   // Writes every byte of key's initial row, a function of (seed, table_index, key).
   virtual void initialize_row(uint64_t key, std::byte* row) const = 0;

@@ -18,10 +18,11 @@ void RowTable::find_rows(std::span<const uint64_t> keys, RowId* row_ids,
 void RowTable::find_or_insert_rows(std::span<const uint64_t> keys, RowId* row_ids) {
   const RowId first_new_row_id = rows_.get_row_count();
   index_.find_or_insert_keys(keys, row_ids);
-  if (kernel_.has_zero_initial_rows()) return;
   for (RowId row_id = first_new_row_id; row_id < rows_.get_row_count(); ++row_id) {
     std::byte* const packed_row = rows_.get_view().get_packed_row(row_id);
-    kernel_.initialize_row(RowArray::load_key(packed_row), packed_row + RowArray::kKeyBytes);
+    const uint64_t key = RowArray::load_key(packed_row);
+    if (kernel_.has_zero_initial_row(key)) continue;
+    kernel_.initialize_row(key, packed_row + RowArray::kKeyBytes);
   }
 }
 
