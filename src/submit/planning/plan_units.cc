@@ -94,13 +94,21 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
       has_runs ? kMaxPlannedPartitionCount
                : options.partition_count.value_or(get_fleet_partition_count(options));
   const double min_row_count = model.is_predictive() ? kMinPlannedRowCount : kMinIntegerRowCount;
-  const double unit_row_count = options.unit_size.value_or(
+  double unit_row_count = options.unit_size.value_or(
       std::min(std::max(clock_row_count / fleet_partition_count, min_row_count),
                get_max_row_count(workload)));
   // Integer sums do not depend on the delay, so even a small input can use the whole fleet.
   const double max_clock_row_count = model.is_predictive() ? clock_row_count : total_row_count / 4;
   spec.set_partition_count(options.partition_count.value_or(std::clamp<double>(
       std::floor(max_clock_row_count / unit_row_count), 1, fleet_partition_count)));
+  const double block_row_count = unit_row_count / kShuffledBlocksPerUnit;
+  // Rows are mixed only within a unit. The long steps of a small job would follow each block's
+  // similar rows, and it has no use for small units.
+  if (has_runs && model.is_predictive() && order == RowOrder::kShuffle &&
+      spec.partition_count() == 1) {
+    unit_row_count = std::max(unit_row_count, std::min<double>(get_max_run_row_count(workload),
+                                                               manifest.estimated_row_count()));
+  }
   if (has_runs) {
     spec.mutable_scheduling()->set_max_run_length(
         static_cast<uint32_t>(get_max_run_row_count(workload) / unit_row_count));
@@ -109,8 +117,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   pb::UnitLayout& layout = *workload.mutable_layout();
   layout.set_epoch_count(epoch_count);
   if (order == RowOrder::kShuffle) {
-    layout.set_shuffle_block_size(
-        models::estimate_position_count(manifest, unit_row_count / kShuffledBlocksPerUnit));
+    layout.set_shuffle_block_size(models::estimate_position_count(manifest, block_row_count));
   }
   const uint64_t work_length =
       models::get_epoch_length(layout, manifest.position_count()) * epoch_count;

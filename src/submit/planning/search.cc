@@ -82,8 +82,8 @@ class Search {
     if (!model_.has_real_labels()) {
       best.factor_learning_rate = 0;
       search_weights(best);
-      best.factor_learning_rate = defaults_.factor_learning_rate;
       search_order(best);
+      best.factor_learning_rate = defaults_.factor_learning_rate;
     }
     if (model_.has_factors()) {
       search_factors(best);
@@ -119,7 +119,12 @@ class Search {
 
   void search_weights(Hyperparameters& best) {
     if (options_.learning_rate) return;
+    const Hyperparameters start = best;
     search_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator, best);
+    // Drift needs a higher rate. Final rows that ask for a lower one are only unlike the others.
+    if (purpose_ == Purpose::kFuture && !has_validation() &&
+        best.learning_rate < start.learning_rate)
+      best = start;
   }
 
   void search_factors(Hyperparameters& best) {
@@ -181,6 +186,11 @@ class Search {
     if (!is_open || is_order_decided_ || is_budget_spent()) return;
     Hyperparameters other = best;
     other.order = best.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
+    // Grouped rows force a low rate on the factors, which the other order does not need.
+    if (best.factor_learning_rate > 0) {
+      other.factor_learning_rate =
+          std::max(best.factor_learning_rate, defaults_.factor_learning_rate);
+    }
     const std::vector<Trial> trials = run_trials({best, other});
     const double size_ratio = static_cast<double>(workload_.manifest().estimated_row_count()) /
                               static_cast<double>(sample_.input_row_count);

@@ -100,6 +100,12 @@ TEST(PlanJobTest, FactorsAllowFewTinyUnitsInFlight) {
   EXPECT_EQ(plan.spec.scheduling().max_units_in_flight(), 1);
 }
 
+TEST(PlanJobTest, SmallShuffledJobMixesAWholeEpochInOneUnit) {
+  const Plan plan = make_plan(
+      "rows=32000", {.epoch_count = 2, .order = RowOrder::kShuffle, .learning_rate = 0.1F});
+  EXPECT_EQ(read_unit(plan, 1).get_row_count(), 32000);
+}
+
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
   Plan plan = make_plan("rows=1e4", {.unit_size = 10});
   adapt_to_warm_start(100, plan.spec);
