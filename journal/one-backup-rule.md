@@ -67,6 +67,19 @@ A tick with 10,000 workers and 2 s units, over three alternating runs on a share
 
 An event takes about 1 us in both.
 
+On real processes (`benchmarks/scheduling/run night silent-revocations --workers 400 --servers 2`;
+emulated compute; one run each, side by side on a loaded machine; all exact):
+
+| | Version 0.1.0 | After |
+|---|---|---|
+| Night: efficiency | 0.995 | 0.994 |
+| Night: `reassignment_count` for 10 revocations; backups | 88; 10 | 12; 17 |
+| 176 silent revocations in 200 s: efficiency | 0.998 | 0.999 |
+| The same: longest reassignment | 1.03 s | 1.00 s |
+
+In the second scenario the coordinator, etcd and the servers used 22-49% more CPU time than before. In
+the night they were within 6%. The cause was not found.
+
 ## Wrong guesses
 
 - **A worker that last reported a pull is still waiting.** The end of a pull is reported only with the

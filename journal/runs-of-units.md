@@ -42,6 +42,9 @@ comparable.
 
 Beyond 100 ms the limit on rows in flight binds. The `fm` job's attempts are no larger, so it gains nothing.
 
+Against single units of 4,096 rows, runs changed the held-out loss by under 0.01%: `lr` on 786,000 real
+Criteo rows for 5 epochs (0.47080 against 0.47077, 2 units per run), and synthetic `fm` and `mf`.
+
 ## Not built
 
 - Longer runs on fewer workers when servers are the limit.
