@@ -24,7 +24,7 @@ spec:
       containers:
         - name: worker
           image: spotps:0.1.0
-          args: [worker]
+          args: [worker, --threads=1]  # As requested below; a pod without a limit sees all cores.
           envFrom: [{configMapRef: {name: spotps}}]
           resources:
             requests: {cpu: "1", memory: 512Mi}

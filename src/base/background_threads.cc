@@ -6,12 +6,17 @@
 #include <atomic>
 #include <memory>
 
+#include "base/control_groups.h"
+
 namespace spotps::base {
 
 int get_cpu_count() {
+  static const uint64_t quota = read_cpu_quota().value_or(CPU_SETSIZE);
   cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) == 0) return CPU_COUNT(&cpus);
-  return std::max<int>(1, std::thread::hardware_concurrency());
+  const uint64_t cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0
+                                 ? CPU_COUNT(&cpus)
+                                 : std::thread::hardware_concurrency();
+  return static_cast<int>(std::clamp<uint64_t>(cpu_count, 1, quota));
 }
 
 void BackgroundThreads::submit(Task task) {

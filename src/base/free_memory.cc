@@ -3,9 +3,8 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
-#include <optional>
+
+#include "base/control_groups.h"
 
 namespace spotps::base {
 namespace {
@@ -13,36 +12,21 @@ namespace {
 constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 62;
 
 struct CgroupFiles {
-  const char* mount_point;
   const char* limit;
   const char* usage;
   const char* statistic_prefix;  // Of the values in memory.stat that include descendants.
 };
-constexpr CgroupFiles kVersion1Files{"/sys/fs/cgroup/memory", "memory.limit_in_bytes",
-                                     "memory.usage_in_bytes", "total_"};
-constexpr CgroupFiles kVersion2Files{"/sys/fs/cgroup", "memory.max", "memory.current", ""};
-
-// Returns the number after the word `label`, or the file's first word if label is empty.
-std::optional<uint64_t> read_number(const std::filesystem::path& path,
-                                    const std::string& label = "") {
-  std::ifstream file(path);
-  for (std::string word; word != label && file >> word;) {
-  }
-  uint64_t number = 0;
-  return file >> number ? std::optional(number) : std::nullopt;
-}
+constexpr CgroupFiles kVersion1Files{"memory.limit_in_bytes", "memory.usage_in_bytes", "total_"};
+constexpr CgroupFiles kVersion2Files{"memory.max", "memory.current", ""};
 
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
 
-// A container mounts its own group as the root, so the directories below that may not exist.
-uint64_t measure_cgroup(const std::string& root_directory, const CgroupFiles& files,
-                        const std::filesystem::path& group) {
+uint64_t measure_cgroups(const std::string& root_directory) {
   uint64_t free_bytes = kUnlimitedBytes;
-  std::filesystem::path directory = root_directory + files.mount_point;
-  for (const std::filesystem::path& component : group) {
-    directory /= component.relative_path();
+  for (const auto& [directory, is_version_2] : list_control_groups("memory", root_directory)) {
+    const CgroupFiles& files = is_version_2 ? kVersion2Files : kVersion1Files;
     const uint64_t limit = read_number(directory / files.limit).value_or(kUnlimitedBytes);
     if (limit >= kUnlimitedBytes) continue;
     uint64_t used_bytes = read_number(directory / files.usage).value_or(0);
@@ -52,19 +36,6 @@ uint64_t measure_cgroup(const std::string& root_directory, const CgroupFiles& fi
       used_bytes = subtract_saturating(used_bytes, cache_bytes.value_or(0));
     }
     free_bytes = std::min(free_bytes, subtract_saturating(limit, used_bytes));
-  }
-  return free_bytes;
-}
-
-uint64_t measure_cgroups(const std::string& root_directory) {
-  uint64_t free_bytes = kUnlimitedBytes;
-  std::ifstream file(root_directory + "/proc/self/cgroup");
-  for (std::string id, controllers, group; std::getline(file, id, ':') &&
-                                           std::getline(file, controllers, ':') &&
-                                           std::getline(file, group);) {
-    if (!controllers.empty() && controllers != "memory") continue;
-    const CgroupFiles& files = controllers.empty() ? kVersion2Files : kVersion1Files;
-    free_bytes = std::min(free_bytes, measure_cgroup(root_directory, files, group));
   }
   return free_bytes;
 }

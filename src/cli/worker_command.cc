@@ -1,6 +1,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/background_threads.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "models/builtin_worker.h"
@@ -9,10 +10,12 @@
 namespace spotps::cli {
 namespace {
 
+constexpr int kMaxThreadCount = 512;
+
 struct WorkerArguments {
   ConnectionOptions connection;
-  WorkerOptions worker{.pipeline_depth = models::kBuiltinPipelineDepth,
-                       .max_run_length = UINT32_MAX};
+  WorkerOptions worker{.max_run_length = UINT32_MAX};
+  std::optional<uint32_t> thread_count;
   std::optional<uint32_t> compute_time_ms;
   int spot_notice_exit_status = 0;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());
@@ -27,12 +30,17 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
   if (arguments.compute_time_ms) {
     options.compute_time = std::chrono::milliseconds(*arguments.compute_time_ms);
   }
+  // Emulated compute takes one unit at a time.
+  const uint32_t thread_count = arguments.compute_time_ms.value_or(0) > 0
+                                    ? 1
+                                    : arguments.thread_count.value_or(base::get_cpu_count());
+  options.pipeline_depth = models::get_builtin_pipeline_depth(thread_count);
   while (true) {
     Result<Worker> worker = Worker::connect(options);
     if (!worker.ok()) {
       return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
     }
-    Status status = models::run_builtin_worker(*worker);
+    Status status = models::run_builtin_worker(*worker, thread_count);
     // kAborted means that a resume has changed the job's spec, which a new session fetches.
     if (status.code() != ErrorCode::kAborted) return status;
   }
@@ -47,6 +55,10 @@ void add_worker_command(CLI::App& app) {
   add_connection_options(command, arguments->connection);
   command.add_option("--name", arguments->worker.name,
                      "Name shown in status (default: <host name>:<pid>)");
+  command
+      .add_option("--threads", arguments->thread_count,
+                  "Threads that read and compute (default: the cores that the process may use)")
+      ->check(CLI::Range(1, kMaxThreadCount));
   command.add_option("--compute-time-ms", arguments->compute_time_ms,
                      "Idle time added to each unit, to emulate a heavy model (default: the job's)");
   command

@@ -1,13 +1,22 @@
 #include "models/builtin_worker.h"
 
-#include <deque>
-#include <numeric>
+#include <absl/functional/function_ref.h>
+#include <pthread.h>
 
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <numeric>
+#include <utility>
+
+#include "base/background_threads.h"
 #include "models/model.h"
 #include "object_store/byte_source.h"
 
 namespace spotps::models {
 namespace {
+
+constexpr size_t kMaxUnitsPerThread = 2;
 
 // A unit whose input is read and whose pull is in progress.
 struct StartedUnit {
@@ -21,13 +30,13 @@ struct StartedUnit {
 class UnitPipeline {
  public:
   UnitPipeline(const pb::JobSpec& spec, UnitTrainer& trainer)
-      : trainer_(trainer), depth_(spec.compute_time_ms() > 0 ? 1 : kBuiltinPipelineDepth) {}
+      : trainer_(trainer), depth_(spec.compute_time_ms() > 0 ? 1 : kMaxUnitsPerThread) {}
 
-  void run_units(Worker& worker) {
+  void run_units(Worker& worker, absl::FunctionRef<std::optional<Unit>()> wait_for_unit) {
     while (true) {
       std::optional<Unit> unit;
       if (started_units_.empty()) {
-        unit = worker.next_unit();
+        unit = wait_for_unit();
         if (!unit) return;
       } else if (started_units_.size() < depth_) {
         unit = worker.try_next_unit();
@@ -100,16 +109,63 @@ class UnitPipeline {
   std::vector<UnitExamples> spare_examples_;
 };
 
+// Runs a UnitPipeline on each thread. A thread is added only when all others hold a unit, so
+// threads and their memory follow the attempts that the worker is granted.
+class PipelineThreads {
+ public:
+  PipelineThreads(Worker& worker, const pb::JobSpec& spec, const pb::Workload& workload,
+                  uint32_t max_thread_count)
+      : worker_(worker), spec_(spec), workload_(workload), max_thread_count_(max_thread_count) {}
+
+  // Runs one pipeline on the calling thread. The destructor waits for the others.
+  Status run_pipeline() {
+    const object_store::ShortRetryScope retry_scope;
+    ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
+                     get_model(workload_.model().kind()).make_trainer(spec_, workload_));
+    bool is_first_wait = true;
+    UnitPipeline(spec_, *trainer).run_units(worker_, [&] {
+      return wait_for_unit(std::exchange(is_first_wait, false));
+    });
+    return {};
+  }
+
+ private:
+  // A thread counts as idle from its creation.
+  std::optional<Unit> wait_for_unit(bool is_first_wait) {
+    if (!is_first_wait) ++idle_thread_count_;
+    std::optional<Unit> unit = worker_.next_unit();
+    const std::lock_guard lock(mutex_);
+    if (unit && --idle_thread_count_ == 0 && thread_count_ < max_thread_count_) {
+      ++thread_count_;
+      ++idle_thread_count_;
+      threads_.submit([this] {
+        pthread_setname_np(pthread_self(), "spotps-compute");
+        // make_trainer has succeeded on the first thread, with the same arguments.
+        SPOTPS_CHECK(run_pipeline().ok());
+      });
+    }
+    return unit;
+  }
+
+  Worker& worker_;
+  const pb::JobSpec& spec_;
+  const pb::Workload& workload_;
+  const uint32_t max_thread_count_;
+  std::mutex mutex_;
+  uint32_t thread_count_ = 1;
+  std::atomic<uint32_t> idle_thread_count_ = 1;
+  base::BackgroundThreads threads_;
+};
+
 }  // namespace
 
-Status run_builtin_worker(Worker& worker) {
-  const object_store::ShortRetryScope retry_scope;
+Status run_builtin_worker(Worker& worker, uint32_t max_thread_count) {
   pb::JobSpec spec;
   SPOTPS_CHECK(spec.ParseFromString(worker.get_job().serialized_spec));
+  const object_store::ShortRetryScope retry_scope;
   ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
-                   get_model(workload.model().kind()).make_trainer(spec, workload));
-  UnitPipeline(spec, *trainer).run_units(worker);
+  if (spec.compute_time_ms() > 0) max_thread_count = 1;
+  RETURN_IF_ERROR(PipelineThreads(worker, spec, workload, max_thread_count).run_pipeline());
   return worker.finish();
 }
 

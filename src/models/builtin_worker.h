@@ -6,11 +6,13 @@
 
 namespace spotps::models {
 
-// The WorkerOptions.pipeline_depth that run_builtin_worker needs.
-constexpr uint32_t kBuiltinPipelineDepth = 2;
+// Returns the WorkerOptions.pipeline_depth that run_builtin_worker needs. The scheduler also grants
+// ahead of that depth, and a larger one would only shorten the runs.
+constexpr uint32_t get_builtin_pipeline_depth(uint32_t thread_count) { return thread_count + 1; }
 
 // Runs the job's built-in model until the job ends or worker is drained, and returns
-// worker.finish(). Returns kFailedPrecondition if the job's model is custom.
-Status run_builtin_worker(Worker& worker);
+// worker.finish(). Each thread computes its own attempts. Returns kFailedPrecondition if the job's
+// model is custom.
+Status run_builtin_worker(Worker& worker, uint32_t max_thread_count);
 
 }  // namespace spotps::models

@@ -37,7 +37,7 @@ class StandingCluster:
 
     def start_job(self, output_name, arguments, worker_count=2):
         """Returns the submitter and the workers."""
-        workers = [self.start_command("worker") for _ in range(worker_count)]
+        workers = [self.start_command("worker", "--threads=2") for _ in range(worker_count)]
         self.wait_for_status(lambda status: status["worker_count"] >= worker_count)
         return self.start_command("submit", *arguments, "--output",
                                   self.directory / output_name), workers

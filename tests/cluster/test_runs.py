@@ -23,15 +23,17 @@ def test_runs_are_exact_while_workers_are_killed(start_train):
     assert get_mean_run_length(train) > 2
 
 
-def test_plan_does_not_depend_on_the_worker_count(start_train, tmp_path):
+def test_plan_does_not_depend_on_the_worker_count(start_train, start_spotps, tmp_path):
     text = generate_criteo_text(60_000)
     (tmp_path / "clicks.tsv").write_text(text)
     expected_counts = count_features(text)
     trains = []
-    for worker_count in [1, 6]:
+    for worker_count in [0, 6]:
         trains.append(start_train("--model", "integer", "--data", tmp_path / "clicks.tsv",
                                   "--workers", worker_count, "--servers", 2,
                                   output_directory=tmp_path / f"out-{worker_count}"))
+        if worker_count == 0:  # The run length must not depend on this machine's core count.
+            start_spotps("worker", "--coordinators", trains[-1].get_coordinators(), "--threads=1")
         check_feature_counts(trains[-1], expected_counts)
     assert len({(train.read_report()["partition_count"], train.read_report()["clock_count"])
                 for train in trains}) == 1

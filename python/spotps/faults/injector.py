@@ -127,8 +127,8 @@ class Injector:
         name = f"joined-{len(self._joined_workers)}"
         with (self._records.path / f"{name}.log").open("wb") as log_file:
             self._joined_workers.append(subprocess.Popen(
-                self._cluster.make_command("worker", "--name", name), env=self._environment,
-                stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file,
+                self._cluster.make_command("worker", "--name", name, "--threads=1"),
+                env=self._environment, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file,
                 preexec_fn=request_kill_on_parent_exit))
         return name
 

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/background_threads.h"
 #include "base/file_system.h"
 #include "etcd/member_addresses.h"
 #include "net/tcp_transport.h"
@@ -86,7 +87,10 @@ class NodeDescriber {
       node.command = {shell, "-c", options_.worker_command};
       return node;
     }
-    node.command.insert(node.command.end(), {"--name", name});
+    const uint32_t thread_count =
+        std::max((base::get_cpu_count() + index) / options_.worker_count, 1U);
+    node.command.insert(node.command.end(),
+                        {"--name", name, fmt::format("--threads={}", thread_count)});
     return node;
   }
 

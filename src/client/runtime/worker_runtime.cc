@@ -276,8 +276,9 @@ void WorkerRuntime::serve_waiters() {
   while (!waiters_.empty()) {
     std::shared_ptr<OpenAttempt> attempt = open_next_attempt();
     if (!attempt && !is_draining_) return;
-    waiters_.front()->set_value(std::move(attempt));
-    waiters_.pop_front();
+    // The thread that waited last has the most recently used buffers.
+    waiters_.back()->set_value(std::move(attempt));
+    waiters_.pop_back();
   }
 }
 

@@ -1,0 +1,67 @@
+"""Workers that compute on several threads."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import run_spotps
+from integer_job import check_job_result, make_integer_arguments
+
+PARTITION_COUNT = 2000
+CLOCK_COUNT = 150
+
+
+def count_compute_threads(pid):
+    names = [path.read_text().strip() for path in Path(f"/proc/{pid}/task").glob("*/comm")]
+    return 1 + names.count("spotps-compute")
+
+
+def start_worker(train, start_spotps, *arguments):
+    """Returns a worker that has committed several units."""
+    worker = start_spotps("worker", "--coordinators", train.get_coordinators(), *arguments)
+    train.wait_for_status(lambda status: any(
+        entry["name"].endswith(f":{worker.pid}") and entry["committed_unit_count"] >= 50
+        for entry in status.get("workers", [])))
+    return worker
+
+
+def test_sums_are_exact_while_threaded_workers_are_drained_and_killed(start_train, start_spotps):
+    train = start_train(*make_integer_arguments(PARTITION_COUNT, CLOCK_COUNT), "--workers", 0,
+                        "--servers", 2)
+    drained_worker = start_worker(train, start_spotps, "--threads", 4)
+    assert 2 <= count_compute_threads(drained_worker.pid) <= 4
+    drained_worker.send_signal(signal.SIGTERM)
+    drained_worker.wait_for_success()
+    start_worker(train, start_spotps, "--threads", 4).kill()
+    last_worker = start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 3)
+    train.wait_for_success()
+    assert "error" not in last_worker.read_log()
+    check_job_result(train.output_directory, CLOCK_COUNT, PARTITION_COUNT)
+
+
+@pytest.mark.parametrize("job_arguments, worker_arguments", [
+    ([], ["--threads=1"]),
+    (["--compute-time-ms=1"], ["--threads=8"]),
+    ([], ["--threads=8", "--compute-time-ms=1"]),
+])
+def test_worker_stays_on_one_thread(start_train, start_spotps, job_arguments, worker_arguments):
+    train = start_train(*make_integer_arguments(64, 100_000), "--workers", 0, "--servers", 2,
+                        *job_arguments)
+    assert count_compute_threads(start_worker(train, start_spotps, *worker_arguments).pid) == 1
+
+
+def test_train_divides_the_cores_among_its_workers(start_train):
+    train = start_train(*make_integer_arguments(4, 100_000), "--workers", 3, "--servers", 2)
+    train.wait_for_status(lambda status: status["worker_count"] == 3)
+    thread_counts = [int(Path(f"/proc/{entry['pid']}/cmdline").read_text()
+                         .split("--threads=")[1].split("\0")[0])
+                     for entry in train.get_processes("worker")]
+    assert 3 <= sum(thread_counts) <= max(len(os.sched_getaffinity(0)), 3)
+    assert max(thread_counts) - min(thread_counts) <= 1
+
+
+def test_zero_threads_are_refused():
+    result = run_spotps("worker", "--threads=0", check=False)
+    assert result.returncode != 0 and "--threads" in result.stderr
