@@ -6,6 +6,22 @@ The planner of 0.1.0 was fitted to our own generator and failed on real logs. A 
 fitted to its development data in the same way. So the data and references below were prepared
 without reading the new rule or planner, the rule was frozen, and each cell was run once.
 
+## Result
+
+The defaults do not meet all targets. After the first batch the planner was changed, and a second
+batch of fresh data was run. Each count is of 60 runs on 100,000 rows or more.
+
+| Runs that miss | Any target | Loss | Gain | VW | Clicks | Worst excess |
+|---|---|---|---|---|---|---|
+| First batch | 48 | 26 | 35 | 6 | 15 | +5.99% |
+| With `--validation` | 30 | 16 | 15 | 0 | 12 | +6.18% |
+| Second batch | 21 | 12 | 9 | 3 | 12 | +2.65% |
+| With `--validation` | 15 | 3 | 0 | 0 | 12 | +2.12% |
+
+No model was rejected or worse than the constant. Some misses of the click target are nearer to the
+actual clicks than AdaGrad is, but the ratio is unstable: on exchange, `lr` predicts 0.93, 0.97 and
+1.23 times the clicks at 1, 8 and 64 workers.
+
 ## Method
 
 `spotps train --model lr|fm --data FILE --workers N`, with no other option, as processes on one
@@ -137,3 +153,95 @@ Predicted over actual clicks in the last period:
 | shopping | fm | 1.009 | 1.013 | 0.987 | 0.987 | 0.987 | 0.994 |
 
 30 of 60 runs on 100,000 rows or more miss a target.
+
+## Second batch
+
+| Set | Rows | Label | Held out | Sorted by | Source |
+|---|---|---|---|---|---|
+| hflights | 215,190 | Late arrival | Last 14 days | Carrier | US Bureau of Transportation Statistics, from Hadley Wickham's hflights |
+| assistments09 | 250,735 | Correct answer | Random 10% | Skill | ASSISTments 2009, Worcester Polytechnic Institute |
+| retail | 514,814 | Quantity of 12 or more | Last 5% | Customer | Chen, Sain and Guo, UCI Online Retail |
+| news | 2,580,347 | Click | Last hour | Reader | Synthetic: articles that decay, notification bursts, a layout change |
+| exchange | 3,053,305 | Click | Last hour | App | Synthetic: 1.5% clicks, rotating identifiers, a click farm, repeated rows |
+
+The first two are other years of two sources in the first batch.
+
+### Default options, at eb7b27a
+
+| Set | Model | Constant | VW | AdaGrad | 1 worker | 8 | 64 | Worst excess | Least gain | Missed (workers) | Fully tuned | Worst excess |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| news | lr | 0.44455 | 0.39984 | 0.39780 | 0.39771 | 0.39786 | 0.39790 | +0.03% | 99.8% |  | 0.39764 | +0.07% |
+| news | fm | 0.44455 | 0.39984 | 0.38941 | 0.38809 | 0.38823 | 0.38821 | -0.30% | 102.1% |  | 0.38743 | +0.21% |
+| news, sorted | lr | 0.44455 | 0.40100 | 0.39871 | 0.39895 | 0.39876 | 0.39888 | +0.06% | 99.5% |  | 0.39831 | +0.16% |
+| news, sorted | fm | 0.44455 | 0.40100 | 0.39015 | 0.38730 | 0.38740 | 0.38728 | -0.70% | 105.0% |  | 0.38714 | +0.07% |
+| exchange | lr | 0.08539 | 0.07347 | 0.07329 | 0.07122 | 0.07118 | 0.07161 | -2.29% | 113.9% | clicks (all) | 0.07189 | -0.39% |
+| exchange | fm | 0.08539 | 0.07347 | 0.07283 | 0.07041 | 0.07051 | 0.07048 | -3.18% | 118.4% | clicks (all) | 0.07068 | -0.23% |
+| exchange, sorted | lr | 0.08539 | 0.07316 | 0.07243 | 0.07201 | 0.07215 | 0.07214 | -0.40% | 102.2% |  | 0.07189 | +0.36% |
+| exchange, sorted | fm | 0.08539 | 0.07316 | 0.07179 | 0.07051 | 0.07055 | 0.07052 | -1.74% | 109.2% |  | 0.07098 | -0.61% |
+| hflights | lr | 0.52141 | 0.50505 | 0.50229 | 0.50354 | 0.50354 | 0.50354 | +0.25% | 93.5% | gain (all); clicks (all) | 0.50124 | +0.46% |
+| hflights | fm | 0.52141 | 0.50505 | 0.46127 | 0.45819 | 0.45819 | 0.45819 | -0.67% | 105.1% |  | 0.46127 | -0.67% |
+| hflights, sorted | lr | 0.52141 | 0.51097 | 0.50371 | 0.51225 | 0.51225 | 0.51225 | +1.70% | 51.7% | loss (all); gain (all); VW (all) | 0.50371 | +1.70% |
+| hflights, sorted | fm | 0.52141 | 0.51097 | 0.46440 | 0.47119 | 0.47119 | 0.47119 | +1.46% | 88.1% | loss (all); gain (all) | 0.46002 | +2.43% |
+| assistments09 | lr | 0.64375 | 0.54528 | 0.54173 | 0.52849 | 0.52849 | 0.52849 | -2.44% | 113.0% |  | 0.54173 | -2.44% |
+| assistments09 | fm | 0.64375 | 0.54528 | 0.52144 | 0.51416 | 0.51416 | 0.51416 | -1.40% | 106.0% |  | 0.52091 | -1.30% |
+| assistments09, sorted | lr | 0.64375 | 0.54738 | 0.54701 | 0.52902 | 0.52902 | 0.52902 | -3.29% | 118.6% |  | 0.54583 | -3.08% |
+| assistments09, sorted | fm | 0.64375 | 0.54738 | 0.52284 | 0.51769 | 0.51769 | 0.51769 | -0.99% | 104.3% |  | 0.52064 | -0.57% |
+| retail | lr | 0.52957 | 0.25529 | 0.24963 | 0.25309 | 0.25309 | 0.25309 | +1.39% | 98.8% | loss (all); clicks (all) | 0.24661 | +2.63% |
+| retail | fm | 0.52957 | 0.25529 | 0.21467 | 0.22036 | 0.22036 | 0.22036 | +2.65% | 98.2% | loss (all) | 0.21453 | +2.72% |
+| retail, sorted | lr | 0.52957 | 0.31908 | 0.31107 | 0.25293 | 0.25293 | 0.25293 | -18.69% | 126.6% |  | 0.29979 | -15.63% |
+| retail, sorted | fm | 0.52957 | 0.31908 | 0.26894 | 0.21973 | 0.21973 | 0.21973 | -18.30% | 118.9% |  | 0.25802 | -14.84% |
+
+Predicted over actual clicks in the last period:
+
+| Set | Model | VW | AdaGrad | 1 worker | 8 | 64 | Fully tuned |
+|---|---|---|---|---|---|---|---|
+| news | lr | 0.969 | 0.987 | 0.966 | 0.965 | 0.968 | 0.976 |
+| news | fm | 0.969 | 0.987 | 0.975 | 0.975 | 0.974 | 0.962 |
+| exchange | lr | 1.383 | 1.366 | 0.928 | 0.974 | 1.233 | 1.226 |
+| exchange | fm | 1.383 | 1.292 | 1.022 | 1.115 | 1.106 | 1.164 |
+| hflights | lr | 0.974 | 0.861 | 0.800 | 0.800 | 0.800 | 0.893 |
+| hflights | fm | 0.974 | 1.034 | 1.026 | 1.026 | 1.026 | 1.034 |
+| retail | lr | 0.991 | 1.025 | 1.059 | 1.059 | 1.059 | 1.030 |
+| retail | fm | 0.991 | 1.033 | 1.021 | 1.021 | 1.021 | 1.034 |
+
+21 of 60 runs on 100,000 rows or more miss a target.
+
+### With `--validation`, at eb7b27a
+
+| Set | Model | Constant | VW | AdaGrad | 1 worker | 8 | 64 | Worst excess | Least gain | Missed (workers) | Fully tuned | Worst excess |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| news | lr | 0.44653 | 0.40212 | 0.40045 | 0.40038 | 0.40037 | 0.40043 | -0.00% | 100.0% |  | 0.40021 | +0.06% |
+| news | fm | 0.44653 | 0.40212 | 0.39262 | 0.39015 | 0.39014 | 0.39002 | -0.63% | 104.6% |  | 0.39004 | +0.03% |
+| news, sorted | lr | 0.44653 | 0.40197 | 0.40038 | 0.40028 | 0.40018 | 0.40047 | +0.02% | 99.8% |  | 0.40005 | +0.10% |
+| news, sorted | fm | 0.44653 | 0.40197 | 0.39168 | 0.38931 | 0.38934 | 0.38896 | -0.60% | 104.3% |  | 0.38866 | +0.17% |
+| exchange | lr | 0.08428 | 0.07305 | 0.07279 | 0.07061 | 0.07061 | 0.07067 | -2.91% | 118.5% | clicks (all) | 0.07128 | -0.85% |
+| exchange | fm | 0.08428 | 0.07305 | 0.07232 | 0.07004 | 0.06992 | 0.07028 | -2.81% | 117.0% | clicks (all) | 0.07020 | +0.12% |
+| exchange, sorted | lr | 0.08428 | 0.07261 | 0.07190 | 0.07129 | 0.07151 | 0.07150 | -0.55% | 103.2% |  | 0.07122 | +0.40% |
+| exchange, sorted | fm | 0.08428 | 0.07261 | 0.07131 | 0.07055 | 0.07058 | 0.07072 | -0.82% | 104.5% |  | 0.07043 | +0.42% |
+| hflights | lr | 0.53147 | 0.50975 | 0.50853 | 0.50271 | 0.50271 | 0.50271 | -1.15% | 125.4% | clicks (all) | 0.50617 | -0.68% |
+| hflights | fm | 0.53147 | 0.50975 | 0.46377 | 0.45113 | 0.45113 | 0.45113 | -2.73% | 118.7% | clicks (all) | 0.45813 | -1.53% |
+| hflights, sorted | lr | 0.53147 | 0.51646 | 0.51244 | 0.50010 | 0.50010 | 0.50010 | -2.41% | 164.8% |  | 0.51244 | -2.41% |
+| hflights, sorted | fm | 0.53147 | 0.51646 | 0.46780 | 0.45379 | 0.45379 | 0.45379 | -2.99% | 122.0% |  | 0.46152 | -1.67% |
+| assistments09 | lr | 0.64579 | 0.54735 | 0.54354 | 0.53050 | 0.53050 | 0.53050 | -2.40% | 112.8% |  | 0.54354 | -2.40% |
+| assistments09 | fm | 0.64579 | 0.54735 | 0.52322 | 0.51407 | 0.51407 | 0.51407 | -1.75% | 107.5% |  | 0.52151 | -1.43% |
+| assistments09, sorted | lr | 0.64579 | 0.54917 | 0.54872 | 0.53057 | 0.53057 | 0.53057 | -3.31% | 118.7% |  | 0.54736 | -3.07% |
+| assistments09, sorted | fm | 0.64579 | 0.54917 | 0.52225 | 0.51326 | 0.51326 | 0.51326 | -1.72% | 107.3% |  | 0.52114 | -1.51% |
+| retail | lr | 0.53470 | 0.26202 | 0.25646 | 0.25297 | 0.25297 | 0.25297 | -1.36% | 101.3% |  | 0.25288 | +0.04% |
+| retail | fm | 0.53470 | 0.26202 | 0.22042 | 0.22509 | 0.22509 | 0.22509 | +2.12% | 98.5% | loss (all) | 0.21974 | +2.43% |
+| retail, sorted | lr | 0.53470 | 0.32440 | 0.31609 | 0.25758 | 0.25758 | 0.25758 | -18.51% | 126.8% |  | 0.30447 | -15.40% |
+| retail, sorted | fm | 0.53470 | 0.32440 | 0.27350 | 0.22643 | 0.22643 | 0.22643 | -17.21% | 118.0% |  | 0.26382 | -14.18% |
+
+Predicted over actual clicks in the last period:
+
+| Set | Model | VW | AdaGrad | 1 worker | 8 | 64 | Fully tuned |
+|---|---|---|---|---|---|---|---|
+| news | lr | 0.959 | 0.977 | 0.967 | 0.968 | 0.968 | 0.965 |
+| news | fm | 0.959 | 0.977 | 0.956 | 0.955 | 0.957 | 0.952 |
+| exchange | lr | 1.403 | 1.283 | 1.047 | 1.045 | 1.096 | 1.246 |
+| exchange | fm | 1.403 | 1.310 | 1.152 | 1.072 | 1.236 | 1.184 |
+| hflights | lr | 0.950 | 0.877 | 0.914 | 0.914 | 0.914 | 0.934 |
+| hflights | fm | 0.950 | 1.036 | 1.089 | 1.089 | 1.089 | 0.972 |
+| retail | lr | 0.976 | 1.012 | 1.012 | 1.012 | 1.012 | 1.017 |
+| retail | fm | 0.976 | 1.022 | 1.019 | 1.019 | 1.019 | 1.024 |
+
+15 of 60 runs on 100,000 rows or more miss a target.
