@@ -53,8 +53,7 @@ class StreamConverter {
 
   Status decode_chunk(const TextChunk& chunk, uint64_t& bad_row_budget, BatchCallback callback) {
     const auto locate_row = [&](size_t index) {
-      return fmt::format("{}:{}", object_store::redact_location(file_.location()),
-                         chunk.first_line_number + count_lines(chunk.get_text().substr(0, index)));
+      return chunk.locate_row(object_store::redact_location(file_.location()), index);
     };
     TextDecoder decoder(options_.schema, header_.layout, options_.label_type, delimiter_,
                         {.includes_fields = true});

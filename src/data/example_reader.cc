@@ -4,7 +4,9 @@
 
 #include "data/binary/binary_reader.h"
 #include "data/parquet/parquet_reader.h"
+#include "data/prefetch_queue.h"
 #include "data/synthetic/synthetic_reader.h"
+#include "data/text/compressed_reader.h"
 #include "data/text/text_reader.h"
 
 namespace spotps::data {
@@ -14,6 +16,7 @@ Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifes
                                                      const pb::InputFile& file,
                                                      ReaderOptions options) {
   if (file.format() == pb::FORMAT_PARQUET) return open_parquet_reader(manifest, file, options);
+  if (file.is_compressed()) return open_compressed_reader(manifest, file, options);
   if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file, options);
   auto reader = open_binary_reader(manifest, file, options);
   if (!file.is_converted() || reader.status().code() != ErrorCode::kNotFound) return reader;
@@ -31,25 +34,25 @@ class MultiFileReader final : public ExampleReader {
       : manifest_(manifest), options_(options) {}
 
   Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
-    const auto& files = manifest_.files();
     uint64_t bad_row_budget = manifest_.max_bad_row_count();
     end = std::min(end, manifest_.position_count());
     while (begin < end) {
-      const auto file = std::partition_point(files.begin(), files.end(), [&](const auto& entry) {
-        return entry.end_position() <= begin;
-      });
-      const uint64_t first_position = file == files.begin() ? 0 : (file - 1)->end_position();
-      const uint64_t part_end = std::min(end, file->end_position());
-      RETURN_IF_ERROR(select_file(*file));
-      Status status = file_reader_->read_range(begin - first_position, part_end - first_position,
-                                               bad_row_budget, callback);
+      const FileRange part = locate_file_range(manifest_, {begin, end});
+      if (open_file_ != part.file) prefetch_queue_.advance_to(part, nullptr);
+      RETURN_IF_ERROR(select_file(*part.file));
+      prefetch_queue_.advance_to(part, file_reader_.get());
+      Status status = file_reader_->read_range(part.begin, part.end, bad_row_budget, callback);
       if (!status.ok()) {
         open_file_ = nullptr;  // A retry starts with a new descriptor and empty buffers.
         return status;
       }
-      begin = part_end;
+      begin = part.first_position + part.end;
     }
     return {};
+  }
+
+  void prefetch_ranges(std::span<const PositionRange> ranges) override {
+    prefetch_queue_ = PrefetchQueue(manifest_, ranges);
   }
 
  private:
@@ -66,6 +69,7 @@ class MultiFileReader final : public ExampleReader {
   ReaderOptions options_;
   const pb::InputFile* open_file_ = nullptr;
   std::unique_ptr<FileReader> file_reader_;
+  PrefetchQueue prefetch_queue_;
 };
 
 // Gives each non-click the weight of the non-clicks that it stands for.
@@ -83,6 +87,10 @@ class NegativeWeightingReader final : public ExampleReader {
       batch.weights = weights_;
       return callback(batch);
     });
+  }
+
+  void prefetch_ranges(std::span<const PositionRange> ranges) override {
+    reader_->prefetch_ranges(ranges);
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
+#include "data/position_range.h"
 
 namespace spotps::data {
 
@@ -24,6 +25,10 @@ class ExampleReader {
   // three recur on every machine; kNotFound, kUnavailable and kIoError may not. After an error the
   // caller must discard the batches that it has received.
   virtual Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) = 0;
+
+  // Announces the ranges that will be read next, in ascending order, so that their remote bytes are
+  // fetched with large concurrent requests.
+  virtual void prefetch_ranges(std::span<const PositionRange> /*ranges*/) {}
 };
 
 // Performs no I/O. manifest must outlive the reader.

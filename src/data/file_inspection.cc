@@ -13,6 +13,8 @@
 #include "data/input_files.h"
 #include "data/parquet/parquet_inspection.h"
 #include "data/synthetic/synthetic_spec.h"
+#include "data/text/chunk_stream.h"
+#include "data/text/compressed_reader.h"
 #include "data/text/text_samples.h"
 
 namespace spotps::data {
@@ -34,7 +36,9 @@ struct Candidate {
   TextReservoir reservoir;
 
   bool has_named_columns() const { return !header.layout.column_names().empty(); }
-  bool needs_conversion() const { return header.is_compressed || header.has_multiline_rows; }
+  bool needs_conversion() const {
+    return !result.file.is_compressed() && (header.is_compressed || header.has_multiline_rows);
+  }
 };
 
 Result<std::vector<Candidate>> list_candidates(const std::vector<std::string>& locations) {
@@ -98,6 +102,11 @@ Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_
   file.set_data_offset(candidate.header.data_offset);
   ASSIGN_OR_RETURN(candidate.header.has_multiline_rows,
                    detect_multiline_rows(file, candidate.header, schema, quote_sample_size));
+  if (candidate.header.is_compressed && object_store::is_url(file.location()) &&
+      file.byte_count() <= kMaxDirectCompressedSize) {
+    file.set_is_compressed(true);
+    file.set_has_multiline_rows(candidate.header.has_multiline_rows);
+  }
   return {};
 }
 
@@ -133,7 +142,10 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
     if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
     options.schema.set_format(candidate.binary_schema.format());
   }
-  return base::run_parallel_tasks(candidates.size() - first_index, base::kIoThreadCount,
+  const int thread_count = std::ranges::any_of(options.locations, object_store::is_url)
+                               ? object_store::kMaxConcurrentRequestCount
+                               : base::kIoThreadCount;
+  return base::run_parallel_tasks(candidates.size() - first_index, thread_count,
                                   [&](uint64_t index) {
                                     pb::InputSchema schema = options.schema;
                                     return inspect(candidates[first_index + index], schema);
@@ -191,6 +203,22 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
   return selection;
 }
 
+// Conversion fills the reservoir of the other compressed files.
+Result<TextReservoir> read_reservoir(const Candidate& candidate, const pb::InputSchema& schema) {
+  const pb::InputFile& file = candidate.result.file;
+  if (!file.is_compressed()) return candidate.reservoir;
+  prefetch_input_bytes(file, 0, file.byte_count());
+  ASSIGN_OR_RETURN(
+      const auto stream,
+      ChunkStream::open(file, file.data_offset(), make_row_delimiter(schema, candidate.header)));
+  TextReservoir reservoir;
+  while (true) {
+    ASSIGN_OR_RETURN(const TextChunk chunk, stream->read_chunk());
+    if (chunk.get_text().empty()) return reservoir;
+    reservoir.add_chunk(chunk.get_text());
+  }
+}
+
 Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
                                  const InputOptions& options) {
   const std::vector<const Candidate*> selection = select_sample_files(candidates);
@@ -199,11 +227,12 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
   const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const Candidate& candidate = *selection[index];
     const pb::InputFile& file = candidate.result.file;
+    ASSIGN_OR_RETURN(const TextReservoir reservoir, read_reservoir(candidate, options.schema));
     ASSIGN_OR_RETURN(
         TableSample part,
         file.format() == pb::FORMAT_PARQUET
             ? sample_parquet_cells(file, candidate.header.layout, options, size)
-            : sample_text_cells(file, candidate.header, options.schema, size, candidate.reservoir));
+            : sample_text_cells(file, candidate.header, options.schema, size, reservoir));
     return base::Completion([&sample, part = std::move(part)]() mutable {
       for (auto& [name, column] : part) {
         sample[name].is_list |= column.is_list;

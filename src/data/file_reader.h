@@ -15,6 +15,9 @@ class FileReader {
   // error the reader must not be used again.
   virtual Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                             BatchCallback callback) = 0;
+
+  // Announces a range of a remote file that will be read soon.
+  virtual void prefetch_range(uint64_t /*begin*/, uint64_t /*end*/) {}
 };
 
 }  // namespace spotps::data

@@ -41,10 +41,6 @@ struct SampleTotals {
   bool lacks_fields = false;
 };
 
-bool is_text_file(const pb::InputFile& file) {
-  return file.format() != pb::FORMAT_BINARY && file.format() != pb::FORMAT_PARQUET;
-}
-
 Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size) {
   SampleTotals totals;
   totals.position_count = manifest.position_count() / stride * size +
@@ -108,8 +104,9 @@ void assign_positions(const std::vector<SplittableFile>& files, uint32_t positio
   uint64_t position = 0;
   for (size_t index = 0; index < files.size(); ++index) {
     pb::InputFile& file = *manifest.mutable_files(index);
-    position += is_text_file(file) ? file.byte_count() - file.data_offset()
-                                   : files[index].binary_row_count * positions_per_binary_row;
+    position += is_text_file(file)
+                    ? file.byte_count() - (file.is_compressed() ? 0 : file.data_offset())
+                    : files[index].binary_row_count * positions_per_binary_row;
     file.set_end_position(position);
   }
   manifest.set_position_count(position);

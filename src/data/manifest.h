@@ -24,7 +24,7 @@ struct InputOptions {
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.
 //
-// A file that cannot be split by bytes (compressed text, CSV with quoted newlines) is converted to
+// Local or large compressed text, and uncompressed CSV with quoted newlines, is converted to
 // the binary format in scratch_directory, which is created if needed and which every reader must be
 // able to access. A finished conversion found there is reused. The caller removes the directory.
 //

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "data/input_files.h"
+
 namespace spotps::data {
 namespace {
 
@@ -72,7 +74,7 @@ Result<RowCounts> scan_chunks(
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
                                BatchCallback callback, ReaderOptions options) {
   return scan_ranges(
-      manifest, stride, size, base::kIoThreadCount,
+      manifest, stride, size, choose_sampling_thread_count(manifest),
       [&](ChunkReader read_chunk) -> Result<base::Completion> {
         RETURN_IF_ERROR(read_chunk(callback));
         return base::Completion([] { return Status(); });

@@ -5,6 +5,7 @@
 
 #include "base/ordered_tasks.h"
 #include "data/batch_builder.h"
+#include "data/input_files.h"
 
 namespace spotps::models {
 namespace {
@@ -55,7 +56,8 @@ Status read_probes(const pb::Manifest& manifest, PositionRange range, size_t pro
   const uint64_t max_length = estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
-  std::vector<std::unique_ptr<data::ExampleReader>> readers(base::kIoThreadCount);
+  const int thread_count = data::choose_sampling_thread_count(manifest);
+  std::vector<std::unique_ptr<data::ExampleReader>> readers(thread_count);
   const auto read_probe = [&](uint64_t probe, int thread_index) -> Result<base::Completion> {
     std::unique_ptr<data::ExampleReader>& reader = readers[thread_index];
     if (!reader) reader = data::make_example_reader(manifest);
@@ -70,7 +72,7 @@ Status read_probes(const pb::Manifest& manifest, PositionRange range, size_t pro
       });
     });
   };
-  return base::run_ordered_tasks(probe_count, base::kIoThreadCount, read_probe);
+  return base::run_ordered_tasks(probe_count, thread_count, read_probe);
 }
 
 }  // namespace spotps::models

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "data/input_files.h"
 #include "models/unit_layout.h"
 #include "models/workload.h"
 #include "object_store/byte_source.h"
@@ -27,8 +28,7 @@ std::string describe_unit_input(const pb::JobSpec& spec, protocol::UnitId unit) 
       std::ranges::upper_bound(files, ranges.front().begin, {}, &pb::InputFile::end_position);
   if (file == files.end()) return "";
   std::string text = object_store::redact_location(file->location());
-  if (file->format() == pb::FORMAT_CRITEO || file->format() == pb::FORMAT_LIBSVM ||
-      file->format() == pb::FORMAT_CSV) {
+  if (data::is_text_file(*file) && !file->is_compressed()) {
     const uint64_t file_position = file == files.begin() ? 0 : std::prev(file)->end_position();
     text +=
         fmt::format(" from byte {}", file->data_offset() + ranges.front().begin - file_position);

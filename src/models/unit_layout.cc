@@ -1,6 +1,7 @@
 #include "models/unit_layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <numbers>
 #include <numeric>
 #include <utility>
@@ -62,14 +63,90 @@ uint64_t UnitLocator::get_clock_offset(int64_t clock) const {
                                        clock - ramp_clock, clock_count_ - ramp_clock_count);
 }
 
+std::pair<int64_t, int64_t> UnitLocator::get_window(int64_t clock) const {
+  const int64_t length = std::max<int64_t>(layout_.window_clock_count(), 1);
+  if (layout_.stratum_count() > 0) {
+    const int64_t first_clock = clock / length * length;
+    return {first_clock, std::min(first_clock + length, clock_count_)};
+  }
+  // In time order the last windows halve, so that a row's distance from the end of the job changes
+  // by a factor of 2 at most.
+  const int64_t distance = clock_count_ - clock;
+  if (distance >= length) {
+    const int64_t end_clock = clock_count_ - distance / length * length + 1;
+    return {std::max<int64_t>(end_clock - length, 0), end_clock};
+  }
+  const auto min_distance = static_cast<int64_t>(std::bit_floor<uint64_t>(distance));
+  return {std::max<int64_t>(clock_count_ - std::min(2 * min_distance, length) + 1, 0),
+          clock_count_ - min_distance + 1};
+}
+
+PositionRange UnitLocator::get_work_range(uint32_t partition, int64_t clock) const {
+  const auto [first_clock, end_clock] = get_window(clock);
+  uint64_t offset = get_clock_offset(first_clock);
+  uint64_t length = 0;
+  for (int64_t other_clock = first_clock; other_clock < end_clock; ++other_clock) {
+    const uint64_t clock_length = get_clock_offset(other_clock + 1) - get_clock_offset(other_clock);
+    const uint64_t begin = get_part_offset(clock_length, partition, partition_count_);
+    const uint64_t end = get_part_offset(clock_length, partition + 1, partition_count_);
+    offset += other_clock < clock ? end : begin;
+    if (other_clock == clock) length = end - begin;
+  }
+  return {offset, offset + length};
+}
+
 std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t clock,
                                                     uint32_t unit_count) const {
-  const uint64_t clock_offset = get_clock_offset(clock);
-  const uint64_t clock_length = get_clock_offset(clock + 1) - clock_offset;
-  uint64_t offset = clock_offset + get_part_offset(clock_length, partition, partition_count_);
-  const uint64_t end_offset =
-      clock_offset + get_part_offset(clock_length, partition + unit_count, partition_count_);
+  std::vector<PositionRange> work_ranges;
+  for (uint32_t index = 0; index < unit_count; ++index) {
+    const PositionRange work = get_work_range(partition + index, clock);
+    if (work_ranges.empty() || work_ranges.back().end != work.begin) work_ranges.push_back(work);
+    work_ranges.back().end = work.end;
+  }
   std::vector<PositionRange> ranges;
+  for (const PositionRange& work : work_ranges) {
+    if (layout_.stratum_count() > 0) {
+      append_stratum_ranges(work, ranges);
+    } else {
+      append_block_ranges(work, ranges);
+    }
+  }
+  std::ranges::sort(ranges, {}, &PositionRange::begin);
+  return ranges;
+}
+
+// Offset x of an epoch is element x / stratum_count of stratum x % stratum_count. Each stratum is
+// rotated by another fraction, so that strata are not in phase if the input is periodic.
+void UnitLocator::append_stratum_ranges(PositionRange work,
+                                        std::vector<PositionRange>& ranges) const {
+  constexpr uint64_t kGoldenFraction = 0x9e3779b97f4a7c15;  // Of 2^64.
+  const uint64_t stratum_count = layout_.stratum_count();
+  while (work.begin < work.end) {
+    const uint64_t begin = work.begin % epoch_length_;
+    const uint64_t end = std::min(begin + work.end - work.begin, epoch_length_);
+    uint64_t fraction = base::mix64(work.begin / epoch_length_);
+    uint64_t stratum_position = 0;
+    for (uint64_t stratum = 0; stratum < stratum_count; ++stratum, fraction += kGoldenFraction) {
+      const auto count_elements = [&](uint64_t end_offset) {
+        return (end_offset + stratum_count - 1 - stratum) / stratum_count;
+      };
+      const uint64_t size = count_elements(epoch_length_);
+      const auto rotation = static_cast<uint64_t>(static_cast<__uint128_t>(fraction) * size >> 64);
+      for (uint64_t index = count_elements(begin); index < count_elements(end);) {
+        const uint64_t offset = (index + rotation) % size;
+        const uint64_t length = std::min(count_elements(end) - index, size - offset);
+        ranges.push_back({stratum_position + offset, stratum_position + offset + length});
+        index += length;
+      }
+      stratum_position += size;
+    }
+    work.begin += end - begin;
+  }
+}
+
+void UnitLocator::append_block_ranges(PositionRange work,
+                                      std::vector<PositionRange>& ranges) const {
+  auto [offset, end_offset] = work;
   while (offset < end_offset) {
     const uint64_t block_number = offset / block_size_;
     const uint64_t epoch = block_number / block_count_;
@@ -83,8 +160,6 @@ std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t 
     }
     offset += length;
   }
-  std::ranges::sort(ranges, {}, &PositionRange::begin);
-  return ranges;
 }
 
 }  // namespace spotps::models

@@ -1,11 +1,13 @@
 #include "object_store/byte_source.h"
 
+#include "object_store/cached_source.h"
 #include "object_store/local_files.h"
 #include "object_store/remote_files.h"
 
 namespace spotps::object_store {
 namespace {
 
+constexpr std::chrono::seconds kRetryTimeout(120);  // Outlasts an outage of the storage.
 constexpr std::chrono::seconds kShortRetryTimeout(3);
 
 thread_local int short_retry_scope_count = 0;
@@ -47,8 +49,8 @@ Result<std::vector<FileInfo>> list_files(const std::string& location) {
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {
   if (!is_url(file.location)) return open_local_file(file);
-  if (short_retry_scope_count == 0) return open_remote_file(file);
-  return open_remote_file(file, {.timeout = kShortRetryTimeout});
+  return open_cached_source(file,
+                            short_retry_scope_count == 0 ? kRetryTimeout : kShortRetryTimeout);
 }
 
 }  // namespace spotps::object_store

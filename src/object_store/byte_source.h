@@ -11,6 +11,15 @@
 
 namespace spotps::object_store {
 
+// The limit for one process.
+inline constexpr int kMaxConcurrentRequestCount = 128;
+
+struct PrefetchRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t read_ahead_limit = 0;  // If access is sequential, bytes up to here may be fetched too.
+};
+
 // Random access to one version of a local or remote file. Not thread-safe.
 class ByteSource {
  public:
@@ -20,6 +29,9 @@ class ByteSource {
   // each may be specific to this machine: kFailedPrecondition if the file is not the version that
   // it was opened with, kNotFound, kPermissionDenied, kUnavailable after retries, and kIoError.
   virtual Status read_at(uint64_t offset, std::span<char> bytes) = 0;
+
+  // Starts to fetch ranges that will be read soon. Does not block.
+  virtual void prefetch_ranges(std::vector<PrefetchRange> /*ranges*/) {}
 
   // The byte count at which the fixed cost of a read is amortized.
   virtual size_t get_preferred_read_size() const = 0;

@@ -6,6 +6,7 @@ import hmac
 import math
 import re
 import ssl
+import sys
 import threading
 import time
 import uuid
@@ -183,7 +184,7 @@ class StorageServer(ThreadingHTTPServer):
     """select_fault() returns None, or the name of the fault to apply to the next request.
     select_request_fault(handler) does the same for a given request, and may block to delay it."""
 
-    request_queue_size = 128
+    request_queue_size = 1024
 
     def __init__(self, certificate_path=None):
         super().__init__(("127.0.0.1", 0), StorageHandler)
@@ -206,6 +207,11 @@ class StorageServer(ThreadingHTTPServer):
     def __exit__(self, *arguments):
         self.shutdown()
         super().__exit__(*arguments)
+
+    def handle_error(self, request, client_address):
+        # A client closes the connection of a request that it no longer needs.
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(request, client_address)
 
     def put_object(self, path, contents):
         self.objects[path] = contents, f'"{hashlib.md5(contents).hexdigest()}"'

@@ -39,10 +39,11 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
 
 void Scheduler::update_readiness(WorkerState& worker) {
   worker_checks_[worker.check_index].due_at = now_;
+  const bool is_slow = timing_.is_slow(worker);
+  worker.slow_since = is_slow ? std::optional(worker.slow_since.value_or(now_)) : std::nullopt;
   const bool takes_work = is_available(worker) && now_ >= worker.suspended_until;
   const std::optional<uint32_t> busy_count = takes_work ? count_busy_slots(worker) : std::nullopt;
   if (!busy_count) return remove_from_ready_set(worker);
-  const bool is_slow = timing_.is_slow(worker);
   if (worker.ready_key && std::get<0>(*worker.ready_key) == *busy_count &&
       std::get<1>(*worker.ready_key) == is_slow) {
     return;
@@ -63,7 +64,10 @@ void Scheduler::grant_units() {
     WorkerState& worker = *ready_workers_.begin()->second;
     std::optional<protocol::UnitId> unit = find_pending_unit(worker);
     if (!unit) unit = find_new_unit(worker);
-    if (!unit && pending_units_.empty() && !fixed_assignment_) return;
+    if (!unit && pending_units_.empty() && !fixed_assignment_) {
+      if (spec_.has_partition_affinity() && grant_affine_unit()) continue;
+      return;
+    }
     // A worker that cannot take any of the open units is considered again at the next tick.
     remove_from_ready_set(worker);
     worker_checks_[worker.check_index].due_at = now_;
@@ -135,6 +139,7 @@ std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& work
        (spec_.taper_fraction() > 0 && unit->clock == training_clock_count_ - 1))) {
     unit = partitions_.get_first_ungranted_unit();
   }
+  if (spec_.has_partition_affinity() && !fixed_assignment_) unit = find_affine_unit(worker);
   if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_,
                                                 training_clock_count_) > min_clock_) {
     return std::nullopt;
@@ -153,7 +158,9 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   if (!unit_state.attempt_ids.empty()) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
   }
-  for (uint32_t index = 0; index < unit_count; ++index) {
+  // With affinity, a backup or a retry leaves the partition with the worker that has read it ahead.
+  const bool takes_ownership = is_new_unit || !spec_.has_partition_affinity();
+  for (uint32_t index = 0; takes_ownership && index < unit_count; ++index) {
     partitions_.set_owner(unit.partition + index, worker.id);
   }
 

@@ -150,6 +150,9 @@ class Scheduler {
   bool accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const;
   std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker);
   std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker);
+  bool may_take_partition(const WorkerState& worker, uint32_t partition) const;
+  std::optional<protocol::UnitId> find_affine_unit(const WorkerState& worker) const;
+  bool grant_affine_unit();
   void grant_unit(WorkerState& worker, protocol::UnitId unit);
   void withdraw_request(protocol::UnitId unit);
   void release_held_units();

@@ -94,6 +94,7 @@ void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
 
 void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                                      const Prediction& prediction) {
+  if (spec_.has_partition_affinity()) return;  // Another worker would have to read the input first.
   // A more recent grant is likely to start before a recall could move it.
   const bool is_start_overdue =
       now_ - attempt.granted_at >= 2 * options_.grant_lead_time + timing_.get_typical_server_wait();

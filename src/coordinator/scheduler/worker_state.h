@@ -85,6 +85,7 @@ struct WorkerState {
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
   base::TimePoint suspended_until;
+  std::optional<base::TimePoint> slow_since;
   std::shared_ptr<WorkerFailures> failures;  // Null if none since the last commit.
   // Units taken from it since its last commit. They are reassignments if it turns out to be faulty.
   uint32_t displaced_unit_count = 0;

@@ -111,6 +111,17 @@ class BinaryReader final : public FileReader {
     return {};
   }
 
+  void prefetch_range(uint64_t begin, uint64_t end) override {
+    const uint64_t stride = manifest_.positions_per_binary_row();
+    const uint64_t end_row = std::min((end + stride - 1) / stride, get_end_row(footer_.pages()));
+    for (uint64_t row = begin / stride; row < end_row; row = get_end_row(page_)) {
+      if (!load_page(row).ok()) return;
+      const pb::BinaryExtent& last_extent = page_.extents(find_extent(page_, end_row - 1));
+      source_->prefetch_ranges({{.begin = page_.extents(find_extent(page_, row)).offset(),
+                                 .end = last_extent.offset() + last_extent.byte_count()}});
+    }
+  }
+
  private:
   std::string get_source_location() const {
     return footer_.source_location().empty() ? object_store::redact_location(file_.location())
@@ -146,6 +157,7 @@ class BinaryReader final : public FileReader {
   }
 
   Status load_page(uint64_t row) {
+    if (row >= page_.first_row() && row < get_end_row(page_)) return {};
     const int page_index = find_extent(footer_.pages(), row);
     const pb::BinaryExtent& extent = footer_.pages().extents(page_index);
     ASSIGN_OR_RETURN(const auto record, read_bytes(*source_, extent.offset(), extent.byte_count()));
@@ -154,6 +166,7 @@ class BinaryReader final : public FileReader {
         get_end_row(page_) == extent.end_row()) {
       return {};
     }
+    page_.Clear();
     return make_corruption_error(file_, "index page", extent.offset());
   }
 
@@ -168,7 +181,7 @@ class BinaryReader final : public FileReader {
   }
 
   Status load_block(uint64_t row, uint64_t end_row) {
-    if (row < page_.first_row() || row >= get_end_row(page_)) RETURN_IF_ERROR(load_page(row));
+    RETURN_IF_ERROR(load_page(row));
     const int block_index = find_extent(page_, row);
     const pb::BinaryExtent& extent = page_.extents(block_index);
     if (extent.offset() < buffer_offset_ ||

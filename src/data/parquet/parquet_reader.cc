@@ -52,10 +52,6 @@ class ParquetReader final : public FileReader {
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
-    const auto get_row = [&](uint64_t position) {
-      return std::min((position + positions_per_row_ - 1) / positions_per_row_,
-                      table_->get_row_count());
-    };
     for (uint64_t row = get_row(begin), group_end_row = row; row < get_row(end);) {
       if (row == group_end_row) {
         ASSIGN_OR_RETURN(const uint64_t group_row_count, seek_rows(row, get_row(end)));
@@ -68,11 +64,20 @@ class ParquetReader final : public FileReader {
     return builder_.flush(callback);
   }
 
+  void prefetch_range(uint64_t begin, uint64_t end) override {
+    table_->announce_rows(get_row(begin), get_row(end));
+  }
+
  private:
   struct PartitionColumn {
     size_t column_index;
     std::vector<Feature> features;
   };
+
+  uint64_t get_row(uint64_t position) const {
+    return std::min((position + positions_per_row_ - 1) / positions_per_row_,
+                    table_->get_row_count());
+  }
 
   std::string get_location() const { return object_store::redact_location(file_.location()); }
 

@@ -12,9 +12,10 @@ Result<std::unique_ptr<ParquetTable>> ParquetTable::open(const pb::InputFile& fi
     return make_error(module.status().code(), "{} is a Parquet file: {}",
                       object_store::redact_location(file.location()), module.status().message());
   }
-  std::unique_ptr<ParquetTable> table(new ParquetTable(file));
+  ASSIGN_OR_RETURN(auto source, open_input_file(file));
+  std::unique_ptr<ParquetTable> table(new ParquetTable(file, std::move(source)));
   const auto read_at = [self = table.get()](uint64_t offset, std::span<char> bytes) {
-    if (self->io_status_.ok()) self->io_status_ = self->source_.read_at(offset, bytes);
+    if (self->io_status_.ok()) self->io_status_ = self->source_->read_at(offset, bytes);
     return self->io_status_;
   };
   Result<std::unique_ptr<ParquetFile>> parquet_file =
@@ -32,7 +33,7 @@ Result<uint64_t> ParquetTable::seek_rows(uint64_t begin_row, uint64_t end_row) {
   const auto group_end = std::ranges::upper_bound(group_offsets_, begin_row);
   end_row = std::min(end_row, *group_end);
   RETURN_IF_ERROR(open_row_group(group_end - group_offsets_.begin() - 1));
-  if (source_.is_remote()) RETURN_IF_ERROR(prefetch_rows(begin_row, end_row));
+  if (object_store::is_url(file_.location())) prefetch_rows(begin_row, end_row);
   for (ColumnCursor& cursor : cursors_) {
     RETURN_IF_ERROR(cursor.seek_row(begin_row - group_offsets_[group_index_]));
   }
@@ -57,16 +58,24 @@ Status ParquetTable::open_row_group(int group_index) {
   return {};
 }
 
-Status ParquetTable::prefetch_rows(uint64_t begin_row, uint64_t end_row) {
+void ParquetTable::prefetch_rows(uint64_t begin_row, uint64_t end_row) {
+  if (begin_row >= prefetched_begin_row_ && end_row <= prefetched_end_row_) return;
+  const auto announced =
+      announced_rows_.erase(announced_rows_.begin(), announced_rows_.upper_bound(begin_row));
+  const bool is_announced = announced != announced_rows_.end() && announced->second <= begin_row;
+  if (is_announced)
+    end_row = std::clamp(announced->first, end_row, group_offsets_[group_index_ + 1]);
+  prefetched_begin_row_ = begin_row;
+  prefetched_end_row_ = end_row;
   const uint64_t first_row = group_offsets_[group_index_];
-  std::vector<ByteRange> ranges;
+  std::vector<object_store::PrefetchRange> ranges;
   for (ColumnCursor& cursor : cursors_) {
-    std::ranges::copy(
-        cursor.get_chunk().list_byte_ranges(begin_row - first_row, end_row - first_row),
-        std::back_inserter(ranges));
+    for (const ByteRange& range :
+         cursor.get_chunk().list_byte_ranges(begin_row - first_row, end_row - first_row)) {
+      ranges.push_back({range.begin, range.end, is_announced ? 0 : range.read_ahead_limit});
+    }
   }
-  io_status_ = source_.prefetch_ranges(ranges);
-  return io_status_;
+  source_->prefetch_ranges(std::move(ranges));
 }
 
 }  // namespace spotps::data

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "data/parquet/cached_source.h"
+#include "data/input_files.h"
 #include "data/parquet/column_cursor.h"
 
 namespace spotps::data {
@@ -26,6 +27,9 @@ class ParquetTable {
   // in the row group of begin_row. Requires begin_row < end_row <= get_row_count().
   Result<uint64_t> seek_rows(uint64_t begin_row, uint64_t end_row);
 
+  // The first seek_rows within these rows of a row group then fetches all of them, and no others.
+  void announce_rows(uint64_t begin_row, uint64_t end_row) { announced_rows_[end_row] = begin_row; }
+
   // One for each selected column.
   std::span<ColumnCursor> get_cursors() { return cursors_; }
   int get_group_index() const { return group_index_; }
@@ -35,18 +39,23 @@ class ParquetTable {
   Status explain_error(const Status& status) const;
 
  private:
-  explicit ParquetTable(const pb::InputFile& file) : file_(file), source_(file) {}
+  ParquetTable(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source)
+      : file_(file), source_(std::move(source)) {}
 
   Status open_row_group(int group_index);
-  Status prefetch_rows(uint64_t begin_row, uint64_t end_row);
+  void prefetch_rows(uint64_t begin_row, uint64_t end_row);
 
   const pb::InputFile& file_;
-  CachedSource source_;
+  std::unique_ptr<object_store::ByteSource> source_;
   Status io_status_;
   std::unique_ptr<ParquetFile> parquet_file_;
   std::vector<ParquetColumn> columns_;
   std::vector<uint64_t> group_offsets_ = {0};  // Each group's first row, then the row count.
   std::vector<int> selected_indexes_;
+
+  std::map<uint64_t, uint64_t> announced_rows_;  // The first row of each range, by its end.
+  uint64_t prefetched_begin_row_ = 0;
+  uint64_t prefetched_end_row_ = 0;
 
   int group_index_ = -1;
   std::vector<ColumnCursor> cursors_;

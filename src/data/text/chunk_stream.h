@@ -16,6 +16,12 @@ struct TextChunk {
   std::string_view get_text() const {
     return {padded_text.data(), padded_text.size() - kTextPadding};
   }
+
+  // Returns "location:line" for the row at byte index of the text.
+  std::string locate_row(const std::string& location, size_t index) const {
+    return fmt::format("{}:{}", location,
+                       first_line_number + count_lines(get_text().substr(0, index)));
+  }
 };
 
 // Cuts a possibly compressed text file into chunks at row boundaries.

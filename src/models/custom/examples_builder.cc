@@ -41,14 +41,22 @@ ExamplesBuilder::ExamplesBuilder(const pb::Manifest& manifest, uint32_t field_co
 
 Result<Examples> ExamplesBuilder::read_ranges(std::span<const PositionRange> ranges,
                                               uint64_t& bad_row_count) {
+  const auto read_batches = [&](data::BatchCallback callback) -> Status {
+    for (const PositionRange& range : ranges) {
+      RETURN_IF_ERROR(reader_->read_range(range.begin, range.end, callback));
+    }
+    return {};
+  };
+  return collect_examples(read_batches, bad_row_count);
+}
+
+Result<Examples> ExamplesBuilder::collect_examples(
+    absl::FunctionRef<Status(data::BatchCallback)> read_batches, uint64_t& bad_row_count) {
   Examples examples{.field_count = field_count_};
-  for (const PositionRange& range : ranges) {
-    RETURN_IF_ERROR(
-        reader_->read_range(range.begin, range.end, [&](const data::ExampleBatch& batch) {
-          bad_row_count += batch.bad_row_count;
-          return append_batch(batch, examples);
-        }));
-  }
+  RETURN_IF_ERROR(read_batches([&](const data::ExampleBatch& batch) {
+    bad_row_count += batch.bad_row_count;
+    return append_batch(batch, examples);
+  }));
   examples.key_indexes.resize(examples.keys.size());
   indexer_.clear();
   indexer_.insert_keys(examples.keys, examples.key_indexes.data());

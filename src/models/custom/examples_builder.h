@@ -19,6 +19,10 @@ class ExamplesBuilder {
   // kInvalidArgument if the ranges have too many features.
   Result<Examples> read_ranges(std::span<const PositionRange> ranges, uint64_t& bad_row_count);
 
+  // As read_ranges, for the batches that read_batches passes to its callback.
+  Result<Examples> collect_examples(absl::FunctionRef<Status(data::BatchCallback)> read_batches,
+                                    uint64_t& bad_row_count);
+
  private:
   std::unique_ptr<data::ExampleReader> reader_;
   uint32_t field_count_;

@@ -2,6 +2,7 @@
 
 #include "client/runtime/unit_state.h"
 #include "models/custom/examples_builder.h"
+#include "models/unit_source.h"
 #include "models/workload.h"
 #include "object_store/byte_source.h"
 
@@ -16,14 +17,16 @@ class JobInput {
         partition_count_(job.partition_count),
         training_clock_count_(job.clock_count - job.validation_clock_count),
         validation_unit_count_(job.validation_clock_count * job.partition_count),
-        locator_(workload_.layout(), workload_.manifest().position_count(), job.partition_count,
-                 training_clock_count_),
+        source_(workload_, job.partition_count, training_clock_count_, {.includes_fields = true}),
         training_builder_(workload_.manifest(), workload_.model().field_count()) {}
 
   Result<Examples> read_unit(protocol::UnitId unit, uint64_t& bad_row_count) {
     if (unit.clock < training_clock_count_) {
-      return training_builder_.read_ranges(locator_.list_ranges(unit.partition, unit.clock),
-                                           bad_row_count);
+      return training_builder_.collect_examples(
+          [&](data::BatchCallback callback) {
+            return source_.read_units(unit.partition, 1, unit.clock, callback);
+          },
+          bad_row_count);
     }
     const pb::Manifest& manifest = workload_.validation_manifest();
     if (!validation_builder_)
@@ -41,7 +44,7 @@ class JobInput {
   const uint32_t partition_count_;
   const int64_t training_clock_count_;
   const uint64_t validation_unit_count_;
-  const models::UnitLocator locator_;
+  models::UnitSource source_;
   models::ExamplesBuilder training_builder_;
   std::optional<models::ExamplesBuilder> validation_builder_;
 };

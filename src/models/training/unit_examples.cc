@@ -66,20 +66,16 @@ Status ExampleCollector::finish_examples(bool has_intercept, UnitExamples& examp
 UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count)
     : model_(workload.model()),
       partition_count_(partition_count),
-      locator_(workload.layout(), workload.manifest().position_count(), partition_count,
-               clock_count),
-      reader_(data::make_example_reader(workload.manifest())) {}
+      source_(workload, partition_count, clock_count) {}
 
 Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
                               UnitExamples& examples) {
   collector_.start_examples(examples);
   examples.first_unit_index = clock * partition_count_ + first_partition;
   examples.unit_count = unit_count;
-  for (const PositionRange& range : locator_.list_ranges(first_partition, clock, unit_count)) {
-    RETURN_IF_ERROR(reader_->read_range(
-        range.begin, range.end,
-        [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
-  }
+  RETURN_IF_ERROR(source_.read_units(
+      first_partition, unit_count, clock,
+      [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
   RETURN_IF_ERROR(collector_.finish_examples(get_model(model_.kind()).is_predictive(), examples));
   return check_unit_limit("distinct parameters", examples.keys.size() * (1 + model_.factor_count()),
                           kMaxUnitValueCount);

@@ -7,7 +7,7 @@
 
 #include "data/example_reader.h"
 #include "models/training/key_indexer.h"
-#include "models/unit_layout.h"
+#include "models/unit_source.h"
 #include "models/workload.h"
 
 namespace spotps::models {
@@ -71,8 +71,7 @@ class UnitReader {
 
   const pb::ModelSettings& model_;
   uint32_t partition_count_;
-  UnitLocator locator_;
-  std::unique_ptr<data::ExampleReader> reader_;
+  UnitSource source_;
   ExampleCollector collector_;
 };
 

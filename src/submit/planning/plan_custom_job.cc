@@ -9,6 +9,7 @@
 #include "data/input_files.h"
 #include "models/custom/custom_manifest.h"
 #include "models/input_sample.h"
+#include "models/read_locality.h"
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
@@ -148,8 +149,10 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
     divide_input(options, workload, spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
-  if (workload.has_manifest())
+  if (workload.has_manifest()) {
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
+    models::plan_read_locality(options.worker_count, workload, spec);
+  }
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
   if (options.disables_in_flight_limit) return {};
   protocol::limit_units_in_flight(1 / choose_round_count(spec.estimated_example_count()), spec);

@@ -5,6 +5,7 @@
 
 #include "models/input_sample.h"
 #include "models/model.h"
+#include "models/read_locality.h"
 #include "models/training/local_model.h"
 #include "protocol/in_flight_limit.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 // These balance a unit's fixed costs against a worker's memory; the model hardly depends on them.
 constexpr uint32_t kPartitionsPerWorker = 2;
+constexpr uint32_t kAffinityPartitionFactor = 2;  // Whole partitions then balance the load.
 constexpr uint32_t kMinPartitionCount = 8;
 constexpr uint32_t kMaxPlannedPartitionCount = 20'000;  // Enough for any fleet.
 constexpr double kMinIntegerRowCount = 256;
@@ -88,11 +90,14 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double delay_sensitivity = get_delay_sensitivity(workload);
   const double in_flight_fraction = kMaxInFlightFraction / delay_sensitivity;
   const double clock_row_count = total_row_count * in_flight_fraction;
-  const bool has_runs = !options.unit_size && !options.partition_count &&
+  // A run goes to any worker, so it could not be read ahead.
+  const bool reads_ahead = models::get_seek_cost(manifest) != models::SeekCost::kNone;
+  const bool has_runs = !reads_ahead && !options.unit_size && !options.partition_count &&
                         options.compute_time_ms == 0 && options.policy == pb::POLICY_REASSIGN;
   const uint32_t fleet_partition_count =
       has_runs ? kMaxPlannedPartitionCount
-               : options.partition_count.value_or(get_fleet_partition_count(options));
+               : options.partition_count.value_or((reads_ahead ? kAffinityPartitionFactor : 1) *
+                                                  get_fleet_partition_count(options));
   const double min_row_count = model.is_predictive() ? kMinPlannedRowCount : kMinIntegerRowCount;
   double unit_row_count = options.unit_size.value_or(
       std::min(std::max(clock_row_count / fleet_partition_count, min_row_count),
@@ -124,6 +129,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const uint64_t clock_length =
       models::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
+  models::plan_read_locality(options.worker_count, workload, spec);
   if (model.is_predictive()) {
     // Without damping, concurrent passes would each make the same correction.
     protocol::limit_units_in_flight(options.damping == 0 ? 0 : in_flight_fraction, spec);

@@ -15,6 +15,11 @@ TEST(UnitLayoutTest, UnitsCoverEachPositionOncePerEpoch) {
     pb::UnitLayout layout;
     layout.set_epoch_count(1 + random() % 3);
     if (trial % 2 == 0) layout.set_shuffle_block_size(1 + random() % 40);
+    if (trial % 3 == 0) layout.set_window_clock_count(random() % 16);
+    if (trial % 5 == 0) {
+      layout.set_shuffle_block_size(1);
+      layout.set_stratum_count(1 + random() % 40);
+    }
     for (uint64_t offset = 1 + random() % 50; offset < position_count / 2; offset *= 2) {
       layout.add_ramp_end_offsets(offset);
     }
@@ -30,6 +35,27 @@ TEST(UnitLayoutTest, UnitsCoverEachPositionOncePerEpoch) {
       }
     }
     ASSERT_THAT(visit_counts, testing::Each(layout.epoch_count()));
+  }
+}
+
+TEST(UnitLayoutTest, WindowsKeepPartitionsContiguousAndRecentRowsLast) {
+  constexpr int64_t kClockCount = 100;
+  constexpr uint64_t kClockLength = 800;
+  pb::UnitLayout layout;
+  layout.set_epoch_count(1);
+  layout.set_window_clock_count(24);
+  const UnitLocator locator(layout, kClockCount * kClockLength, 8, kClockCount);
+  for (uint32_t partition = 0; partition < 8; ++partition) {
+    int seek_count = 0;
+    uint64_t previous_end = 0;
+    for (int64_t clock = 0; clock < kClockCount; ++clock) {
+      const PositionRange range = locator.list_ranges(partition, clock).at(0);
+      seek_count += range.begin != std::exchange(previous_end, range.end);
+      const int64_t input_distance = kClockCount - range.begin / kClockLength;
+      EXPECT_LT(input_distance, 2 * (kClockCount - clock));
+      EXPECT_LT(kClockCount - clock, 2 * input_distance);
+    }
+    EXPECT_LE(seek_count, 9);
   }
 }
 

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "data/example_batch.h"
+
+namespace spotps::data {
+
+// A copy of an ExampleBatch.
+class StoredBatch {
+ public:
+  explicit StoredBatch(const ExampleBatch& batch)
+      : labels_(batch.labels.begin(), batch.labels.end()),
+        row_offsets_(batch.row_offsets.begin(), batch.row_offsets.end()),
+        keys_(batch.keys.begin(), batch.keys.end()),
+        values_(batch.values.begin(), batch.values.end()),
+        bad_row_count_(batch.bad_row_count),
+        weights_(batch.weights.begin(), batch.weights.end()),
+        fields_(batch.fields.begin(), batch.fields.end()) {}
+
+  ExampleBatch get_batch() const {
+    return {labels_, row_offsets_, keys_, values_, bad_row_count_, weights_, fields_};
+  }
+
+  // Returns the rows [begin, end), where the bad rows follow the others. The result refers to
+  // row_offsets, which is overwritten.
+  ExampleBatch get_rows(size_t begin, size_t end, std::vector<uint32_t>& row_offsets) const {
+    const size_t first_row = std::min(begin, labels_.size());
+    const size_t row_count = std::min(end, labels_.size()) - first_row;
+    const uint32_t first_key = row_count == 0 ? 0 : row_offsets_[first_row];
+    row_offsets.assign(1, 0);
+    for (size_t row = 1; row <= row_count; ++row) {
+      row_offsets.push_back(row_offsets_[first_row + row] - first_key);
+    }
+    return {get_slice(labels_, first_row, row_count),
+            row_offsets,
+            get_slice(keys_, first_key, row_offsets.back()),
+            get_slice(values_, first_key, row_offsets.back()),
+            static_cast<uint32_t>(end - begin - row_count),
+            get_slice(weights_, first_row, row_count),
+            get_slice(fields_, first_key, row_offsets.back())};
+  }
+
+ private:
+  template <typename Value>
+  static std::span<const Value> get_slice(const std::vector<Value>& values, size_t offset,
+                                          size_t count) {
+    return values.empty() ? std::span(values) : std::span(values).subspan(offset, count);
+  }
+
+  std::vector<float> labels_;
+  std::vector<uint32_t> row_offsets_;
+  std::vector<uint64_t> keys_;
+  std::vector<float> values_;
+  uint32_t bad_row_count_;
+  std::vector<float> weights_;
+  std::vector<uint32_t> fields_;
+};
+
+}  // namespace spotps::data
