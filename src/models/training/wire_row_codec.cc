@@ -65,8 +65,14 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void load_model(PulledRows rows, Group weight
   }
 }
 
-// Rounds each c as the wire would, so that u can contain its exact product. The states of
-// consecutive keys are `stride` apart.
+// Rounds c as the wire would, so that u can contain its exact product.
+float compute_contraction(const Group& group, float accumulator, float curvature) {
+  curvature *= group.learning_rate * group.damping_per_feature;
+  return base::decode_bfloat16(
+      base::encode_bfloat16(curvature / (curvature + std::sqrt(accumulator))));
+}
+
+// The states of consecutive keys are `stride` apart.
 void compute_contractions(const Group& group, const GroupState* states, size_t stride,
                           std::span<float> contractions) {
   float accumulators[kBlockSize];
@@ -75,9 +81,7 @@ void compute_contractions(const Group& group, const GroupState* states, size_t s
     contractions[index] = states[index * stride].curvature;
   }
   for (size_t index = 0; index < contractions.size(); ++index) {
-    const float curvature = group.learning_rate * group.damping_per_feature * contractions[index];
-    contractions[index] = base::decode_bfloat16(
-        base::encode_bfloat16(curvature / (curvature + std::sqrt(accumulators[index]))));
+    contractions[index] = compute_contraction(group, accumulators[index], contractions[index]);
   }
 }
 
@@ -124,6 +128,36 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_block(PulledRows rows, Group weigh
   }
 }
 
+// Returns whether each row is one unscaled weight and its accumulator. The next two functions then
+// replace load_model and write_block, with constant strides that let their loops vectorize.
+bool has_plain_weights(PulledRows rows) {
+  return rows.key_scales.empty() && rows.layout.dimension == 1 && rows.layout.pull_dimension == 2 &&
+         rows.layout.push_dimension == 3;
+}
+
+SPOTPS_VECTORIZED void load_plain_weights(std::span<const float> rows, Group weights,
+                                          GroupState* __restrict states) {
+  const float scale = 1 / weights.label_scale;
+  for (size_t key = 0; key < rows.size() / 2; ++key) {
+    states[key].weight_change = 0;
+    states[key].accumulator = weights.initial_accumulator + rows[2 * key + 1];
+    states[key].curvature = 0;
+    states[key].initial_weight = rows[2 * key] * scale;
+  }
+}
+
+SPOTPS_VECTORIZED [[gnu::flatten]] void write_plain_weights(std::span<const float> rows,
+                                                            Group weights, const GroupState* states,
+                                                            float* __restrict updates) {
+  for (size_t key = 0; key < rows.size() / 2; ++key) {
+    const GroupState& state = states[key];
+    const float contraction = compute_contraction(weights, state.accumulator, state.curvature);
+    updates[3 * key] = state.weight_change * weights.label_scale + contraction * rows[2 * key];
+    updates[3 * key + 1] = state.accumulator - (weights.initial_accumulator + rows[2 * key + 1]);
+    updates[3 * key + 2] = contraction;
+  }
+}
+
 }  // namespace
 
 float get_label_scale(const pb::TrainingSettings& training, size_t group_index) {
@@ -151,6 +185,9 @@ void WireRowCodec::load_rows(std::span<const float> pulled_rows, std::span<const
                              LocalModel& model) const {
   const PulledRows rows = {pulled_rows, key_scales, layout_};
   model.resize(rows.get_key_count());
+  if (has_plain_weights(rows)) {
+    return load_plain_weights(pulled_rows, groups_.front(), model.get_states(0));
+  }
   load_model(rows, groups_.front(), groups_.back(), model);
 }
 
@@ -159,6 +196,9 @@ void WireRowCodec::write_updates(std::span<const float> pulled_rows,
                                  std::vector<float>& updates) const {
   const PulledRows rows = {pulled_rows, key_scales, layout_};
   updates.resize(rows.get_key_count() * layout_.push_dimension);
+  if (has_plain_weights(rows)) {
+    return write_plain_weights(pulled_rows, groups_.front(), model.get_states(0), updates.data());
+  }
   for (size_t key = 0; key < rows.get_key_count(); key += kBlockSize) {
     write_block(rows, groups_.front(), groups_.back(), model, key, updates.data());
   }
