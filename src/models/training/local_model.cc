@@ -104,7 +104,6 @@ class RowLearner {
   double run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
     double loss_sum = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
-      prefetch_rows(rows.subspan(index));
       const Row row = get_row(rows[index]);
       const float weight = examples_.get_weight(rows[index]);
       if (weight == 0) continue;
@@ -113,6 +112,7 @@ class RowLearner {
       if constexpr (kHasFactors) score += compute_pairwise_score(row, factor_sums);
       const LossTerms terms =
           compute_loss_terms(settings_.has_squared_loss, score, examples_.labels[rows[index]]);
+      prefetch_rows(rows.subspan(index));  // Overlaps the latency of terms.
       loss_sum += weight * terms.loss;
       if (schedule == nullptr) continue;
       const StepTerms step = make_step_terms(
