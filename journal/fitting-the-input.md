@@ -1,5 +1,7 @@
 # Fitting the rates and the schedule to the input
 
+This is about the planner of release 0.1.0, which [hyperparameter-search.md](hyperparameter-search.md) replaced.
+
 ## Problem
 
 Three misses were known: `fm` on 100 dense real features, `lr` on very uneven rows, and `lr` on 2,000
@@ -7,7 +9,7 @@ rows. All earlier tuning had used one generator, with about 39 binary features p
 strength. So `benchmarks/quality/datasets.py` was written, with other kinds of data, and the reference
 got a grid of 14 (`fm`: 21) settings. The known misses were among the smaller ones.
 
-Figures are from `simulate_delay` with 64 workers unless stated, in the format of `update-rule.md`.
+Figures are from `simulate_delay` with 64 workers unless stated, in the format of `summed-rule.md`.
 Each is one run. "After" is before the changes that the first held-out run caused.
 
 | Input | `lr` before | `lr` after | `fm` before | `fm` after |

@@ -1,5 +1,7 @@
 # Small inputs
 
+This is about the planner of release 0.1.0, which [hyperparameter-search.md](hyperparameter-search.md) replaced.
+
 ## Problem
 
 Four of twelve held-out cells of 2,000 rows kept only 88.6-97.8% of the sequential gain, against a target

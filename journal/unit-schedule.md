@@ -1,11 +1,13 @@
 # Unit sizes and order
 
+This is about the planner of release 0.1.0, which [hyperparameter-search.md](hyperparameter-search.md) replaced.
+
 ## Problem
 
 Large units are cheap: a unit of 512, 4,096 and 16,384 rows has 14.5, 8.6 and 5.9 distinct keys per
 example, and every unit costs each server a pull and an fdatasync. But quality needs rounds of feedback,
 and with the whole fleet busy a round is about 1.5 clocks. The plan must also be a pure function of the
-job, made without a pass over the input. Figures are from `simulate_delay`, as in `update-rule.md`.
+job, made without a pass over the input. Figures are from `simulate_delay`, as in `summed-rule.md`.
 
 ## Size
 
