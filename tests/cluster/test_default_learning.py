@@ -128,3 +128,13 @@ def test_small_input_gives_the_same_model_in_every_run(tmp_path):
     first, second = (predict_rows(run_train(tmp_path / name, "--model", "fm", "--data", data), data)
                      for name in ("first", "second"))
     assert np.array_equal(first, second)
+
+
+def test_validation_on_training_rows_does_not_change_the_model(tmp_path):
+    path = tmp_path / "input" / "train.svm"
+    path.parent.mkdir()
+    np.savetxt(path, draw_implicit_feedback(np.random.default_rng(1), 3000),
+               fmt="%d %d:1 %d:1 %d:1")
+    plain_model = run_train(tmp_path / "plain", "--data", path.parent)
+    validated_model = run_train(tmp_path / "validated", "--data", path.parent, "--validation", path)
+    assert np.array_equal(predict_rows(plain_model, path), predict_rows(validated_model, path))

@@ -1,5 +1,8 @@
 #include "submit/planning/plan_predictive_job.h"
 
+#include <algorithm>
+#include <set>
+
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"
@@ -25,18 +28,33 @@ size_t choose_sample_feature_count(const pb::Workload& workload) {
                   kMaxValueCount / workload.model().factor_count());
 }
 
+bool shares_files(const pb::Manifest& first, const pb::Manifest& second) {
+  std::set<std::string_view> locations;
+  for (const pb::InputFile& file : first.files()) locations.insert(file.location());
+  return std::ranges::any_of(second.files(), [&](const pb::InputFile& file) {
+    return locations.contains(file.location());
+  });
+}
+
+// Returns nullopt for training rows too, which would make the search choose a model that memorizes.
 Result<std::optional<pb::Manifest>> open_validation_input(const JobOptions& options,
                                                           const pb::Workload& workload,
                                                           const std::string& scratch_directory) {
-  if (options.validation_locations.empty()) return std::optional<pb::Manifest>();
+  if (options.validation_locations.empty() ||
+      options.validation_locations == options.input.locations) {
+    return std::optional<pb::Manifest>();
+  }
   Result<pb::Manifest> manifest =
       models::make_model_manifest(models::get_model_schema(workload),
                                   {.locations = options.validation_locations,
                                    .label_type = workload.manifest().label_type(),
                                    .max_bad_row_count = options.input.max_bad_row_count},
                                   scratch_directory + "/validation");
-  if (manifest.ok()) return std::optional(*std::move(manifest));
-  return make_error(manifest.status().code(), "--validation: {}", manifest.status().message());
+  if (!manifest.ok()) {
+    return make_error(manifest.status().code(), "--validation: {}", manifest.status().message());
+  }
+  if (shares_files(*manifest, workload.manifest())) return std::optional<pb::Manifest>();
+  return std::optional(*std::move(manifest));
 }
 
 }  // namespace
