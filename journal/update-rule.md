@@ -70,6 +70,10 @@ factors `ρ α / d`, where `α` is the share of the factor sum's square along th
 gives `d = ρ²`. That is an estimate, not a proof. Clusters of 200 workers were stable on four such inputs
 of 1e9 rows and on 400 epochs of criteo-912k. Centring the weights too cost 0.2 points at 20M rows.
 
+That estimate was wrong for short rows, where one pair can dominate. The simulator never showed it, but on
+clusters 4 of 18 runs of `mf` lost 1.2% to 6.6% of RMSE instead of 0.85%, and one earlier run 200%. With
+`d` at least `1 / L`, 30 of 30 runs lost 0.77% to 0.85%.
+
 With rates forced to 4-6 times the best, `fm` diverged within its first 100 units, so its ramp is slower.
 Units of 8 or 32 rows diverged whatever the ramp, so few of those may be in flight.
 

@@ -15,7 +15,7 @@ namespace spotps::models {
 namespace {
 
 SPOTPS_VECTORIZED bool are_updates_in_range(std::span<const float> updates) {
-  constexpr float kMaxUpdate = 1e32F;  // Servers add many in float32.
+  constexpr float kMaxUpdate = 1e36F;  // Servers add many in float32.
   uint32_t out_of_range_count = 0;
   for (const float update : updates) out_of_range_count += !(std::abs(update) < kMaxUpdate);
   return out_of_range_count == 0;
@@ -78,7 +78,8 @@ Result<double> LocalPass::compute_updates(UnitExamples& examples,
   if (has_admission_) write_occurrence_counts(examples, updates);
   if (!std::isfinite(loss_sum) || !are_updates_in_range(updates)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "training diverged: a unit's loss or gradient overflowed; use the default "
+                      "training diverged: a unit's loss or gradient overflowed; keep values below "
+                      "1e15, and use the default "
                       "optimizer, lower learning rates or a higher --damping");
   }
   const double weight_sum = std::reduce(examples.weights.begin(), examples.weights.end(), 0.0);

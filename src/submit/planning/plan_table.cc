@@ -37,17 +37,16 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
 // Delayed blending is stable if it assumes at least half of the true curvature in every direction.
 // The most curved one moves all of a row's L weights together, and has L times a key's curvature.
 // Factors take half of that margin. Centring removes their common direction, which leaves those of
-// coupled features. journal/update-rule.md derives the formula.
+// coupled features and of a single pair. journal/update-rule.md derives the formula.
 void plan_damping(const JobOptions& options, const SampledRows& sample, pb::Workload& workload) {
-  constexpr double kMinFactorDampingRatio = 0.25;
-  const double damping =
-      options.damping ? *options.damping / (1 + workload.manifest().mean_feature_count()) : 0.5;
+  const double row_length = 1 + workload.manifest().mean_feature_count();
+  const double damping = options.damping ? *options.damping / row_length : 0.5;
   pb::TrainingSettings& training = *workload.mutable_training();
   if (workload.model().factor_count() == 0) return training.set_damping_per_feature(damping);
   const double coupling = measure_feature_coupling(sample);
   training.set_damping_per_feature(2 * damping);
   training.set_factor_damping_per_feature(
-      damping * std::max(2 * coupling * coupling, kMinFactorDampingRatio));
+      2 * damping * std::max({coupling * coupling, 1 / row_length, kMinFactorDamping}));
 }
 
 Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameters& parameters,

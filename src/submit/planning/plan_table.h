@@ -4,6 +4,8 @@
 
 namespace spotps::submit {
 
+constexpr double kMinFactorDamping = 1.0 / 8;  // For each feature of a row.
+
 // Sets the dampings of workload's training settings. Requires a normalized sample.
 void plan_damping(const JobOptions& options, const SampledRows& sample, pb::Workload& workload);
 

@@ -8,6 +8,7 @@
 #include "models/read_locality.h"
 #include "models/training/local_model.h"
 #include "protocol/in_flight_limit.h"
+#include "submit/planning/plan_table.h"
 
 namespace spotps::submit {
 namespace {
@@ -31,10 +32,11 @@ constexpr double kMaxInFlightFraction = 0.01;
 // 1 / damping of its error, so long rows and factors tolerate less delay.
 double get_delay_sensitivity(const pb::Workload& workload) {
   constexpr double kMaxPlainRowLength = 40;
-  constexpr double kSensitivityPerFactorDamping = 24;
-  return std::max(workload.manifest().mean_feature_count() / kMaxPlainRowLength, 1.0) *
-         std::max(kSensitivityPerFactorDamping * workload.training().factor_damping_per_feature(),
-                  1.0);
+  constexpr double kFactorSensitivity = 3;  // At the least factor damping.
+  const double length_ratio = workload.manifest().mean_feature_count() / kMaxPlainRowLength;
+  if (workload.model().factor_count() == 0) return std::max(length_ratio, 1.0);
+  const double damping_ratio = workload.training().factor_damping_per_feature() / kMinFactorDamping;
+  return kFactorSensitivity * std::max(length_ratio * damping_ratio, 1.0);
 }
 
 double get_max_row_count(const pb::Workload& workload) {

@@ -106,6 +106,11 @@ TEST(PlanJobTest, SmallShuffledJobMixesAWholeEpochInOneUnit) {
   EXPECT_EQ(read_unit(plan, 1).get_row_count(), 32000);
 }
 
+TEST(PlanJobTest, ShortRowsAssumeAtLeastTheFactorsOwnCurvature) {
+  const Plan plan = make_plan("rows=2000,ratings=1", {.model = "mf", .epoch_count = 1});
+  EXPECT_GE(3 * plan.workload.training().factor_damping_per_feature(), 1);
+}
+
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
   Plan plan = make_plan("rows=1e4", {.unit_size = 10});
   adapt_to_warm_start(100, plan.spec);
