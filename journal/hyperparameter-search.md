@@ -43,6 +43,9 @@ This is a hedge, and [fresh data](blind-quality-check.md) shows its limit. Start
 helped a set with a random split (+1.75% to +0.63%) and hurt a log with sessions, whose random rows leak
 (+0.26% to +0.80%). The input cannot say which period is meant.
 
+A second fresh batch, after the changes on this page, still missed in 21 of 60 runs, and in 15 with
+`--validation`.
+
 ## Shuffling
 
 Blocks of 16 rows in units of 4,096 cost `lr` 0.95% and `fm` 6.0% on 108,000 hotel bookings, whose
