@@ -138,3 +138,13 @@ def test_validation_on_training_rows_does_not_change_the_model(tmp_path):
     plain_model = run_train(tmp_path / "plain", "--data", path.parent)
     validated_model = run_train(tmp_path / "validated", "--data", path.parent, "--validation", path)
     assert np.array_equal(predict_rows(plain_model, path), predict_rows(validated_model, path))
+
+
+def test_columns_of_zeros_or_tiny_values_do_not_disturb_factors(tmp_path):
+    random = np.random.default_rng(1)
+    sites = random.integers(2, size=20_000)
+    labels = random.random(len(sites)) < np.array([0.2, 0.7])[sites]
+    path = tmp_path / "train.svm"
+    np.savetxt(path, np.column_stack([labels, sites]), fmt="%d %d:0.1 5:0 6:1e-25")
+    model_directory = run_train(tmp_path, "--model", "fm", "--data", path, "--unit-size", 400)
+    assert predict_rows(model_directory, path) == pytest.approx(0.2 + 0.5 * sites, abs=0.03)

@@ -125,6 +125,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_block(PulledRows rows, Group weigh
     write_factor_updates(factors, row, model.get_factors(first_key + index), contraction,
                          {update + 1, dimension - 1});
     write_group_terms(factors, row, states[1], contraction, update + dimension + 2);
+    // The next pass must not scale them again, even if every gradient was 0.
+    if (row.has_unscaled_factors(factors)) update[dimension + 2] += 1e-30F;
   }
 }
 
