@@ -74,7 +74,7 @@ vendor's text. If it were ignored, a quiet long poll would time out and be repea
 | Format | Source | Result |
 |---|---|---|
 | zstd | The format specification | **Mismatch.** Only 1 of the 16 magic numbers of a skippable first frame was recognized. |
-| gzip | Not compared with RFC 1952; zlib decodes it | Members, padding and truncation have tests |
+| gzip | Not compared with RFC 1952; ISA-L decodes it | Members, padding and truncation have tests |
 | CSV | RFC 4180, section 2 | **Mismatch.** A row of empty cells is a record. In a file without labels `predict` dropped it, and every later prediction belonged to the wrong row. Blanks around cells are still removed, on purpose. |
 | LIBSVM | LIBSVM's `tools/checkdata.py` | A superset, but for multiple labels, which are refused |
 | Criteo | The challenge's description of the fields | Agrees |

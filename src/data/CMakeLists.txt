@@ -1,2 +1,2 @@
-find_package(ZLIB REQUIRED)
-spotps_add_library(data spotps_object_store absl::strings ZLIB::ZLIB)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+spotps_add_library(data spotps_object_store absl::strings PkgConfig::ISAL)

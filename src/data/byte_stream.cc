@@ -1,7 +1,6 @@
 #include "data/byte_stream.h"
 
-#define ZLIB_CONST
-#include <zlib.h>
+#include <isa-l/igzip_lib.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -27,30 +26,41 @@ constexpr size_t kFirstReadSize = 16 << 10;
 
 class GzipDecompressor final : public ByteStream::Decompressor {
  public:
-  GzipDecompressor() { SPOTPS_CHECK(inflateInit2(&stream_, MAX_WBITS + 16) == Z_OK); }
-  ~GzipDecompressor() override { inflateEnd(&stream_); }
+  GzipDecompressor() { start_member(); }
 
   const char* decompress(std::string_view& input, std::span<char>& output) override {
     if (is_at_frame_end) {
       // As in gzip, zero padding may follow a member.
       input.remove_prefix(std::min(input.find_first_not_of('\0'), input.size()));
       if (input.empty()) return nullptr;
-      inflateReset(&stream_);
+      start_member();
     }
-    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
-    stream_.avail_in = input.size();
-    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
-    stream_.avail_out = output.size();
-    const int code = inflate(&stream_, Z_NO_FLUSH);
-    input.remove_prefix(input.size() - stream_.avail_in);
-    output = output.last(stream_.avail_out);
-    is_at_frame_end = code == Z_STREAM_END;
-    if (code == Z_OK || code == Z_STREAM_END || code == Z_BUF_ERROR) return nullptr;
-    return stream_.msg != nullptr ? stream_.msg : zError(code);
+    state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(input.data()));
+    state_.avail_in = input.size();
+    state_.next_out = reinterpret_cast<uint8_t*>(output.data());
+    state_.avail_out = output.size();
+    // isal_inflate could parse the header, but keeps no isal_gzip_header between calls.
+    const int code = has_header_ ? isal_inflate(&state_) : isal_read_gzip_header(&state_, &header_);
+    has_header_ |= code == ISAL_DECOMP_OK;
+    input.remove_prefix(input.size() - state_.avail_in);
+    output = output.last(state_.avail_out);
+    is_at_frame_end = state_.block_state == ISAL_BLOCK_FINISH;
+    if (code == ISAL_DECOMP_OK || code == ISAL_END_INPUT) return nullptr;
+    if (!has_header_) return "invalid gzip header";
+    return code == ISAL_INCORRECT_CHECKSUM ? "incorrect checksum" : "invalid deflate stream";
   }
 
  private:
-  z_stream stream_{};
+  void start_member() {
+    isal_inflate_init(&state_);
+    state_.crc_flag = ISAL_GZIP_NO_HDR_VER;
+    header_ = {};
+    has_header_ = false;
+  }
+
+  inflate_state state_{};
+  isal_gzip_header header_{};
+  bool has_header_ = false;
 };
 
 class ZstdDecompressor final : public ByteStream::Decompressor {

@@ -102,12 +102,16 @@ Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_
   file.set_data_offset(candidate.header.data_offset);
   ASSIGN_OR_RETURN(candidate.header.has_multiline_rows,
                    detect_multiline_rows(file, candidate.header, schema, quote_sample_size));
+  return {};
+}
+
+void defer_decompression(Candidate& candidate) {
+  pb::InputFile& file = candidate.result.file;
   if (candidate.header.is_compressed && object_store::is_url(file.location()) &&
       file.byte_count() <= kMaxDirectCompressedSize) {
     file.set_is_compressed(true);
     file.set_has_multiline_rows(candidate.header.has_multiline_rows);
   }
-  return {};
 }
 
 // Reads each file's header or footer, and sets the format of options.schema if it is to be
@@ -326,6 +330,7 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
+  if (options.is_read_by_workers) std::ranges::for_each(candidates, defer_decompression);
   RETURN_IF_ERROR(resolve_and_convert(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {

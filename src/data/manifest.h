@@ -20,11 +20,14 @@ struct InputOptions {
   std::optional<pb::InputSchema> model_schema;
   // The input is only scored: columns that the model lacks are ignored rather than added.
   bool is_scoring = false;
+  // Small remote compressed files are left to the workers. A single process is faster if it
+  // converts.
+  bool is_read_by_workers = false;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.
 //
-// Local or large compressed text, and uncompressed CSV with quoted newlines, is converted to
+// Unless is_read_by_workers applies, compressed text and CSV with quoted newlines are converted to
 // the binary format in scratch_directory, which is created if needed and which every reader must be
 // able to access. A finished conversion found there is reused. The caller removes the directory.
 //

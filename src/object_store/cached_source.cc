@@ -99,6 +99,16 @@ class RequestCache {
   uint64_t byte_count_ = 0;
 };
 
+std::vector<PrefetchRange> merge_ranges(std::vector<PrefetchRange> ranges) {
+  std::ranges::sort(ranges, {}, &PrefetchRange::begin);
+  std::vector<PrefetchRange> merged;
+  for (const PrefetchRange& range : ranges) {
+    if (merged.empty() || range.begin > merged.back().end + kAlignment) merged.push_back(range);
+    merged.back().end = std::max(merged.back().end, range.end);
+  }
+  return merged;
+}
+
 class CachedSource final : public ByteSource {
  public:
   explicit CachedSource(CachedFile file) : file_(std::move(file)) {}
@@ -119,14 +129,15 @@ class CachedSource final : public ByteSource {
   void prefetch_ranges(std::vector<PrefetchRange> ranges) override {
     RequestCache& cache = get_process_local<RequestCache>();
     std::erase_if(ranges, [](const PrefetchRange& range) { return range.begin >= range.end; });
-    uint64_t total_size = 1;
     for (PrefetchRange& range : ranges) {
       if (range.read_ahead_limit > range.end) {
         range.end = std::min(range.end + cache.get_read_ahead_size(file_.hash, range),
                              range.read_ahead_limit);
       }
-      total_size += range.end - range.begin;
     }
+    ranges = merge_ranges(std::move(ranges));
+    uint64_t total_size = 1;
+    for (const PrefetchRange& range : ranges) total_size += range.end - range.begin;
     // More than half the cache could be evicted before it is read.
     const double share = std::min(1.0, kCacheCapacity / 2.0 / total_size);
     for (const PrefetchRange& range : ranges) {

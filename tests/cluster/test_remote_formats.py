@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 
@@ -52,10 +53,12 @@ def encode_rows(input_format, text, path, request):
     return path.read_bytes()
 
 
-def run_convert(server, directory, *options):
-    return run_spotps("convert", "--data", "s3://bucket/clicks", "--output", directory / "binary",
-                      *options, check=False,
-                      env={**os.environ, **make_environment(server.url)}).stderr
+def run_training(server, directory, *options):
+    """Returns the output of `spotps train`."""
+    result = run_spotps("train", "--data", "s3://bucket/clicks", "--model", "integer",
+                        "--servers", 2, "--output", tempfile.mkdtemp(dir=directory),
+                        *options, check=False, env={**os.environ, **make_environment(server.url)})
+    return result.stdout + result.stderr
 
 
 @pytest.mark.parametrize("input_format, order", [
@@ -96,9 +99,9 @@ def test_a_stalled_request_is_hedged(server, tmp_path, criteo_text):
             request_times.append(time.monotonic())
             is_finished.wait(60 if len(request_times) == 1 else 0)
     server.select_request_fault = stall_first_header_request
-    message = run_convert(server, tmp_path)
+    message = run_training(server, tmp_path)
     is_finished.set()
-    assert "wrote 12000 rows" in message
+    assert "Trained on 12000 examples" in message
     stall_timeout_seconds = 10  # A retry, unlike a hedge, follows this timeout.
     assert request_times[1] - request_times[0] < stall_timeout_seconds
 
@@ -117,8 +120,8 @@ def test_errors_in_a_compressed_object_name_the_line(server, tmp_path):
     rows[100] = rows[4000] = "x,line\n"
     contents = gzip.compress("".join(["label,text\n", *rows]).encode())
     server.put_object("/bucket/clicks", contents)
-    assert "s3://bucket/clicks:202:" in run_convert(server, tmp_path)
-    assert "s3://bucket/clicks:8001:" in run_convert(server, tmp_path, "--max-bad-rows", 1)
-    assert "wrote 4998 rows" in run_convert(server, tmp_path, "--max-bad-rows", 2)
+    assert "s3://bucket/clicks:202:" in run_training(server, tmp_path)
+    assert "s3://bucket/clicks:8001:" in run_training(server, tmp_path, "--max-bad-rows", 1)
+    assert "Trained on 4998 examples" in run_training(server, tmp_path, "--max-bad-rows", 2)
     server.put_object("/bucket/clicks", contents[:-4])
-    assert "is truncated" in run_convert(server, tmp_path, "--max-bad-rows", 2)
+    assert "is truncated" in run_training(server, tmp_path, "--max-bad-rows", 2)

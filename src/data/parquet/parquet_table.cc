@@ -59,21 +59,27 @@ Status ParquetTable::open_row_group(int group_index) {
 }
 
 void ParquetTable::prefetch_rows(uint64_t begin_row, uint64_t end_row) {
-  if (begin_row >= prefetched_begin_row_ && end_row <= prefetched_end_row_) return;
-  const auto announced =
-      announced_rows_.erase(announced_rows_.begin(), announced_rows_.upper_bound(begin_row));
-  const bool is_announced = announced != announced_rows_.end() && announced->second <= begin_row;
-  if (is_announced)
-    end_row = std::clamp(announced->first, end_row, group_offsets_[group_index_ + 1]);
-  prefetched_begin_row_ = begin_row;
-  prefetched_end_row_ = end_row;
   const uint64_t first_row = group_offsets_[group_index_];
+  const uint64_t group_end_row = group_offsets_[group_index_ + 1];
   std::vector<object_store::PrefetchRange> ranges;
-  for (ColumnCursor& cursor : cursors_) {
-    for (const ByteRange& range :
-         cursor.get_chunk().list_byte_ranges(begin_row - first_row, end_row - first_row)) {
-      ranges.push_back({range.begin, range.end, is_announced ? 0 : range.read_ahead_limit});
+  const auto add_ranges = [&](uint64_t begin, uint64_t end, bool may_read_ahead) {
+    for (ColumnCursor& cursor : cursors_) {
+      for (const ByteRange& range :
+           cursor.get_chunk().list_byte_ranges(begin - first_row, end - first_row)) {
+        ranges.push_back({range.begin, range.end, may_read_ahead ? range.read_ahead_limit : 0});
+      }
     }
+  };
+  while (!announced_rows_.empty() && announced_rows_.front().begin < group_end_row) {
+    PositionRange& rows = announced_rows_.front();
+    const uint64_t begin = std::max(rows.begin, begin_row);
+    rows.begin = std::min(rows.end, group_end_row);
+    if (begin < rows.begin) add_ranges(begin, rows.begin, /*may_read_ahead=*/false);
+    prefetched_rows_ = {begin_row, rows.begin};
+    if (rows.begin == rows.end) announced_rows_.pop_front();
+  }
+  if (begin_row < prefetched_rows_.begin || end_row > prefetched_rows_.end) {
+    add_ranges(begin_row, end_row, /*may_read_ahead=*/true);
   }
   source_->prefetch_ranges(std::move(ranges));
 }

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "data/input_files.h"
 #include "data/parquet/column_cursor.h"
+#include "data/position_range.h"
 
 namespace spotps::data {
 
@@ -27,8 +28,10 @@ class ParquetTable {
   // in the row group of begin_row. Requires begin_row < end_row <= get_row_count().
   Result<uint64_t> seek_rows(uint64_t begin_row, uint64_t end_row);
 
-  // The first seek_rows within these rows of a row group then fetches all of them, and no others.
-  void announce_rows(uint64_t begin_row, uint64_t end_row) { announced_rows_[end_row] = begin_row; }
+  // Calls must ascend. seek_rows then fetches all announced rows of its row group, and no others.
+  void announce_rows(uint64_t begin_row, uint64_t end_row) {
+    announced_rows_.push_back({begin_row, end_row});
+  }
 
   // One for each selected column.
   std::span<ColumnCursor> get_cursors() { return cursors_; }
@@ -53,9 +56,8 @@ class ParquetTable {
   std::vector<uint64_t> group_offsets_ = {0};  // Each group's first row, then the row count.
   std::vector<int> selected_indexes_;
 
-  std::map<uint64_t, uint64_t> announced_rows_;  // The first row of each range, by its end.
-  uint64_t prefetched_begin_row_ = 0;
-  uint64_t prefetched_end_row_ = 0;
+  std::deque<PositionRange> announced_rows_;
+  PositionRange prefetched_rows_;
 
   int group_index_ = -1;
   std::vector<ColumnCursor> cursors_;

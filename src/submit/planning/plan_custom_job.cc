@@ -74,6 +74,7 @@ Status add_tables(const JobOptions& options, const pb::Workload& workload, pb::J
 Status add_manifest(const JobOptions& options, const std::string& scratch_directory,
                     pb::Workload& workload) {
   data::InputOptions input = options.input;
+  input.is_read_by_workers = true;
   const auto make_manifest = [&](pb::LabelType label_type) {
     input.label_type = label_type;
     return data::make_manifest(input, scratch_directory);

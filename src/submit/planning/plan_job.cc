@@ -56,6 +56,7 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
                   pb::Workload& workload, pb::JobSpec& spec) {
   const models::Model& model = models::get_model(workload.model().kind());
   data::InputOptions input = options.input;
+  input.is_read_by_workers = true;
   input.label_type = model.get_label_type();
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));

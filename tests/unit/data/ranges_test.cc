@@ -74,6 +74,19 @@ TEST_F(RangeTest, EveryEncodingYieldsTheSameRows) {
   }
 }
 
+TEST_F(RangeTest, GzipMemberMayStraddleTwoReadsAtAnyByte) {
+  constexpr size_t kFirstReadSize = 16 << 10;
+  std::string member = compress_with_gzip("0 8:1\n");
+  member[3] = 0x1c;  // The header has an extra field, a name and a comment.
+  member.insert(10, std::string("\4\0XY\0\0name\0comment\0", 19));
+  for (size_t split_offset = 0; split_offset <= member.size(); ++split_offset) {
+    std::string bytes = compress_with_gzip("1 7:1\n");
+    bytes.resize(kFirstReadSize - split_offset);
+    EXPECT_EQ(read_text(bytes.append(member).append(member)), read_text("1 7:1\n0 8:1\n0 8:1\n"))
+        << split_offset;
+  }
+}
+
 TEST_F(RangeTest, ZstdMayStartWithAnySkippableFrame) {
   for (char first_byte = 0x50; first_byte <= 0x5f; ++first_byte) {
     const std::string frame = first_byte + std::string("\x2a\x4d\x18\x01\0\0\0x", 8);
