@@ -50,10 +50,11 @@ def prepare_key_file(directory: Path) -> Path:
     return path
 
 
-def check_answer(model: spotps.Model, directory: Path, key_path: Path, unit_count: int) -> None:
+def check_answer(model: spotps.Model, directory: Path, key_path: Path, unit_count: int,
+                 keys_per_unit: int = KEYS_PER_UNIT) -> None:
     """Every gradient is 1, so a key's AdaGrad accumulators count the units that updated it."""
-    batches = np.fromfile(key_path, np.uint64).reshape(BATCH_COUNT, KEYS_PER_UNIT)
-    use_counts = np.bincount(np.arange(unit_count) % BATCH_COUNT, minlength=BATCH_COUNT)
+    batches = np.fromfile(key_path, np.uint64).reshape(-1, keys_per_unit)
+    use_counts = np.bincount(np.arange(unit_count) % len(batches), minlength=len(batches))
     # A sum of count * key modulo 2**64 exposes any lost or repeated update.
     expected_sum = (batches.sum(axis=1) * use_counts.astype(np.uint64)).sum(keepdims=True)
     sums = np.zeros(model["weights"].dimension, np.uint64)
