@@ -3,7 +3,7 @@ CORE_COUNT := $(shell nproc)
 # Each cluster test runs a dozen processes or more.
 TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: demo build build-tests test test-sanitized test-etcd install-optional lint deb wheel clean
+.PHONY: demo build build-tests test test-sanitized test-threads test-etcd install-optional lint deb wheel clean
 
 build:
 	@tools/install-packages build
@@ -26,6 +26,14 @@ test-sanitized:
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --tests-regex '_test$$'
+
+# A server with all its threads, under ThreadSanitizer.
+test-threads:
+	@tools/install-packages test
+	cmake -S . -B build-threads -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
+	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan"
+	cmake --build build-threads -j $(CORE_COUNT) --target threaded_server_test
+	build-threads/threaded_server_test
 
 # The tests of etcd's supervision, with the etcd of another Debian release.
 ETCD_SUITE := trixie

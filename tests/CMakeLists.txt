@@ -19,6 +19,7 @@ endforeach()
 
 add_subdirectory(reference)
 add_subdirectory(simulation)
+add_subdirectory(threads)
 
 foreach(library disk_faults dns_faults)
   add_library(${library} MODULE cluster/${library}.cc)
@@ -28,7 +29,7 @@ add_subdirectory(fuzz)
 
 # Every GoogleTest program, identified by the suffix _test.
 add_custom_target(gtest_programs)
-foreach(directory . simulation)
+foreach(directory . simulation threads)
   get_directory_property(targets DIRECTORY ${directory} BUILDSYSTEM_TARGETS)
   list(FILTER targets INCLUDE REGEX "_test$")
   add_dependencies(gtest_programs ${targets})

@@ -77,13 +77,13 @@ MUTATIONS = [
     Mutation(
         "read wait",
         "src/server/services/pull_service.cc",
-        ".min_clock >= pull.required_min_clock",
+        ".min_clock >= bound.required_min_clock",
         ".min_clock >= protocol::kLoadClock",
     ),
     Mutation(
         "read wait for the reader's own commit",
         "src/server/services/pull_service.cc",
-        "index >= pull.required_index &&",
+        "prefix.index >= bound.required_index &&",
         "",
     ),
     Mutation(
@@ -94,7 +94,7 @@ MUTATIONS = [
     ),
     Mutation(
         "closing a window as soon as the bound requires",
-        "src/server/replication/replica.cc",
+        "src/server/replication/apply_round.cc",
         "if (batch.min_clock > previous_min_clock) {",
         "if (batch.min_clock > previous_min_clock && batch.min_clock != 1) {",
     ),
@@ -125,8 +125,26 @@ MUTATIONS = [
     Mutation(
         "keeping undecided slices across a checkpoint",
         "src/server/replication/storage_manager.cc",
-        "{\n    replica->collect_staged_segments(segments);",
-        "{",
+        "\n  staged.collect_segments(segments);",
+        "",
+    ),
+    Mutation(
+        "a replica's tasks run in the order of its queue",
+        "src/server/replication/shard_executor.cc",
+        "queued_tasks_.push_back(std::move(task));",
+        "queued_tasks_.insert(queued_tasks_.begin(), std::move(task));",
+    ),
+    Mutation(
+        "a snapshot follows the batches that are queued on its replica",
+        "src/server/replication/shard_executor.cc",
+        "executor_->queue_task(std::move(take_snapshot));",
+        "take_snapshot(*executor_->rows_);",
+    ),
+    Mutation(
+        "keeping a stage until all its replicas have applied it",
+        "src/server/replication/replica_set.cc",
+        "if (index > common_index) {",
+        "if (index > last_index) {",
     ),
     Mutation(
         "proof of leadership before a worker joins",

@@ -40,6 +40,12 @@ void limit_heap_arenas() {
   if (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) mallopt(M_ARENA_MAX, 1);
 }
 
+// Sockets and TLS are up to half of a server's work. Each thread has 3 file descriptors.
+size_t count_data_threads(const server::ServerOptions& options) {
+  return std::max(1U,
+                  std::min(options.compute_pool.thread_count / 2, options.descriptor_limit / 512));
+}
+
 // Fills in the options that default to other values.
 Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
@@ -74,12 +80,17 @@ Status run_server(const ServerArguments& arguments) {
                    base::DirectoryLock::acquire(data_directory, kLockTimeout));
 
   net::EventLoop loop;
-  ASSIGN_OR_RETURN(const auto transport, net::ThreadedTransport::create(
-                                             loop, arguments.connection.credentials_directory,
-                                             arguments.listen_address, protocol::is_worker_frame));
-  ASSIGN_OR_RETURN(const server::ServerOptions options,
+  ASSIGN_OR_RETURN(const auto transport,
+                   net::ThreadedTransport::create(
+                       loop, arguments.connection.credentials_directory, arguments.listen_address,
+                       protocol::is_worker_frame, count_data_threads(arguments.server)));
+  ASSIGN_OR_RETURN(server::ServerOptions options,
                    complete_options(arguments, transport->get_port()));
   spdlog::info("server {} listens on {}", options.name, options.address);
+  base::BackgroundThreads compute_threads(options.compute_pool.thread_count);
+  options.compute_pool.submit_task = [&](base::Task task) {
+    compute_threads.submit(std::move(task));
+  };
 
   Status exit_status;
   server::ServerNode node(options, loop, *transport, file_system, [&](Status status) {
@@ -90,6 +101,7 @@ Status run_server(const ServerArguments& arguments) {
   loop.handle_signals({SIGINT, SIGTERM}, [&](int /*signal_number*/) { loop.stop(); });
   node.start();
   loop.run();
+  compute_threads.shut_down();
   loop.shut_down();
   return exit_status;
 }
@@ -122,11 +134,12 @@ void add_server_command(CLI::App& app) {
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
   add_checkpoint_interval_option(command, arguments->checkpoint_interval_ms);
-  arguments->server.thread_count =
-      std::clamp(base::get_cpu_count() / 4, std::min(base::get_cpu_count(), 4), 8);
+  uint32_t& thread_count = arguments->server.compute_pool.thread_count;
+  thread_count = std::min(base::get_cpu_count(), 16);
   command
-      .add_option("--threads", arguments->server.thread_count,
-                  "Threads that read and update rows (default: up to 4; up to 8 beyond 16 cores)")
+      .add_option("--threads", thread_count,
+                  "Threads that read and update rows; half as many more serve connections "
+                  "(default: one for each core, up to 16)")
       ->check(CLI::Range(1, 256));
   set_command_action(command, [arguments] { return run_server(*arguments); });
 }

@@ -48,6 +48,10 @@ void drop_bytes(std::deque<base::Buffer>& queue, size_t byte_count) {
 
 }  // namespace
 
+DetachedConnection::~DetachedConnection() {
+  if (descriptor >= 0) ::close(descriptor);
+}
+
 TcpConnection::TcpConnection(EventLoop& loop, tcp::socket socket, SSL_CTX* tls_context,
                              Callbacks callbacks)
     : loop_(loop),
@@ -66,6 +70,51 @@ void TcpConnection::start_inbound(HandshakeQueue& handshakes,
   is_awaiting_first_frame_ = true;
   set_timeout(kSetupTimeout, "first frame");
   start_handshake();
+}
+
+void TcpConnection::detach(Frame frame, std::shared_ptr<void> token,
+                           std::function<void(std::shared_ptr<DetachedConnection>)> on_detached) {
+  detached_ = std::make_shared<DetachedConnection>();
+  detached_->undelivered_frames.emplace_back(frame.header, std::move(frame.payload));
+  descriptor_token_ = std::make_shared<std::array<std::shared_ptr<void>, 2>>(
+      std::array{std::move(descriptor_token_), std::move(token)});
+  on_detached_ = std::move(on_detached);
+  // No read is pending until then, so nothing else would report a failed write.
+  if (is_writing_) set_timeout(kSetupTimeout, "acknowledgement of the handshake");
+}
+
+// Requires that no read is pending. Does nothing while the handshake's last write is.
+void TcpConnection::finish_detach() {
+  if (is_writing_ || is_closed_) return;
+  asio::error_code error;
+  detached_->protocol = socket_.local_endpoint(error).protocol();
+  if (!error) detached_->descriptor = socket_.release(error);
+  if (error) return abort_on_error(error);
+  detached_->descriptor_token = std::move(descriptor_token_);
+  detached_->tls = std::move(tls_);
+  detached_->peer_address = peer_address_;
+  detached_->peer_role = peer_role_;
+  detached_->decoder = std::move(decoder_);
+  is_closing_ = true;
+  close_socket();
+  on_detached_(std::move(detached_));
+}
+
+void TcpConnection::start_detached(DetachedConnection& detached) {
+  descriptor_token_ = std::move(detached.descriptor_token);
+  tls_ = std::move(detached.tls);
+  tls_context_ = tls_ ? SSL_get_SSL_CTX(tls_->get_handle()) : nullptr;
+  peer_address_ = std::move(detached.peer_address);
+  peer_role_ = detached.peer_role;
+  decoder_ = std::move(detached.decoder);
+  is_established_ = true;
+  asio::error_code error;
+  if (socket_.assign(detached.protocol, detached.descriptor, error)) return abort_on_error(error);
+  detached.descriptor = -1;
+  for (auto& [header, payload] : detached.undelivered_frames) {
+    if (!is_closing_ && !is_closed_) callbacks_.handle_frame(peer_role_, {header, payload});
+  }
+  if (!is_closed_) read_next();
 }
 
 void TcpConnection::start_outbound(const std::string& address, PeerRole expected_role,
@@ -129,7 +178,7 @@ void TcpConnection::connect_to(HostAddresses addresses, uint16_t port,
 void TcpConnection::start_handshake() {
   configure_socket(socket_);
   if (tls_context_ == nullptr) return start_transfer();
-  tls_.emplace(tls_context_, /*is_server=*/!expected_role_);
+  tls_ = std::make_unique<TlsSession>(tls_context_, /*is_server=*/!expected_role_);
   expected_role_ ? advance_handshake() : read_next();
 }
 
@@ -196,7 +245,8 @@ void TcpConnection::decode_input(size_t plaintext_count) {
   const auto handle_frame = [this](Frame frame) {
     if (is_closing_ || is_closed_) return;
     if (std::exchange(is_awaiting_first_frame_, false)) timer_.expires_at(base::TimePoint::max());
-    callbacks_.handle_frame(peer_role_, std::move(frame));
+    if (!detached_) return callbacks_.handle_frame(peer_role_, std::move(frame));
+    detached_->undelivered_frames.emplace_back(frame.header, std::move(frame.payload));
   };
   Result<size_t> byte_count = tls_ ? tls_->decrypt(decoder_.get_free_space()) : plaintext_count;
   while (byte_count.ok() && *byte_count > 0) {
@@ -205,6 +255,7 @@ void TcpConnection::decode_input(size_t plaintext_count) {
     byte_count = tls_ ? tls_->decrypt(decoder_.get_free_space()) : size_t{0};
   }
   if (!byte_count.ok()) return abort_with_peer(byte_count.status());
+  if (detached_) return finish_detach();
   if (!is_closed_) read_next();
 }
 
@@ -279,6 +330,7 @@ void TcpConnection::handle_write(asio::error_code error, size_t byte_count) {
   queued_bytes_ -= byte_count;
   drop_bytes(write_queue_, byte_count);
   write_next();
+  if (detached_) finish_detach();
 }
 
 void TcpConnection::close() {

@@ -15,6 +15,23 @@
 
 namespace spotps::net {
 
+// An established inbound connection on its way from one event loop to another.
+struct DetachedConnection {
+  DetachedConnection() = default;
+  DetachedConnection(const DetachedConnection&) = delete;
+  DetachedConnection& operator=(const DetachedConnection&) = delete;
+  ~DetachedConnection();
+
+  int descriptor = -1;
+  asio::ip::tcp protocol = asio::ip::tcp::v4();
+  std::shared_ptr<void> descriptor_token;
+  std::unique_ptr<TlsSession> tls;
+  std::string peer_address;
+  PeerRole peer_role = PeerRole::kUnrestricted;
+  FrameDecoder decoder;
+  std::vector<std::pair<std::string, base::Buffer>> undelivered_frames;  // Header and payload.
+};
+
 // One framed connection of TcpTransport, with TLS if tls_context is set.
 class TcpConnection final : public HandshakeQueue::Handshake,
                             public std::enable_shared_from_this<TcpConnection> {
@@ -33,6 +50,14 @@ class TcpConnection final : public HandshakeQueue::Handshake,
 
   // From now on, input is handled as a bulk task of the event loop.
   void lower_priority() { has_low_priority_ = true; }
+
+  // Call it from handle_frame, with that frame. Passes the connection to on_detached in place of
+  // all further callbacks, unless it fails first. token is released when the socket is closed.
+  void detach(Frame frame, std::shared_ptr<void> token,
+              std::function<void(std::shared_ptr<DetachedConnection>)> on_detached);
+
+  // Continues a connection of another event loop, starting with its undelivered frames.
+  void start_detached(DetachedConnection& detached);
 
   // source_address, if set, is the local address of the connection.
   void start_outbound(const std::string& address, PeerRole expected_role,
@@ -63,6 +88,7 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   void read_next();
   void handle_read(asio::error_code error, size_t byte_count);
   void decode_input(size_t plaintext_count);
+  void finish_detach();
   void write_next();
   void encrypt_queued_frames();
   void take_tls_output();
@@ -75,13 +101,15 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   SSL_CTX* tls_context_;
-  std::optional<TlsSession> tls_;
+  std::unique_ptr<TlsSession> tls_;
   HandshakeQueue* handshakes_ = nullptr;  // Set if the connection is inbound.
   HandshakeQueue::Priority handshake_priority_ = HandshakeQueue::Priority::kNewWorker;
   Result<bool> is_handshake_finished_ = false;
   std::optional<NameLookup> name_lookup_;
   std::shared_ptr<void> descriptor_token_;
   Callbacks callbacks_;
+  std::shared_ptr<DetachedConnection> detached_;  // Set from detach until finish_detach.
+  std::function<void(std::shared_ptr<DetachedConnection>)> on_detached_;
   std::string peer_address_;
   PeerRole peer_role_ = PeerRole::kUnrestricted;
   std::optional<PeerRole> expected_role_;  // Set if the connection is outbound.

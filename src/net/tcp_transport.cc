@@ -63,6 +63,16 @@ class AsioTransport final : public TcpTransport {
     is_worker_frame_ = is_worker_frame;
   }
 
+  void detach_worker_connections(
+      std::function<void(std::shared_ptr<DetachedConnection>)> on_detached) override {
+    on_detached_ = std::move(on_detached);
+  }
+
+  void attach_connection(DetachedConnection& detached) override {
+    const ConnectionId id = add_connection(tcp::socket(loop_.get_io_context()));
+    connections_.at(id)->shared_from_this()->start_detached(detached);
+  }
+
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
 
   ConnectionId connect(const std::string& address, PeerRole expected_role) override {
@@ -109,12 +119,19 @@ class AsioTransport final : public TcpTransport {
     if (unidentified_accept_times_.erase(id) != 0 && is_worker_frame_ != nullptr &&
         is_worker_frame_(frame)) {
       TcpConnection& connection = *connections_.at(id);
-      if (worker_connections_.size() >= limits_.worker_connection_count) {
+      const size_t detached_count = detached_token_.use_count() - 1;
+      if (worker_connections_.size() + detached_count >= limits_.worker_connection_count) {
         if (!std::exchange(has_logged_limit_, true)) {
           spdlog::warn("refusing worker connections beyond {}: the limit on file descriptors is {}",
                        limits_.worker_connection_count, limits_.descriptor_count);
         }
         return connection.abort({ErrorCode::kUnavailable, "too many worker connections"});
+      }
+      if (on_detached_) {
+        return connection.detach(std::move(frame), detached_token_, [this, id](auto detached) {
+          forget_connection(id);
+          on_detached_(std::move(detached));
+        });
       }
       worker_connections_.insert(id);
       connection.lower_priority();
@@ -187,6 +204,9 @@ class AsioTransport final : public TcpTransport {
   absl::btree_map<ConnectionId, base::TimePoint> unidentified_accept_times_;
   FrameClassifier is_worker_frame_ = nullptr;
   absl::flat_hash_set<ConnectionId> worker_connections_;
+  std::function<void(std::shared_ptr<DetachedConnection>)> on_detached_;
+  // Each detached connection holds a copy until its socket is closed.
+  const std::shared_ptr<void> detached_token_ = std::make_shared<char>();
   bool has_logged_limit_ = false;
   // Each inbound connection holds a copy until its socket is closed, which can be after close.
   const std::shared_ptr<void> descriptor_token_ = std::make_shared<char>();

@@ -8,6 +8,8 @@
 
 namespace spotps::net {
 
+struct DetachedConnection;
+
 using FrameClassifier = bool (*)(const Frame& frame);
 
 // Transport over TCP, with mutual TLS if credentials are given. Without credentials it listens on
@@ -28,6 +30,15 @@ class TcpTransport : public MeteredTransport {
   // An inbound connection whose first frame satisfies is_worker_frame counts towards
   // ConnectionLimits::worker_connection_count, and other connections are served before it.
   virtual void set_worker_classifier(FrameClassifier is_worker_frame) = 0;
+
+  // Passes each worker connection to on_detached, and none of its events to the handler. It still
+  // counts towards this transport's limits.
+  virtual void detach_worker_connections(
+      std::function<void(std::shared_ptr<DetachedConnection>)> on_detached) = 0;
+
+  // Continues a connection that a transport on another event loop has detached. Its first frames
+  // reach the handler during this call.
+  virtual void attach_connection(DetachedConnection& connection) = 0;
 };
 
 }  // namespace spotps::net

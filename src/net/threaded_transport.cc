@@ -1,101 +1,193 @@
 #include "net/threaded_transport.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <thread>
 #include <utility>
 
 namespace spotps::net {
+namespace {
+
+// The node's (outer) ID of a connection has the index of its thread in the high bits. The low bits
+// are odd for an outbound connection, and twice the thread's own (inner) ID for an inbound one.
+constexpr int kThreadIndexShift = 48;
+constexpr ConnectionId kLowBitsMask = (ConnectionId{1} << kThreadIndexShift) - 1;
+
+// Passes the tasks that one task of the source loop adds to the target loop together.
+class TaskChannel {
+ public:
+  TaskChannel(EventLoop& source, EventLoop& target) : source_(source), target_(target) {}
+
+  void add_task(base::Task task) {
+    tasks_.push_back(std::move(task));
+    if (tasks_.size() > 1) return;
+    source_.defer([this] {
+      target_.post([tasks = std::exchange(tasks_, {})]() mutable {
+        for (base::Task& added_task : tasks) added_task();
+      });
+    });
+  }
+
+ private:
+  EventLoop& source_;
+  EventLoop& target_;
+  std::vector<base::Task> tasks_;
+};
+
+}  // namespace
+
+// One thread with a TcpTransport. connect, send and close are called on the node's loop.
+class ThreadedTransport::IoThread final : private TransportHandler {
+ public:
+  IoThread(ThreadedTransport& owner, size_t index)
+      : owner_(owner),
+        id_prefix_(ConnectionId{index} << kThreadIndexShift),
+        commands_(owner.node_loop_, loop_),
+        events_(loop_, owner.node_loop_) {}
+
+  Status create_transport(const std::string& credentials_directory) {
+    ASSIGN_OR_RETURN(transport_, TcpTransport::create(loop_, credentials_directory));
+    transport_->set_handler(this);
+    return {};
+  }
+
+  // Requires that the thread has not started.
+  TcpTransport& get_transport() { return *transport_; }
+
+  void start() {
+    thread_ = std::thread([this] { loop_.run(); });
+  }
+
+  void stop() {
+    if (thread_.joinable()) {
+      // Follows the frames that are already on their way to the thread.
+      loop_.post([this] { loop_.stop(); });
+      thread_.join();
+    }
+    loop_.shut_down();
+  }
+
+  // Thread-safe.
+  void attach_connection(std::shared_ptr<DetachedConnection> connection) {
+    loop_.post(
+        [this, connection = std::move(connection)] { transport_->attach_connection(*connection); });
+  }
+
+  void connect(ConnectionId connection, const std::string& address, PeerRole expected_role) {
+    commands_.add_task([this, connection, address, expected_role] {
+      const ConnectionId inner_id = transport_->connect(address, expected_role);
+      outbound_inner_ids_[connection] = inner_id;
+      outbound_outer_ids_[inner_id] = connection;
+    });
+  }
+
+  void send(ConnectionId connection, std::string header, std::vector<base::Buffer> parts) {
+    commands_.add_task(
+        [this, connection, header = std::move(header), parts = std::move(parts)]() mutable {
+          transport_->send(get_inner_id(connection), std::move(header), std::move(parts));
+        });
+  }
+
+  void close(ConnectionId connection) {
+    commands_.add_task([this, connection] {
+      transport_->close(get_inner_id(connection));
+      forget_connection(connection);
+      events_.add_task([this, connection] { owner_.closing_connections_.erase(connection); });
+    });
+  }
+
+ private:
+  void handle_frame(ConnectionId inner_id, PeerRole role, Frame frame) override {
+    events_.add_task([&owner = owner_, connection = get_outer_id(inner_id), role,
+                      header = std::string(frame.header),
+                      payload = std::move(frame.payload)]() mutable {
+      if (owner.closing_connections_.contains(connection)) return;
+      owner.handler_->handle_frame(connection, role, {header, std::move(payload)});
+    });
+  }
+
+  void handle_close(ConnectionId inner_id, const Status& reason) override {
+    const ConnectionId connection = get_outer_id(inner_id);
+    forget_connection(connection);
+    events_.add_task([&owner = owner_, connection, reason] {
+      if (owner.closing_connections_.contains(connection)) return;
+      owner.handler_->handle_close(connection, reason);
+    });
+  }
+
+  // Returns 0 for an outbound connection that has been closed.
+  ConnectionId get_inner_id(ConnectionId connection) const {
+    if (connection % 2 == 0) return (connection & kLowBitsMask) / 2;
+    const auto entry = outbound_inner_ids_.find(connection);
+    return entry == outbound_inner_ids_.end() ? 0 : entry->second;
+  }
+
+  ConnectionId get_outer_id(ConnectionId inner_id) const {
+    const auto entry = outbound_outer_ids_.find(inner_id);
+    return entry == outbound_outer_ids_.end() ? id_prefix_ + 2 * inner_id : entry->second;
+  }
+
+  void forget_connection(ConnectionId connection) {
+    if (const auto entry = outbound_inner_ids_.extract(connection)) {
+      outbound_outer_ids_.erase(entry.mapped());
+    }
+  }
+
+  ThreadedTransport& owner_;
+  const ConnectionId id_prefix_;
+  EventLoop loop_;
+  TaskChannel commands_;  // Used on the node's loop, unlike the members below.
+  TaskChannel events_;
+  std::unique_ptr<TcpTransport> transport_;
+  absl::flat_hash_map<ConnectionId, ConnectionId> outbound_inner_ids_;
+  absl::flat_hash_map<ConnectionId, ConnectionId> outbound_outer_ids_;
+  std::thread thread_;
+};
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
     EventLoop& node_loop, const std::string& credentials_directory,
-    const std::string& listen_address, FrameClassifier is_worker_frame) {
+    const std::string& listen_address, FrameClassifier is_worker_frame, size_t data_thread_count) {
   std::unique_ptr<ThreadedTransport> self(new ThreadedTransport(node_loop));
-  ASSIGN_OR_RETURN(self->transport_, TcpTransport::create(self->io_loop_, credentials_directory));
-  self->transport_->set_handler(self.get());
-  self->transport_->set_worker_classifier(is_worker_frame);
-  ASSIGN_OR_RETURN(self->port_, self->transport_->listen(listen_address));
-  self->io_thread_ = std::thread([&loop = self->io_loop_] { loop.run(); });
+  for (size_t index = 0; index <= data_thread_count; ++index) {
+    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(*self, index));
+    // The data threads perform no handshakes.
+    RETURN_IF_ERROR(thread.create_transport(index == 0 ? credentials_directory : ""));
+  }
+  TcpTransport& control = self->threads_.front()->get_transport();
+  control.set_worker_classifier(is_worker_frame);
+  control.detach_worker_connections([&owner = *self, data_thread_count](auto connection) {
+    const size_t index = 1 + owner.detached_count_++ % data_thread_count;
+    owner.threads_[index]->attach_connection(std::move(connection));
+  });
+  ASSIGN_OR_RETURN(self->port_, control.listen(listen_address));
+  for (const auto& thread : self->threads_) thread->start();
   return self;
 }
 
+ThreadedTransport::ThreadedTransport(EventLoop& node_loop) : node_loop_(node_loop) {}
+
 ThreadedTransport::~ThreadedTransport() {
-  if (io_thread_.joinable()) {
-    // Follows the frames that are already on their way to the I/O thread.
-    io_loop_.post([this] { io_loop_.stop(); });
-    io_thread_.join();
-  }
-  io_loop_.shut_down();
+  for (const auto& thread : threads_) thread->stop();
 }
 
 ConnectionId ThreadedTransport::connect(const std::string& address, PeerRole expected_role) {
   const ConnectionId connection = 2 * outbound_count_++ + 1;
-  run_on_io_thread([this, connection, address, expected_role] {
-    const ConnectionId inner_id = transport_->connect(address, expected_role);
-    outbound_inner_ids_[connection] = inner_id;
-    outbound_outer_ids_[inner_id] = connection;
-  });
+  get_thread(connection).connect(connection, address, expected_role);
   return connection;
 }
 
 void ThreadedTransport::send(ConnectionId connection, std::string header,
                              std::vector<base::Buffer> parts) {
-  run_on_io_thread(
-      [this, connection, header = std::move(header), parts = std::move(parts)]() mutable {
-        transport_->send(get_inner_id(connection), std::move(header), std::move(parts));
-      });
+  get_thread(connection).send(connection, std::move(header), std::move(parts));
 }
 
 void ThreadedTransport::close(ConnectionId connection) {
   closing_connections_.insert(connection);
-  run_on_io_thread([this, connection] {
-    transport_->close(get_inner_id(connection));
-    forget_connection(connection);
-    node_loop_.post([this, connection] { closing_connections_.erase(connection); });
-  });
+  get_thread(connection).close(connection);
 }
 
-void ThreadedTransport::handle_frame(ConnectionId inner_id, PeerRole role, Frame frame) {
-  node_loop_.post([this, connection = get_outer_id(inner_id), role,
-                   header = std::string(frame.header),
-                   payload = std::move(frame.payload)]() mutable {
-    if (closing_connections_.contains(connection)) return;
-    handler_->handle_frame(connection, role, {header, std::move(payload)});
-  });
-}
-
-void ThreadedTransport::handle_close(ConnectionId inner_id, const Status& reason) {
-  const ConnectionId connection = get_outer_id(inner_id);
-  forget_connection(connection);
-  node_loop_.post([this, connection, reason] {
-    if (!closing_connections_.contains(connection)) handler_->handle_close(connection, reason);
-  });
-}
-
-// Returns 0 for an outbound connection that has been closed.
-ConnectionId ThreadedTransport::get_inner_id(ConnectionId connection) const {
-  if (connection % 2 == 0) return connection / 2;
-  const auto entry = outbound_inner_ids_.find(connection);
-  return entry == outbound_inner_ids_.end() ? 0 : entry->second;
-}
-
-ConnectionId ThreadedTransport::get_outer_id(ConnectionId inner_id) const {
-  const auto entry = outbound_outer_ids_.find(inner_id);
-  return entry == outbound_outer_ids_.end() ? 2 * inner_id : entry->second;
-}
-
-void ThreadedTransport::forget_connection(ConnectionId connection) {
-  if (const auto entry = outbound_inner_ids_.extract(connection)) {
-    outbound_outer_ids_.erase(entry.mapped());
-  }
-}
-
-// The calls of one node task cross to the I/O thread together.
-void ThreadedTransport::run_on_io_thread(base::Task task) {
-  pending_tasks_.push_back(std::move(task));
-  if (pending_tasks_.size() > 1) return;
-  node_loop_.defer([this] {
-    io_loop_.post([tasks = std::exchange(pending_tasks_, {})]() mutable {
-      for (base::Task& pending_task : tasks) pending_task();
-    });
-  });
+ThreadedTransport::IoThread& ThreadedTransport::get_thread(ConnectionId connection) const {
+  return *threads_[connection >> kThreadIndexShift];
 }
 
 }  // namespace spotps::net

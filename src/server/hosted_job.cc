@@ -38,7 +38,8 @@ Status HostedJob::dispatch_request(const Request& request) {
   }
   switch (request.message.body_case()) {
     case pb::Message::kPullRequest:
-      return pulls_.handle_request(request);
+      pulls_.handle_request(request);
+      return {};
     case pb::Message::kStageRequest:
       return stages_.handle_request(request);
     case pb::Message::kSnapshotRequest:

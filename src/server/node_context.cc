@@ -1,14 +1,22 @@
 #include "server/node_context.h"
 
-#include <algorithm>
 #include <memory>
 #include <utility>
 
 namespace spotps::server {
+namespace {
+
+ServerOptions add_default_compute_pool(ServerOptions options, base::Executor& executor) {
+  TaskRunner& submit_task = options.compute_pool.submit_task;
+  if (!submit_task) submit_task = [&executor](base::Task task) { executor.post(std::move(task)); };
+  return options;
+}
+
+}  // namespace
 
 NodeContext::NodeContext(ServerOptions options, base::Executor& executor,
                          base::FileSystem& file_system, std::function<void(Status)> on_exit)
-    : options_(std::move(options)),
+    : options_(add_default_compute_pool(std::move(options), executor)),
       executor_(executor),
       file_system_(file_system),
       on_exit_(std::move(on_exit)) {}
@@ -45,11 +53,12 @@ void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
       });
 }
 
-void NodeContext::run_in_parallel(size_t task_count, uint64_t total_bytes,
-                                  absl::FunctionRef<void(size_t)> run_task) {
-  const uint64_t thread_count =
-      std::min<uint64_t>(total_bytes / options_.bytes_per_thread, options_.thread_count);
-  executor_.run_in_parallel(task_count, thread_count, run_task);
+TaskRunner NodeContext::get_loop_runner() {
+  return [this, &executor = executor_, is_ended = is_stopped_](base::Task task) {
+    executor.post([this, is_ended, task = std::move(task)]() mutable {
+      if (!*is_ended && !is_stopped()) task();
+    });
+  };
 }
 
 void NodeContext::stop_with_error(Status error) {

@@ -36,9 +36,10 @@ class NodeContext {
   // An error from work stops the node.
   void run_in_background(BlockingWork work, base::Task completion);
 
-  // Runs independent tasks that process total_bytes of slices, on as many threads as that pays for.
-  void run_in_parallel(size_t task_count, uint64_t total_bytes,
-                       absl::FunctionRef<void(size_t)> run_task);
+  // A compute task may outlive this context, so it shares ownership of all that it uses.
+  const ComputePool& get_compute_pool() const { return options_.compute_pool; }
+  // Returns a thread-safe equivalent of post, which may outlive a job's context.
+  TaskRunner get_loop_runner();
 
   // Stops the node at once, and reports error in a later task.
   void stop_with_error(Status error);

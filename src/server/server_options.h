@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -15,6 +16,23 @@ namespace spotps::server {
 
 // A pull that has waited this long is answered NOT_READY, and a deferred request is dropped.
 constexpr base::Duration kRequestTimeout = 3 * rpc::kReassignmentDeadline;
+
+// Runs a task later. Thread-safe.
+using TaskRunner = std::function<void(base::Task)>;
+
+// The threads that read and update rows.
+struct ComputePool {
+  // Returns how many threads should share slice_count slices of total_bytes.
+  size_t count_threads(uint64_t total_bytes, uint64_t slice_count) const {
+    return std::max<size_t>(
+        std::min<uint64_t>({total_bytes / bytes_per_thread, slice_count, thread_count}), 1);
+  }
+
+  // Its tasks never block, and run concurrently, in any order. If unset, the event loop runs them.
+  TaskRunner submit_task;
+  uint32_t thread_count = 1;
+  uint64_t bytes_per_thread = uint64_t{48} << 10;
+};
 
 struct ServerOptions {
   std::string name;     // Identifies the server across restarts.
@@ -50,12 +68,9 @@ struct ServerOptions {
   uint32_t max_checkpoint_count = 4;
   // Row tables grow by splitting segments of this size: a power of two in [1 KiB, 2 MiB].
   uint64_t table_segment_bytes = uint64_t{256} << 10;
-  // Applying yields to pulls after slices of this total size, or sooner if they insert rows.
-  uint64_t apply_quantum_bytes = uint64_t{1} << 20;
-  // Shards are processed on up to thread_count threads, with one for each bytes_per_thread of
-  // slices.
-  uint32_t thread_count = 1;
-  uint64_t bytes_per_thread = uint64_t{48} << 10;
+  // A replica yields to pulls after applying slices of this total size.
+  uint64_t apply_quantum_bytes = uint64_t{256} << 10;
+  ComputePool compute_pool = ComputePool();
 
   // Called with true when a job starts, and with false before its memory is freed.
   std::function<void(bool)> set_heap_retention = [](bool) {};

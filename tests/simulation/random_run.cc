@@ -19,6 +19,8 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   server.snapshot_chunk_bytes = draw_power_of_two(7, 12);
   server.table_segment_bytes = 1024;
   server.apply_quantum_bytes = draw_power_of_two(6, 14);
+  server.compute_pool.thread_count = simulator.draw_integer(1, 4);
+  server.compute_pool.bytes_per_thread = draw_power_of_two(4, 12);
   server.max_transfer_count = simulator.draw_integer(1, 4);
   coordinator::LogOptions& log = shape.coordinator_options.log;
   log.min_truncated_batch_count = draw_power_of_two(0, 6);

@@ -242,6 +242,8 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.open_upload_directory = [this](const auto&...) {
     return submitter.bucket.open_directory();
   };
+  options.compute_pool.submit_task =
+      std::bind_front(&SimulatedProcess::submit_computation, &*host.process);
   host.disk->cancel_crash();
   SPOTPS_CHECK(host.disk->create_directories(options.data_directory).ok());
   auto node = std::make_shared<server::ServerNode>(

@@ -23,6 +23,11 @@ void SimulatedProcess::run_in_background(base::Task work, base::Task completion)
              });
 }
 
+void SimulatedProcess::submit_computation(base::Task task) {
+  const bool is_preempted = simulator_.draw_boolean(0.05);
+  post_after(simulator_.draw_duration(10us, is_preempted ? 50ms : 2ms), std::move(task));
+}
+
 void SimulatedProcess::dispatch(base::Task task) {
   if (!is_alive_) return;
   ready_tasks_.push_back(std::move(task));

@@ -19,6 +19,9 @@ class SimulatedProcess final : public base::Executor {
   void post_after(base::Duration delay, base::Task task) override;
   void run_in_background(base::Task work, base::Task completion) override;
 
+  // Runs task after a random delay, so that the seed interleaves the compute threads.
+  void submit_computation(base::Task task);
+
   // Runs task now, or when the process resumes, or never if it is dead.
   void dispatch(base::Task task);
 

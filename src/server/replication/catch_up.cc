@@ -36,7 +36,7 @@ void CatchUp::run_round() {
   std::vector<protocol::ShardId> stalled_shards;
   const auto previous_times = std::exchange(sourceless_times_, {});
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (!replica->needs_snapshot()) continue;
+    if (!replicas_.needs_snapshot(*replica)) continue;
     stalled_shards.push_back(shard);
     start_transfer(replica);
     if (find_source(*replica)) continue;
@@ -57,7 +57,7 @@ void CatchUp::advance_transfers() {
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
-    if (!replicas_.contains_replica(replica) || !replica.needs_snapshot()) {
+    if (!replicas_.contains_replica(replica) || !replicas_.needs_snapshot(replica)) {
       transfers_.erase(replica.get_shard());
     } else if (const std::optional<protocol::LogPosition> position = transfer->completed_position) {
       // The source can be ahead of this server's log.
@@ -201,7 +201,8 @@ void CatchUp::finish_chunk(const std::shared_ptr<Transfer>& transfer,
     transfer->completed_position = {reply.applied_index(), reply.applied_hash()};
     advance_transfers();
     for (const auto& [shard, replica] : replicas_.get_replicas()) {
-      if (replica != transfer->replica && replica->needs_snapshot()) start_transfer(replica);
+      if (replica != transfer->replica && replicas_.needs_snapshot(*replica))
+        start_transfer(replica);
     }
     return;
   }
@@ -226,7 +227,7 @@ void CatchUp::install_snapshot(const Transfer& transfer, protocol::LogPosition p
   }
   spdlog::debug("installed shard {} at log index {} from server {}", replica.get_shard(),
                 position.index, transfer.source);
-  replica.install_rows(transfer.rows, position);
+  replicas_.install_rows(replica, transfer.rows, position);
   replicas_.apply_batches();
 }
 

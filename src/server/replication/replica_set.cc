@@ -1,10 +1,34 @@
 #include "server/replication/replica_set.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "protocol/shard_map.h"
 
 namespace spotps::server {
+namespace {
+
+// Bounds the work that is queued ahead of a pull.
+constexpr size_t kMaxRunningRoundCount = 4;
+
+// Compute tasks can use rows after their job has ended.
+struct RowsWithSchema {
+  RowsWithSchema(std::shared_ptr<const table::TableSchema> shared_schema,
+                 std::shared_ptr<table::MemoryPool> pool, uint64_t salt)
+      : schema(std::move(shared_schema)), rows(*schema, std::move(pool), salt) {}
+
+  std::shared_ptr<const table::TableSchema> schema;
+  table::ShardRows rows;
+};
+
+struct RunningRound : ApplyRound {
+  using ApplyRound::ApplyRound;
+
+  std::atomic<size_t> unfinished_replica_count = 0;
+  base::Task on_finished;  // Called on a compute thread.
+};
+
+}  // namespace
 
 ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::ServerId server_id,
                        std::function<void()> on_progress)
@@ -12,7 +36,7 @@ ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::S
       log_(log),
       server_id_(server_id),
       on_progress_(std::move(on_progress)),
-      schema_(log.get_state().get_spec()),
+      schema_(std::make_shared<table::TableSchema>(log.get_state().get_spec())),
       pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)),
       memory_(context, pool_) {
   follow_shard_map();
@@ -25,21 +49,56 @@ Replica* ReplicaSet::find_replica(protocol::ShardId shard) const {
 }
 
 std::shared_ptr<table::ShardRows> ReplicaSet::make_empty_rows() {
-  return std::make_shared<table::ShardRows>(schema_, pool_, context_.generate_random());
+  const auto owner = std::make_shared<RowsWithSchema>(schema_, pool_, context_.generate_random());
+  return {owner, &owner->rows};
+}
+
+std::shared_ptr<ShardExecutor> ReplicaSet::make_executor(
+    std::shared_ptr<table::ShardRows> rows) const {
+  return std::make_shared<ShardExecutor>(std::move(rows), context_.get_compute_pool().submit_task);
+}
+
+void ReplicaSet::install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
+                              protocol::LogPosition position) {
+  replica.install_rows(make_executor(std::move(rows)), position);
+  if (staged_.has_slices(replica.get_shard())) prune_all_stages();
+}
+
+bool ReplicaSet::needs_snapshot(const Replica& replica) const {
+  if (!replica.is_stalled()) return false;
+  const auto is_unapplied_commit = [&](const auto& attempt) {
+    return log_.find_commit_index(attempt.first) > replica.get_applied_index() &&
+           find_slice(attempt.second, replica.get_shard()) != nullptr;
+  };
+  return replica.is_current() || (staged_.has_slices(replica.get_shard()) &&
+                                  std::ranges::any_of(staged_.get_attempts(), is_unapplied_commit));
+}
+
+bool ReplicaSet::has_lagging_replica() const {
+  return std::ranges::any_of(replicas_, [&](const auto& entry) {
+    return entry.second->get_applied_index() < log_.get_last_index() &&
+           staged_.has_slices(entry.first);
+  });
 }
 
 void ReplicaSet::follow_shard_map() {
   const auto& shards = log_.get_state().get_shard_map().shards();
+  std::vector<protocol::ShardId> current_shards;
+  bool has_obsolete_slices = false;
   for (protocol::ShardId shard = 0; shard < static_cast<protocol::ShardId>(shards.size());
        ++shard) {
     if (std::ranges::count(protocol::list_holders(shards[shard]), server_id_) == 0) {
-      replicas_.erase(shard);
+      has_obsolete_slices |= replicas_.erase(shard) > 0 && staged_.has_slices(shard);
       continue;
     }
     std::shared_ptr<Replica>& replica = replicas_[shard];
-    if (!replica) replica = std::make_shared<Replica>(shard, log_, make_empty_rows());
+    if (!replica)
+      replica = std::make_shared<Replica>(shard, log_, make_executor(make_empty_rows()));
     replica->set_placement(protocol::find_replica(shards[shard], server_id_));
+    if (replica->is_current()) current_shards.push_back(shard);
   }
+  current_shards_ = std::make_shared<std::vector<protocol::ShardId>>(std::move(current_shards));
+  if (has_obsolete_slices) prune_all_stages();
 }
 
 void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
@@ -47,11 +106,9 @@ void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
   for (const pb::LogRecord& record : batch.records()) {
     changes_map |= record.has_server_started() || record.has_shard_map_changed() ||
                    record.has_replicas_synced();
-    if (record.has_term_started()) {
-      for (const auto& [shard, replica] : replicas_) replica->prune_slices();
-    }
+    if (record.has_term_started()) prune_all_stages();
     for (const protocol::AttemptId attempt_id : record.attempts_aborted().attempt_ids()) {
-      for (const auto& [shard, replica] : replicas_) replica->prune_slice(attempt_id);
+      prune_stages(attempt_id);
     }
   }
   if (changes_map) follow_shard_map();
@@ -59,56 +116,160 @@ void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
 
 void ReplicaSet::handle_log_snapshot() {
   follow_shard_map();
-  for (const auto& [shard, replica] : replicas_) replica->prune_slices();
+  prune_all_stages();
 }
 
-void ReplicaSet::add_slices(protocol::AttemptId attempt_id, std::vector<protocol::Slice> slices,
-                            SegmentNumber segment) {
-  const bool is_decided = log_.is_decided(attempt_id);
-  for (protocol::Slice& slice : slices) {
-    if (Replica* replica = find_replica(slice.shard)) {
-      replica->add_slice(attempt_id, std::move(slice), segment);
-      if (is_decided) replica->prune_slice(attempt_id);
+void ReplicaSet::add_stage(protocol::AttemptId attempt_id, DurableStage added) {
+  if (has_stalled_current_replica_) {
+    add_stage_with_stalled_replicas(attempt_id, added);
+  } else {
+    staged_.add_stage(attempt_id, std::move(added));
+  }
+  if (!log_.is_decided(attempt_id)) return;
+  prune_stages(attempt_id);
+  // A replica may be stalled on this very stage.
+  if (log_.find_commit_index(attempt_id)) apply_batches();
+}
+
+// A stalled replica's slice stays for a while, and must not keep the whole request alive.
+void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
+                                                 const DurableStage& added) {
+  std::vector<std::vector<protocol::Slice>> parts(1);
+  for (const protocol::Slice& slice : added.stage->slices) {
+    const Replica* const replica = find_replica(slice.shard);
+    if (replica != nullptr && replica->is_stalled()) {
+      parts.push_back(*protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span())));
+    } else {
+      parts.front().push_back(slice);
     }
   }
-  // A replica may be stalled on this very slice.
-  if (is_decided && log_.find_commit_index(attempt_id)) apply_batches();
+  for (std::vector<protocol::Slice>& slices : parts) {
+    staged_.add_stage(attempt_id, {std::make_shared<Stage>(std::move(slices)), added.segment});
+  }
+}
+
+void ReplicaSet::prune_stages(protocol::AttemptId attempt_id) {
+  const std::optional<protocol::LogIndex> commit_index = log_.find_commit_index(attempt_id);
+  if (!commit_index && !log_.is_decided(attempt_id)) return;
+  staged_.remove_stages(attempt_id, [&](const DurableStage& durable) {
+    if (!commit_index) return true;
+    bool is_obsolete = true;
+    for (const protocol::ShardId shard : durable.stage->shards) {
+      Replica* const replica = find_replica(shard);
+      if (replica == nullptr) continue;
+      if (replica->get_applied_index() < *commit_index) {
+        is_obsolete = false;
+      } else {
+        replica->record_applied_segment(durable.segment, *commit_index);
+      }
+    }
+    return is_obsolete;
+  });
+}
+
+void ReplicaSet::prune_all_stages() {
+  const auto& attempts = staged_.get_attempts();
+  for (auto entry = attempts.begin(); entry != attempts.end();) prune_stages((entry++)->first);
 }
 
 void ReplicaSet::apply_batches() {
-  // Otherwise each queued log update would run a quantum of its own before the next pull.
-  if (is_apply_posted_) return;
-  const uint64_t quantum_bytes = context_.get_options().apply_quantum_bytes;
-  const size_t thread_count = context_.get_options().thread_count;
-  std::vector<Replica*> selected;
-  uint64_t selected_bytes = 0;
-  // Round-robin, so that a quantum that covers only some replicas starves none.
-  auto next = replicas_.lower_bound(next_applied_shard_);
-  for (size_t count = 0; count < replicas_.size(); ++count, ++next) {
-    // One replica's batch can exceed the quantum, and the other threads are then free to take more.
-    if (selected_bytes >= quantum_bytes && selected.size() % thread_count == 0) break;
-    if (next == replicas_.end()) next = replicas_.begin();
-    next_applied_shard_ = next->first + 1;
-    if (const std::optional<uint64_t> batch_bytes = next->second->check_next_batch()) {
-      selected.push_back(next->second.get());
-      selected_bytes += *batch_bytes;
-    }
+  for (bool can_advance = true; can_advance && running_round_count_ < kMaxRunningRoundCount;) {
+    can_advance = start_rounds();
   }
-  context_.run_in_parallel(selected.size(), selected_bytes, [&](size_t index) {
-    selected[index]->apply_batches(quantum_bytes / selected.size());
+  has_stalled_current_replica_ = std::ranges::any_of(replicas_, [](const auto& entry) {
+    return entry.second->is_current() && entry.second->is_stalled();
   });
-  const auto has_next_batch = [](const auto& entry) {
-    return entry.second->check_next_batch().has_value();
-  };
-  if (std::ranges::any_of(replicas_, has_next_batch)) {
-    is_apply_posted_ = true;
-    context_.post([this] {
-      is_apply_posted_ = false;
-      apply_batches();
-    });
-  }
   memory_.replenish_pool();
   on_progress_();
+}
+
+bool ReplicaSet::start_rounds() {
+  // Without faults there is one group.
+  std::map<protocol::LogIndex, std::vector<Replica*>> groups;
+  for (const auto& [shard, replica] : replicas_) {
+    if (replica->has_next_batch()) groups[replica->get_applied_index()].push_back(replica.get());
+  }
+  const size_t previous_round_count = running_round_count_;
+  for (auto& [applied_index, group] : groups) {
+    const std::vector<protocol::ShardId> shards = remove_stalled_replicas(group);
+    if (!group.empty()) start_round(group, shards);
+  }
+  return running_round_count_ > previous_round_count;
+}
+
+std::vector<protocol::ShardId> ReplicaSet::remove_stalled_replicas(
+    std::vector<Replica*>& group) const {
+  const LogEntry& batch = log_.get_entry(group.front()->get_applied_index() + 1);
+  std::vector<protocol::ShardId> shards(group.size());
+  std::ranges::transform(group, shards.begin(), &Replica::get_shard);
+  const bool can_all_apply = can_apply_batch(batch, staged_, shards);
+  std::erase_if(group, [&](Replica* replica) {
+    const protocol::ShardId shard = replica->get_shard();
+    const bool lacks_slice = !can_all_apply && !can_apply_batch(batch, staged_, {&shard, 1});
+    replica->set_lacks_slice(lacks_slice);
+    if (lacks_slice) std::erase(shards, shard);
+    return lacks_slice;
+  });
+  return shards;
+}
+
+void ReplicaSet::start_round(const std::vector<Replica*>& group,
+                             std::span<const protocol::ShardId> shards) {
+  const protocol::LogIndex applied_index = group.front()->get_applied_index();
+  const auto round = std::make_shared<RunningRound>(log_, staged_, applied_index, shards,
+                                                    context_.get_options().apply_quantum_bytes);
+  round->unfinished_replica_count = group.size();
+  round->on_finished = [this, loop_runner = context_.get_loop_runner()] {
+    loop_runner([this] { finish_round(); });
+  };
+  ++running_round_count_;
+  for (Replica* const replica : group) replica->record_round(*round);
+  // The round keeps the stages alive, so that a compute thread frees them.
+  prune_applied_stages(applied_index + 1, round->get_end_position().index);
+
+  const auto executors = std::make_shared<std::vector<std::shared_ptr<ShardExecutor>>>();
+  for (const Replica* const replica : group) {
+    ShardExecutor& executor = *executors->emplace_back(replica->get_executor());
+    executor.queue_task([round, &executor, shard = replica->get_shard()](table::ShardRows& rows) {
+      round->apply_to_rows(shard, rows);
+      executor.update_sizes();
+      if (--round->unfinished_replica_count == 0) round->on_finished();
+    });
+  }
+  const ComputePool& pool = context_.get_compute_pool();
+  const size_t thread_count =
+      pool.count_threads(round->get_shard_bytes() * group.size(), group.size());
+  for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
+    pool.submit_task([executors, first_index = thread_index * group.size() / thread_count] {
+      for (size_t count = 0; count < executors->size(); ++count) {
+        (*executors)[(first_index + count) % executors->size()]->run_queued_tasks();
+      }
+    });
+  }
+}
+
+void ReplicaSet::prune_applied_stages(protocol::LogIndex first_index,
+                                      protocol::LogIndex last_index) {
+  // The highest index that all replicas with staged slices have applied.
+  protocol::LogIndex common_index = last_index;
+  for (const auto& [shard, replica] : replicas_) {
+    if (!staged_.has_slices(shard)) continue;
+    common_index = std::min(common_index, replica->get_applied_index());
+  }
+  for (protocol::LogIndex index = first_index; index <= last_index; ++index) {
+    for (const LogEntry::Commit& commit : log_.get_entry(index).commits) {
+      if (index > common_index) {
+        prune_stages(commit.attempt_id);
+      } else {
+        staged_.remove_stages(commit.attempt_id, [](const DurableStage&) { return true; });
+      }
+    }
+  }
+}
+
+void ReplicaSet::finish_round() {
+  if (running_round_count_-- >= kMaxRunningRoundCount) return apply_batches();
+  memory_.replenish_pool();
 }
 
 pb::ServerResources ReplicaSet::measure_replica_size() const {
@@ -118,8 +279,9 @@ pb::ServerResources ReplicaSet::measure_replica_size() const {
   for (const auto& [shard, replica] : replicas_) {
     if (!replica->can_serve_pulls()) continue;
     ++replica_count;
-    memory_bytes += replica->get_rows()->get_memory_bytes();
-    disk_bytes += replica->get_rows()->get_packed_bytes();
+    const ShardExecutor::Sizes sizes = replica->get_executor()->get_sizes();
+    memory_bytes += sizes.memory_bytes;
+    disk_bytes += sizes.packed_bytes;
   }
   pb::ServerResources size;
   size.set_replica_memory_bytes(memory_bytes / std::max<uint64_t>(replica_count, 1));
@@ -153,10 +315,11 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
       synced.add_shards(shard);
       synced.add_durable_indexes(replica->get_checkpoint_index());
     }
-    report.set_staged_bytes(report.staged_bytes() + replica->get_staged_bytes());
-    report.set_row_count(report.row_count() + replica->get_rows()->count_rows());
-    report.set_table_bytes(report.table_bytes() + replica->get_rows()->get_memory_bytes());
+    const ShardExecutor::Sizes sizes = replica->get_executor()->get_sizes();
+    report.set_row_count(report.row_count() + sizes.row_count);
+    report.set_table_bytes(report.table_bytes() + sizes.memory_bytes);
   }
+  report.set_staged_bytes(staged_.get_byte_count());
 }
 
 }  // namespace spotps::server

@@ -11,8 +11,8 @@
 
 namespace spotps::server {
 
-// The replicas that the shard map assigns to this server, current and retired, and the task that
-// applies the log to them.
+// The replicas that the shard map assigns to this server, current and retired, and their staged
+// updates. It applies the log to them on the compute threads.
 class ReplicaSet {
  public:
   using ReplicaMap = std::map<protocol::ShardId, std::shared_ptr<Replica>>;
@@ -23,10 +23,16 @@ class ReplicaSet {
              std::function<void()> on_progress);
 
   const RetainedLog& get_log() const { return log_; }
-  const table::TableSchema& get_schema() const { return schema_; }
+  const std::shared_ptr<const table::TableSchema>& get_schema() const { return schema_; }
   protocol::ServerId get_server_id() const { return server_id_; }
   const ReplicaMap& get_replicas() const { return replicas_; }
   MemoryBudget& get_memory() { return memory_; }
+  const StagedUpdates& get_staged_updates() const { return staged_; }
+
+  // Returns the shards of the current replicas, in ascending order.
+  const std::shared_ptr<const std::vector<protocol::ShardId>>& get_current_shards() const {
+    return current_shards_;
+  }
 
   // Returns the mean sizes of the replicas that serve pulls, in replica_memory_bytes and
   // replica_disk_bytes.
@@ -42,15 +48,23 @@ class ReplicaSet {
 
   std::shared_ptr<table::ShardRows> make_empty_rows();
 
+  // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
+  void install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
+                    protocol::LogPosition position);
+
+  // True if it is stalled, and is current or has committed slices that may exist nowhere else.
+  bool needs_snapshot(const Replica& replica) const;
+
+  // True if a replica that has staged slices is behind the log.
+  bool has_lagging_replica() const;
+
   // Follow the log, which has already changed.
   void handle_batch(const pb::LogBatch& batch);
   void handle_log_snapshot();
 
-  // Distributes slices that are durable in the WAL's segment.
-  void add_slices(protocol::AttemptId attempt_id, std::vector<protocol::Slice> slices,
-                  SegmentNumber segment);
+  void add_stage(protocol::AttemptId attempt_id, DurableStage added);
 
-  // Applies the received batches. After apply_quantum_bytes it continues in a later task.
+  // Queues the received batches on the replicas' executors. It queues a backlog piece by piece.
   void apply_batches();
 
   // Returns the index up to which no replica needs the log.
@@ -60,18 +74,32 @@ class ReplicaSet {
   void fill_report(pb::ServerReport& report) const;
 
  private:
+  std::shared_ptr<ShardExecutor> make_executor(std::shared_ptr<table::ShardRows> rows) const;
   void follow_shard_map();
+  void add_stage_with_stalled_replicas(protocol::AttemptId attempt_id, const DurableStage& added);
+  // Drops the attempt's stages if it lost, or if the rows of their shards include it.
+  void prune_stages(protocol::AttemptId attempt_id);
+  void prune_all_stages();
+  // Returns false if no replica can advance.
+  bool start_rounds();
+  // Removes the replicas that lack a slice of their next batch, and returns the others' shards.
+  std::vector<protocol::ShardId> remove_stalled_replicas(std::vector<Replica*>& group) const;
+  void start_round(const std::vector<Replica*>& group, std::span<const protocol::ShardId> shards);
+  void prune_applied_stages(protocol::LogIndex first_index, protocol::LogIndex last_index);
+  void finish_round();
 
   NodeContext& context_;
   const RetainedLog& log_;
   const protocol::ServerId server_id_;
   const std::function<void()> on_progress_;
-  const table::TableSchema schema_;
+  const std::shared_ptr<const table::TableSchema> schema_;
   const std::shared_ptr<table::MemoryPool> pool_;
   MemoryBudget memory_;
   ReplicaMap replicas_;
-  protocol::ShardId next_applied_shard_ = 0;
-  bool is_apply_posted_ = false;
+  std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
+  StagedUpdates staged_;
+  bool has_stalled_current_replica_ = false;
+  size_t running_round_count_ = 0;
 };
 
 }  // namespace spotps::server

@@ -7,13 +7,6 @@
 
 namespace spotps::server {
 
-struct StorageManager::CheckpointWrite {
-  std::shared_ptr<Replica> replica;
-  protocol::LogPosition position;
-  std::unique_ptr<table::ShardSnapshot> snapshot;
-  RecordWriter writer;
-};
-
 StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
                                const std::string& job_directory,
                                std::function<void(Status)> on_log_conflict)
@@ -53,7 +46,7 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
                                         job_directory_, slices.status().message()));
     return;
   }
-  replicas_.add_slices(entry.attempt_id, *std::move(slices), segment);
+  replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
 }
 
 void StorageManager::run_maintenance() {
@@ -93,7 +86,7 @@ void StorageManager::measure_capacity() {
 WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    const uint64_t shard_bytes = replica->get_rows()->get_packed_bytes();
+    const uint64_t shard_bytes = replica->get_executor()->get_sizes().packed_bytes;
     sizes.row_bytes += shard_bytes;
     sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
   }
@@ -117,14 +110,11 @@ void StorageManager::release_wal_segments() {
   }
   const uint64_t applied_bytes = wal_.count_closed_bytes(segments);
   // One replica that is catching up retains whole segments, with the slices of all other shards.
-  for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (replica->get_applied_index() < last_index) replica->collect_staged_segments(segments);
-  }
+  const StagedUpdates& staged = replicas_.get_staged_updates();
+  if (replicas_.has_lagging_replica()) staged.collect_segments(segments);
   const uint64_t committed_bytes = wal_.count_closed_bytes(segments);
   // Undecided slices are carried across checkpoints by keeping their segments.
-  for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    replica->collect_staged_segments(segments);
-  }
+  staged.collect_segments(segments);
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
 
   const WalLimits limits = update_wal_limits(retained_bytes - committed_bytes);
@@ -205,7 +195,7 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
       [this, shard, replica, rows, position] {
         if (!verify_position(*position)) return;
         replica->record_checkpoint(position->index);
-        replica->install_rows(rows, *position);
+        replicas_.install_rows(*replica, rows, *position);
         finish_operation(shard);
       });
 }
@@ -226,53 +216,38 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   busy_shards_.insert(shard);
   stored_shards_.insert(shard);
   checkpoint_times_[shard] = context_.now();
-  const auto write = std::make_shared<CheckpointWrite>();
-  write->position = replica->get_applied_position();
-  write->snapshot = std::make_unique<table::ShardSnapshot>(
-      replica->get_rows(), context_.get_options().snapshot_chunk_bytes);
-  write->replica = std::move(replica);
+  CheckpointWrite& write = checkpoint_writes_[shard];
+  write.position = replica->get_applied_position();
+  write.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
+  write.replica = std::move(replica);
   if (!idle_writers_.empty()) {
-    write->writer = std::move(idle_writers_.back());
+    write.writer = std::move(idle_writers_.back());
     idle_writers_.pop_back();
   }
   context_.run_in_background(
-      [this, shard, write] {
-        return checkpoints_.start_checkpoint(shard, write->position, write->writer);
+      [this, shard, &write] {
+        return checkpoints_.start_checkpoint(shard, write.position, write.writer);
       },
-      [this, write] { schedule_next_chunk(write); });
+      [this, &write] { read_next_chunk(write); });
 }
 
-// The checkpoints that become ready during one turn of the event loop are scanned in parallel.
-void StorageManager::schedule_next_chunk(std::shared_ptr<CheckpointWrite> write) {
-  if (!replicas_.contains_replica(*write->replica)) {
-    finish_operation(write->replica->get_shard());
+void StorageManager::read_next_chunk(CheckpointWrite& write) {
+  if (!replicas_.contains_replica(*write.replica)) {
+    finish_operation(write.replica->get_shard());
     return;
   }
-  if (scheduled_writes_.empty()) context_.post([this] { read_next_chunks(); });
-  scheduled_writes_.push_back(std::move(write));
+  write.scan->read_chunk(
+      [this, &write](const ShardScan::Chunk& chunk) { write_chunk(write, chunk); });
 }
 
-void StorageManager::read_next_chunks() {
-  const auto writes = std::exchange(scheduled_writes_, {});
-  std::vector<table::ShardSnapshot::Chunk> chunks(writes.size());
-  context_.run_in_parallel(
-      writes.size(), writes.size() * context_.get_options().snapshot_chunk_bytes,
-      [&](size_t index) { chunks[index] = writes[index]->snapshot->read_chunk(); });
-  for (size_t index = 0; index < writes.size(); ++index) write_chunk(writes[index], chunks[index]);
-}
-
-void StorageManager::write_chunk(const std::shared_ptr<CheckpointWrite>& write,
-                                 const table::ShardSnapshot::Chunk& chunk) {
-  const protocol::ShardId shard = write->replica->get_shard();
+void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk& chunk) {
+  const protocol::ShardId shard = write.replica->get_shard();
   context_.run_in_background(
-      [this, shard, write, chunk] { return checkpoints_.write_chunk(shard, chunk, write->writer); },
-      [this, shard, write, is_last = chunk.is_last] {
-        if (!is_last) {
-          schedule_next_chunk(write);
-          return;
-        }
-        write->replica->record_checkpoint(write->position.index);
-        idle_writers_.push_back(std::move(write->writer));
+      [this, shard, &write, chunk] { return checkpoints_.write_chunk(shard, chunk, write.writer); },
+      [this, shard, &write, is_last = chunk.is_last] {
+        if (!is_last) return read_next_chunk(write);
+        write.replica->record_checkpoint(write.position.index);
+        idle_writers_.push_back(std::move(write.writer));
         finish_operation(shard);
       });
 }
@@ -287,6 +262,7 @@ void StorageManager::remove_checkpoint(protocol::ShardId shard) {
 }
 
 void StorageManager::finish_operation(protocol::ShardId shard) {
+  checkpoint_writes_.erase(shard);
   busy_shards_.erase(shard);
   start_operations();
 }

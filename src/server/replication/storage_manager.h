@@ -34,7 +34,12 @@ class StorageManager {
   void fill_report(pb::ServerReport& report) const;
 
  private:
-  struct CheckpointWrite;
+  struct CheckpointWrite {
+    std::shared_ptr<Replica> replica;
+    protocol::LogPosition position;
+    std::unique_ptr<ShardScan> scan;
+    RecordWriter writer;
+  };
 
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
   void measure_capacity();
@@ -46,10 +51,8 @@ class StorageManager {
   void load_checkpoint(const std::shared_ptr<Replica>& replica);
   bool verify_position(protocol::LogPosition position);
   void start_checkpoint(std::shared_ptr<Replica> replica);
-  void schedule_next_chunk(std::shared_ptr<CheckpointWrite> write);
-  void read_next_chunks();
-  void write_chunk(const std::shared_ptr<CheckpointWrite>& write,
-                   const table::ShardSnapshot::Chunk& chunk);
+  void read_next_chunk(CheckpointWrite& write);
+  void write_chunk(CheckpointWrite& write, const ShardScan::Chunk& chunk);
   void remove_checkpoint(protocol::ShardId shard);
   void finish_operation(protocol::ShardId shard);
 
@@ -68,7 +71,7 @@ class StorageManager {
   std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
   const base::TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;
-  std::vector<std::shared_ptr<CheckpointWrite>> scheduled_writes_;  // For read_next_chunks.
+  std::map<protocol::ShardId, CheckpointWrite> checkpoint_writes_;
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   std::optional<uint64_t> free_disk_bytes_;

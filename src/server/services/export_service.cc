@@ -33,7 +33,7 @@ struct ExportService::Upload {
   ~Upload() { writer->stop_source.request_stop(); }
 
   std::shared_ptr<UploadWriter> writer = std::make_shared<UploadWriter>();
-  std::optional<table::ShardSnapshot> snapshot;
+  std::unique_ptr<ShardScan> scan;
   std::optional<Request> waiting_request;
   base::TimePoint last_request_time;
   pb::UploadReply reply;
@@ -90,13 +90,17 @@ Status ExportService::start_upload(const pb::UploadRequest& request, const Repli
   writer.shard_writer.emplace(
       *writer.directory, writer.tables, request.shard().shard(),
       table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()));
-  upload.snapshot.emplace(replica.get_rows(), context_.get_options().snapshot_chunk_bytes);
-  write_next_chunk(upload);
+  upload.scan = std::make_unique<ShardScan>(context_, replica.get_executor());
+  read_next_chunk(upload);
   return {};
 }
 
-void ExportService::write_next_chunk(Upload& upload) {
-  const table::ShardSnapshot::Chunk chunk = upload.snapshot->read_chunk();
+void ExportService::read_next_chunk(Upload& upload) {
+  upload.scan->read_chunk(
+      [this, &upload](const ShardScan::Chunk& chunk) { write_chunk(upload, chunk); });
+}
+
+void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
   context_.run_in_background(
       [writer = upload.writer, chunk] {
         writer->status = writer->write_chunk(chunk);
@@ -105,13 +109,13 @@ void ExportService::write_next_chunk(Upload& upload) {
       },
       [this, &upload, writer = upload.writer, is_last = chunk.is_last] {
         if (writer->stop_source.stop_requested()) return;  // upload no longer exists.
-        if (writer->status.ok() && !is_last) return write_next_chunk(upload);
+        if (writer->status.ok() && !is_last) return read_next_chunk(upload);
         end_upload(upload, writer->status);
       });
 }
 
 void ExportService::end_upload(Upload& upload, const Status& status) {
-  upload.snapshot.reset();
+  upload.scan.reset();
   upload.reply.set_has_ended(true);
   upload.reply.mutable_parts()->Assign(upload.writer->parts.begin(), upload.writer->parts.end());
   upload.reply.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
@@ -137,12 +141,20 @@ Status ExportService::handle_lookup_request(const Request& request) {
                       keys.size(), header.table());
   }
   std::memcpy(keys.data(), request.payload.data(), keys.size() * sizeof(uint64_t));
-  std::vector<std::byte> records = replica->get_rows()->copy_packed_rows(header.table(), keys);
   pb::Message reply = protocol::make_reply(request.message);
   reply.mutable_lookup_reply();
-  protocol::send_message(transport_, request.connection, reply,
-                         {base::Buffer::copy_from(
-                             table::keep_exported_records(spec.tables(header.table()), records))});
+  replica->get_executor()->post_task([this, loop_runner = context_.get_loop_runner(),
+                                      connection = request.connection, reply = std::move(reply),
+                                      table_index = header.table(),
+                                      table_spec = spec.tables(header.table()),
+                                      keys = std::move(keys)](const table::ShardRows& rows) {
+    std::vector<std::byte> records = rows.copy_packed_rows(table_index, keys);
+    loop_runner(
+        [this, connection, reply,
+         payload = base::Buffer::copy_from(table::keep_exported_records(table_spec, records))] {
+          protocol::send_message(transport_, connection, reply, {payload});
+        });
+  });
   return {};
 }
 

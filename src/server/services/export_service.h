@@ -27,7 +27,8 @@ class ExportService {
 
   Result<const Replica*> find_sealed_replica(const pb::SealedShard& shard) const;
   Status start_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
-  void write_next_chunk(Upload& upload);
+  void read_next_chunk(Upload& upload);
+  void write_chunk(Upload& upload, const ShardScan::Chunk& chunk);
   void end_upload(Upload& upload, const Status& status);
   void send_progress(Upload& upload);
 

@@ -1,154 +1,262 @@
 #include "server/services/pull_service.h"
 
 #include <algorithm>
-#include <limits>
+#include <atomic>
 #include <utility>
 
 #include "protocol/training_clocks.h"
 
 namespace spotps::server {
+namespace {
+
+struct ReadBound {
+  protocol::Clock required_min_clock = 0;
+  protocol::LogIndex required_index = 0;
+};
+
+// The state of the log after a prefix that a replica has applied.
+struct AppliedPrefix {
+  protocol::LogIndex index = 0;
+  protocol::Clock min_clock = 0;
+  uint64_t progress = 0;
+};
+
+AppliedPrefix make_prefix(const LogEntry& entry) {
+  return {entry.position.index, entry.min_clock, entry.progress};
+}
+
+bool meets_bound(const AppliedPrefix& prefix, const ReadBound& bound) {
+  return prefix.index >= bound.required_index && prefix.min_clock >= bound.required_min_clock;
+}
+
+}  // namespace
+
+// The replicas that serve pulls, as they were at one moment. A read that is queued later follows
+// the batches of the replica's prefix. Immutable, and may outlive the service.
+struct PullService::ReadView {
+  struct Shard {
+    std::shared_ptr<ShardExecutor> executor;
+    AppliedPrefix prefix;
+  };
+
+  const Shard* find_shard(protocol::ShardId shard) const {
+    const auto entry = shards.find(shard);
+    return entry == shards.end() ? nullptr : &entry->second;
+  }
+
+  PullService* service = nullptr;  // Only for the tasks of loop_runner.
+  TaskRunner loop_runner;
+  ComputePool compute_pool;
+  std::shared_ptr<const table::TableSchema> schema;
+  absl::flat_hash_map<protocol::ShardId, Shard> shards;
+  AppliedPrefix longest_prefix;
+  bool has_unready_replica = false;
+};
+
+// One thread uses a pull at a time, until its reads start.
+class PullService::Pull : public std::enable_shared_from_this<Pull> {
+ public:
+  Pull(const Request& request, const protocol::JobState& state)
+      : connection_(request.connection),
+        reply_(protocol::make_reply(request.message)),
+        payload_(request.payload),
+        deadline_(request.arrival_time + kRequestTimeout) {
+    const pb::PullRequest& header = request.message.pull_request();
+    const pb::JobSpec& spec = state.get_spec();
+    bound_.required_min_clock = protocol::get_required_min_clock(
+        header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec));
+    bound_.required_index = header.min_log_index();
+    // After a rollback of etcd, this server may have numbered its rows by another log.
+    shares_log_ = header.term_nonce() == state.get_term().nonce();
+  }
+
+  net::ConnectionId get_connection() const { return connection_; }
+
+  // Takes constant time, and may therefore return false for a pull that has to wait.
+  bool must_wait(const ReadView& view) const {
+    if (lagging_shard_) {
+      const ReadView::Shard* const shard = view.find_shard(*lagging_shard_);
+      return shard != nullptr && !meets_bound(shard->prefix, bound_);
+    }
+    return !view.shards.empty() && !view.has_unready_replica &&
+           !meets_bound(view.longest_prefix, bound_);
+  }
+
+  // Answers or refuses the pull, or returns it to the service. Call it on a compute thread.
+  void run(std::shared_ptr<const ReadView> view, base::TimePoint now) {
+    view_ = std::move(view);
+    if (const Status status = decode_payload(); !status.ok()) {
+      return send_reply(protocol::make_refusal(reply_, status));
+    }
+    check_replicas(now);
+    if (reply_.pull_reply().outcome() == pb::PullReply::NOT_READY) return send_reply(reply_);
+    if (!lagging_shard_) return start_reads();
+    // A waiting pull must not keep the rows of removed replicas alive.
+    view = std::move(view_);
+    view->loop_runner([service = view->service, self = shared_from_this()] {
+      service->start_or_hold_pull(self);
+    });
+  }
+
+ private:
+  struct Read {
+    uint64_t reply_offset = 0;
+    ShardExecutor* executor = nullptr;
+    Status status;
+  };
+
+  // Does nothing the second time.
+  Status decode_payload() {
+    if (!slices_.empty()) return {};
+    ASSIGN_OR_RETURN(slices_, protocol::decode_slices(payload_));
+    reads_.reserve(slices_.size());
+    for (const protocol::Slice& slice : slices_) {
+      ASSIGN_OR_RETURN(const uint64_t slice_reply_bytes, view_->schema->validate_read(slice));
+      reads_.push_back({.reply_offset = reply_bytes_});
+      reply_bytes_ += slice_reply_bytes;
+    }
+    if (reply_bytes_ <= net::kMaxFramePayloadBytes) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a pull asks one server for {} bytes; the limit is {}", reply_bytes_,
+                      net::kMaxFramePayloadBytes);
+  }
+
+  // Sets lagging_shard_, and the outcome and progress of the reply.
+  void check_replicas(base::TimePoint now) {
+    pb::PullReply& reply = *reply_.mutable_pull_reply();
+    AppliedPrefix shortest_prefix = view_->longest_prefix;
+    lagging_shard_.reset();
+    for (size_t index = 0; index < slices_.size(); ++index) {
+      const ReadView::Shard* const shard = view_->find_shard(slices_[index].shard);
+      if (shard != nullptr && meets_bound(shard->prefix, bound_)) {
+        reads_[index].executor = shard->executor.get();
+        if (shard->prefix.index < shortest_prefix.index) shortest_prefix = shard->prefix;
+      } else if (shard != nullptr && now < deadline_) {
+        lagging_shard_ = slices_[index].shard;
+      } else {
+        reply.set_outcome(pb::PullReply::NOT_READY);
+        reply.add_unready_shards(slices_[index].shard);
+      }
+    }
+    reply.set_progress(shortest_prefix.progress);
+  }
+
+  void start_reads() {
+    values_ = base::Buffer(reply_bytes_);
+    const size_t thread_count =
+        view_->compute_pool.count_threads(payload_.size() + reply_bytes_, slices_.size());
+    unfinished_count_ = slices_.size() + 1;
+    for (size_t count = 1; count < thread_count; ++count) {
+      view_->compute_pool.submit_task([self = shared_from_this()] { self->queue_reads(); });
+    }
+    queue_reads();
+    finish_part();
+  }
+
+  void queue_reads() {
+    for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
+      Read& read = reads_[index];
+      read.status = view_->schema->validate_keys(slices_[index]);
+      read.executor->queue_task([self = shared_from_this(), index](table::ShardRows& rows) {
+        self->read_slice(index, rows);
+      });
+      read.executor->run_queued_tasks();
+    }
+  }
+
+  void read_slice(size_t index, const table::ShardRows& rows) {
+    const Read& read = reads_[index];
+    if (read.status.ok())
+      rows.read_slice(slices_[index], values_.data() + read.reply_offset, shares_log_);
+    finish_part();
+  }
+
+  void finish_part() {
+    if (--unfinished_count_ > 0) return;
+    const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
+    if (invalid_read == reads_.end()) return send_reply(reply_, {std::move(values_)});
+    send_reply(protocol::make_refusal(reply_, invalid_read->status));
+  }
+
+  void send_reply(const pb::Message& reply, std::vector<base::Buffer> payload_parts = {}) const {
+    view_->loop_runner([service = view_->service, connection = connection_,
+                        header = protocol::encode_message(reply),
+                        payload_parts = std::move(payload_parts)]() mutable {
+      service->transport_.send(connection, std::move(header), std::move(payload_parts));
+    });
+  }
+
+  const net::ConnectionId connection_;
+  pb::Message reply_;
+  const base::Buffer payload_;
+  const base::TimePoint deadline_;
+  ReadBound bound_;
+  bool shares_log_ = false;  // The worker's session is of the last term of this server's log.
+  std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
+
+  std::shared_ptr<const ReadView> view_;
+  std::vector<protocol::Slice> slices_;
+  std::vector<Read> reads_;  // One for each slice.
+  uint64_t reply_bytes_ = 0;
+  base::Buffer values_;
+  std::atomic<size_t> next_read_index_ = 0;
+  std::atomic<size_t> unfinished_count_ = 0;  // Of the reads and the call of start_reads.
+};
 
 PullService::PullService(NodeContext& context, net::Transport& transport,
                          const ReplicaSet& replicas)
     : context_(context), transport_(transport), replicas_(replicas) {}
 
-Status PullService::handle_request(const Request& request) {
-  const pb::PullRequest& header = request.message.pull_request();
-  const pb::JobSpec& spec = replicas_.get_log().get_state().get_spec();
-  Pull pull{.connection = request.connection,
-            .reply = protocol::make_reply(request.message),
-            .required_min_clock = protocol::get_required_min_clock(
-                header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec)),
-            .required_index = header.min_log_index(),
-            .deadline = request.arrival_time + kRequestTimeout};
-  // After a rollback of etcd, this server may have numbered its rows by another log.
-  pull.shares_log = header.term_nonce() == replicas_.get_log().get_state().get_term().nonce();
-  ASSIGN_OR_RETURN(pull.slices, protocol::decode_slices(request.payload));
-  for (const protocol::Slice& slice : pull.slices) {
-    ASSIGN_OR_RETURN(const uint64_t reply_bytes, replicas_.get_schema().validate_read(slice));
-    pull.reply_offsets.push_back(pull.reply_bytes);
-    pull.reply_bytes += reply_bytes;
-  }
-  if (pull.reply_bytes > net::kMaxFramePayloadBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a pull asks one server for {} bytes; the limit is {}", pull.reply_bytes,
-                      net::kMaxFramePayloadBytes);
-  }
-  const PullState state = check_pull(pull, request.arrival_time);
-  if (state == PullState::kRefused) return {};
-  waiting_pulls_.push_back(std::move(pull));
-  // The pulls that arrive together are answered together, in parallel.
-  if (state == PullState::kReady && !std::exchange(is_answer_posted_, true)) {
-    context_.post([this] {
-      is_answer_posted_ = false;
-      answer_ready_pulls();
-    });
-  }
-  return {};
+void PullService::handle_request(const Request& request) {
+  start_or_hold_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));
 }
 
 void PullService::answer_ready_pulls() {
-  if (waiting_pulls_.empty()) return;
-  // Most waiting pulls are beyond every replica, which takes only two comparisons to tell.
-  const RetainedLog& log = replicas_.get_log();
-  protocol::LogIndex highest_index = log.get_base_index();
-  for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    highest_index = std::max(highest_index, replica->get_applied_index());
-  }
-  answer_pulls(highest_index, log.get_entry(highest_index).min_clock);
+  view_.reset();
+  for (auto& pull : std::exchange(waiting_pulls_, {})) start_or_hold_pull(std::move(pull));
 }
 
 void PullService::check_all_pulls() {
-  answer_pulls(std::numeric_limits<protocol::LogIndex>::max(),
-               std::numeric_limits<protocol::Clock>::max());
-}
-
-void PullService::answer_pulls(protocol::LogIndex max_required_index,
-                               protocol::Clock max_required_min_clock) {
-  const base::TimePoint now = context_.now();
-  std::vector<Pull> ready_pulls;
-  for (auto pull = waiting_pulls_.begin(); pull != waiting_pulls_.end();) {
-    const bool is_candidate = pull->required_index <= max_required_index &&
-                              pull->required_min_clock <= max_required_min_clock;
-    const PullState state = is_candidate ? check_pull(*pull, now) : PullState::kWaiting;
-    if (state == PullState::kReady) ready_pulls.push_back(std::move(*pull));
-    pull = state == PullState::kWaiting ? std::next(pull) : waiting_pulls_.erase(pull);
-  }
-  send_values(ready_pulls);
+  view_.reset();
+  for (auto& pull : std::exchange(waiting_pulls_, {})) start_pull(std::move(pull));
 }
 
 void PullService::handle_close(net::ConnectionId connection) {
-  std::erase_if(waiting_pulls_, [&](const Pull& pull) { return pull.connection == connection; });
+  std::erase_if(waiting_pulls_,
+                [&](const auto& pull) { return pull->get_connection() == connection; });
 }
 
-PullService::PullState PullService::check_pull(Pull& pull, base::TimePoint now) {
-  pb::PullReply& reply = *pull.reply.mutable_pull_reply();
-  PullState state = PullState::kReady;
-  for (const protocol::Slice& slice : pull.slices) {
-    const Replica* replica = replicas_.find_replica(slice.shard);
-    if (replica != nullptr && replica->can_serve_pulls()) {
-      if (meets_bound(*replica, pull)) continue;
-      state = PullState::kWaiting;
-      if (now < pull.deadline) continue;
-    }
-    reply.add_unready_shards(slice.shard);
-  }
-  if (reply.unready_shards().empty()) return state;
-  reply.set_outcome(pb::PullReply::NOT_READY);
-  protocol::send_message(transport_, pull.connection, pull.reply);
-  return PullState::kRefused;
-}
-
-bool PullService::meets_bound(const Replica& replica, const Pull& pull) const {
-  const protocol::LogIndex index = replica.get_applied_index();
-  return index >= pull.required_index &&
-         replicas_.get_log().get_entry(index).min_clock >= pull.required_min_clock;
-}
-
-void PullService::send_values(std::span<Pull> pulls) {
-  struct Read {
-    const table::ShardRows* rows;
-    const protocol::Slice* slice;
-    std::byte* output;
-    bool shares_log;
-    Status status;
-  };
+const std::shared_ptr<const PullService::ReadView>& PullService::get_view() {
+  if (view_) return view_;
   const RetainedLog& log = replicas_.get_log();
-  std::vector<Read> reads;
-  std::vector<base::Buffer> replies;
-  uint64_t total_bytes = 0;
-  for (Pull& pull : pulls) {
-    const base::Buffer& values = replies.emplace_back(pull.reply_bytes);
-    total_bytes += pull.reply_bytes;
-    protocol::LogIndex lowest_index = log.get_last_index();
-    for (size_t index = 0; index < pull.slices.size(); ++index) {
-      const protocol::Slice& slice = pull.slices[index];
-      const Replica& replica = *replicas_.find_replica(slice.shard);
-      reads.push_back({replica.get_rows().get(), &slice, values.data() + pull.reply_offsets[index],
-                       pull.shares_log});
-      total_bytes += slice.bytes.size();
-      lowest_index = std::min(lowest_index, replica.get_applied_index());
+  ReadView view{.service = this,
+                .loop_runner = context_.get_loop_runner(),
+                .compute_pool = context_.get_compute_pool(),
+                .schema = replicas_.get_schema(),
+                .longest_prefix = make_prefix(log.get_entry(log.get_base_index()))};
+  view.shards.reserve(replicas_.get_replicas().size());
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (!replica->can_serve_pulls()) {
+      view.has_unready_replica |= replica->is_current();
+      continue;
     }
-    pull.reply.mutable_pull_reply()->set_progress(log.get_entry(lowest_index).progress);
+    const AppliedPrefix prefix = make_prefix(log.get_entry(replica->get_applied_index()));
+    view.shards[shard] = {replica->get_executor(), prefix};
+    if (prefix.index > view.longest_prefix.index) view.longest_prefix = prefix;
   }
-  context_.run_in_parallel(reads.size(), total_bytes, [&](size_t index) {
-    Read& read = reads[index];
-    read.status = replicas_.get_schema().validate_keys(*read.slice);
-    if (read.status.ok()) read.rows->read_slice(*read.slice, read.output, read.shares_log);
-  });
-  std::span<const Read> remaining_reads = reads;
-  for (size_t index = 0; index < pulls.size(); ++index) {
-    const Pull& pull = pulls[index];
-    const std::span<const Read> pull_reads = remaining_reads.first(pull.slices.size());
-    remaining_reads = remaining_reads.subspan(pull_reads.size());
-    const auto invalid_read = std::ranges::find_if_not(pull_reads, &Status::ok, &Read::status);
-    if (invalid_read == pull_reads.end()) {
-      protocol::send_message(transport_, pull.connection, pull.reply, {replies[index]});
-    } else {
-      protocol::send_message(transport_, pull.connection,
-                             protocol::make_refusal(pull.reply, invalid_read->status));
-    }
-  }
+  return view_ = std::make_shared<const ReadView>(std::move(view));
+}
+
+void PullService::start_or_hold_pull(std::shared_ptr<Pull> pull) {
+  if (!pull->must_wait(*get_view())) return start_pull(std::move(pull));
+  waiting_pulls_.push_back(std::move(pull));
+}
+
+void PullService::start_pull(std::shared_ptr<Pull> pull) {
+  context_.get_compute_pool().submit_task(
+      [pull = std::move(pull), view = get_view(), now = context_.now()]() mutable {
+        pull->run(std::move(view), now);
+      });
 }
 
 }  // namespace spotps::server

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <memory>
 #include <vector>
 
 #include "server/replication/replica_set.h"
@@ -8,15 +8,15 @@
 
 namespace spotps::server {
 
-// Answers pulls, each once the replicas that it reads meet its staleness bound.
+// Answers pulls, each once the replicas that it reads meet its staleness bound. The event loop only
+// holds the waiting pulls; compute threads decode, check and read them.
 class PullService {
  public:
   PullService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
 
-  // Returns an error, without replying, if the request is invalid.
-  Status handle_request(const Request& request);
+  void handle_request(const Request& request);
 
-  // Answers the waiting pulls that the replicas have reached.
+  // Answers the waiting pulls that the replicas have reached. Call it whenever they have changed.
   void answer_ready_pulls();
 
   // Also refuses those that have timed out or whose replica has stalled. Call it periodically.
@@ -25,31 +25,18 @@ class PullService {
   void handle_close(net::ConnectionId connection);
 
  private:
-  struct Pull {
-    net::ConnectionId connection = 0;
-    pb::Message reply;
-    std::vector<protocol::Slice> slices;
-    std::vector<uint64_t> reply_offsets;  // For each slice.
-    uint64_t reply_bytes = 0;
-    bool shares_log = false;  // The worker's session is of the last term of this server's log.
-    protocol::Clock required_min_clock = 0;
-    protocol::LogIndex required_index = 0;
-    base::TimePoint deadline;
-  };
+  struct ReadView;
+  class Pull;
 
-  enum class PullState { kWaiting, kReady, kRefused };
-
-  void answer_pulls(protocol::LogIndex max_required_index, protocol::Clock max_required_min_clock);
-  // Sends NOT_READY if it returns kRefused.
-  PullState check_pull(Pull& pull, base::TimePoint now);
-  bool meets_bound(const Replica& replica, const Pull& pull) const;
-  void send_values(std::span<Pull> pulls);
+  const std::shared_ptr<const ReadView>& get_view();
+  void start_or_hold_pull(std::shared_ptr<Pull> pull);
+  void start_pull(std::shared_ptr<Pull> pull);
 
   NodeContext& context_;
   net::Transport& transport_;
   const ReplicaSet& replicas_;
-  std::list<Pull> waiting_pulls_;
-  bool is_answer_posted_ = false;
+  std::shared_ptr<const ReadView> view_;  // Null if the replicas have changed since its last use.
+  std::vector<std::shared_ptr<Pull>> waiting_pulls_;
 };
 
 }  // namespace spotps::server

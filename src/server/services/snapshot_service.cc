@@ -5,6 +5,24 @@
 #include "base/record_codec.h"
 
 namespace spotps::server {
+namespace {
+
+// Returns the payload, and sets the fields of reply that describe it.
+base::Buffer encode_chunk(const ShardScan::Chunk& chunk, bool accepts_compression,
+                          pb::SnapshotReply& reply) {
+  base::Buffer payload = chunk.packed_rows;
+  if (accepts_compression && !payload.empty()) {
+    base::Buffer compressed_rows = base::compress_records(payload.span(), chunk.packed_row_bytes);
+    if (compressed_rows.size() < payload.size()) payload = std::move(compressed_rows);
+  }
+  reply.set_is_compressed(payload.size() < chunk.packed_rows.size());
+  reply.set_table(chunk.table);
+  reply.set_is_last_chunk(chunk.is_last);
+  reply.set_payload_checksum(base::hash_bytes(chunk.packed_rows.span()));
+  return payload;
+}
+
+}  // namespace
 
 SnapshotService::SnapshotService(NodeContext& context, net::Transport& transport,
                                  const ReplicaSet& replicas)
@@ -12,19 +30,12 @@ SnapshotService::SnapshotService(NodeContext& context, net::Transport& transport
 
 void SnapshotService::handle_snapshot_request(const Request& request) {
   const pb::SnapshotRequest& header = request.message.snapshot_request();
-  pb::Message reply = protocol::make_reply(request.message);
   Session* const session = header.chunk_index() == 0 ? open_session(header) : find_session(header);
-  if (session == nullptr) {
-    reply.mutable_snapshot_reply()->set_available(false);
-    protocol::send_message(transport_, request.connection, reply);
-    return;
-  }
+  if (session == nullptr) return send_chunk(request, {});
   session->connection = request.connection;
   session->last_request_time = context_.now();
-  if (header.chunk_index() == session->chunk_count)
-    read_next_chunk(*session, header.accepts_compression());
-  *reply.mutable_snapshot_reply() = session->reply;
-  protocol::send_message(transport_, request.connection, reply, {session->payload});
+  session->waiting_requests.push_back(request);
+  if (session->waiting_requests.size() == 1) answer_requests(*session);
 }
 
 SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotRequest& request) {
@@ -38,47 +49,58 @@ SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotReques
   // Random, so that a request that outlives this process cannot name a snapshot of the next one.
   const uint64_t snapshot_id = context_.generate_random();
   Session& session = sessions_[snapshot_id] = {};
-  session.snapshot = std::make_unique<table::ShardSnapshot>(
-      replica->get_rows(), context_.get_options().snapshot_chunk_bytes);
-  session.reply.set_available(true);
-  session.reply.set_snapshot_id(snapshot_id);
-  session.reply.set_applied_index(replica->get_applied_index());
-  session.reply.set_applied_hash(replica->get_applied_position().hash);
-  session.reply.set_sealed_hash(replicas_.get_log().get_state().get_sealed_hash());
-  for (const uint64_t count : session.snapshot->get_row_counts())
-    session.reply.add_row_counts(count);
+  session.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
+  pb::SnapshotReply& reply = session.latest_chunk.reply;
+  reply.set_available(true);
+  reply.set_snapshot_id(snapshot_id);
+  reply.set_applied_index(replica->get_applied_index());
+  reply.set_applied_hash(replica->get_applied_position().hash);
+  reply.set_sealed_hash(replicas_.get_log().get_state().get_sealed_hash());
   return &session;
 }
 
 SnapshotService::Session* SnapshotService::find_session(const pb::SnapshotRequest& request) {
   const auto entry = sessions_.find(request.snapshot_id());
-  if (entry == sessions_.end()) return nullptr;
-  Session& session = entry->second;
-  const bool is_repeated = request.chunk_index() + 1 == session.chunk_count;
-  const bool is_next = request.chunk_index() == session.chunk_count && session.snapshot;
-  return is_repeated || is_next ? &session : nullptr;
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
+void SnapshotService::answer_requests(Session& session) {
+  for (auto& requests = session.waiting_requests; !requests.empty(); requests.pop_front()) {
+    const pb::SnapshotRequest& header = requests.front().message.snapshot_request();
+    if (header.chunk_index() == session.chunk_count && session.scan) {
+      return read_next_chunk(session, header.accepts_compression());
+    }
+    const bool is_latest = header.chunk_index() + 1 == session.chunk_count;
+    send_chunk(requests.front(), is_latest ? session.latest_chunk : EncodedChunk());
+  }
 }
 
 void SnapshotService::read_next_chunk(Session& session, bool accepts_compression) {
-  const table::ShardSnapshot::Chunk chunk = session.snapshot->read_chunk();
-  if (chunk.is_last) session.snapshot.reset();
-  ++session.chunk_count;
-  session.payload = chunk.packed_rows;
-  if (accepts_compression && !chunk.packed_rows.empty()) {
-    base::Buffer compressed_rows =
-        base::compress_records(chunk.packed_rows.span(), chunk.packed_row_bytes);
-    if (compressed_rows.size() < session.payload.size())
-      session.payload = std::move(compressed_rows);
-  }
-  session.reply.set_is_compressed(session.payload.size() < chunk.packed_rows.size());
-  session.reply.set_table(chunk.table);
-  session.reply.set_is_last_chunk(chunk.is_last);
-  session.reply.set_payload_checksum(base::hash_bytes(chunk.packed_rows.span()));
+  const auto encoded = std::make_shared<EncodedChunk>(EncodedChunk{session.latest_chunk.reply});
+  session.scan->read_chunk(
+      [this, &session, encoded](const ShardScan::Chunk& chunk) {
+        if (chunk.is_last) session.scan.reset();
+        ++session.chunk_count;
+        session.latest_chunk = std::move(*encoded);
+        answer_requests(session);
+      },
+      [encoded, accepts_compression](const table::ShardSnapshot& snapshot,
+                                     const ShardScan::Chunk& chunk) {
+        const std::vector<uint64_t>& row_counts = snapshot.get_row_counts();
+        encoded->reply.mutable_row_counts()->Assign(row_counts.begin(), row_counts.end());
+        encoded->payload = encode_chunk(chunk, accepts_compression, encoded->reply);
+      });
+}
+
+void SnapshotService::send_chunk(const Request& request, const EncodedChunk& chunk) {
+  pb::Message reply = protocol::make_reply(request.message);
+  *reply.mutable_snapshot_reply() = chunk.reply;
+  protocol::send_message(transport_, request.connection, reply, {chunk.payload});
 }
 
 void SnapshotService::handle_replica_query(const Request& request) {
   const pb::ReplicaQuery& header = request.message.replica_query();
-  auto query = std::make_unique<DigestQuery>();
+  const auto query = queries_.emplace(queries_.end());
   query->connection = request.connection;
   query->reply = protocol::make_reply(request.message);
   pb::ReplicaQueryReply& reply = *query->reply.mutable_replica_query_reply();
@@ -90,25 +112,31 @@ void SnapshotService::handle_replica_query(const Request& request) {
     entry.set_shard(shard);
     entry.set_applied_index(replica->get_applied_index());
     if (header.with_digests()) {
-      query->unread_snapshots.emplace_back(replica->get_rows(),
-                                           context_.get_options().snapshot_chunk_bytes);
+      query->unfinished_scans.emplace_back(context_, replica->get_executor());
     }
   }
-  continue_query(std::move(query));
+  continue_query(query);
 }
 
-void SnapshotService::continue_query(std::unique_ptr<DigestQuery> query) {
-  std::deque<table::ShardSnapshot>& snapshots = query->unread_snapshots;
-  if (snapshots.empty()) {
+void SnapshotService::continue_query(std::list<DigestQuery>::iterator query) {
+  std::deque<ShardScan>& scans = query->unfinished_scans;
+  if (scans.empty()) {
     protocol::send_message(transport_, query->connection, query->reply);
+    queries_.erase(query);
     return;
   }
   pb::ReplicaQueryReply& reply = *query->reply.mutable_replica_query_reply();
-  auto& entry = *reply.mutable_replicas(reply.replicas_size() - static_cast<int>(snapshots.size()));
-  const table::ShardSnapshot::Chunk chunk = snapshots.front().read_chunk();
-  entry.set_digest(entry.digest() + snapshots.front().compute_digest(chunk));
-  if (chunk.is_last) snapshots.pop_front();
-  context_.post([this, query = std::move(query)]() mutable { continue_query(std::move(query)); });
+  auto& entry = *reply.mutable_replicas(reply.replicas_size() - static_cast<int>(scans.size()));
+  const auto digest = std::make_shared<uint64_t>();
+  scans.front().read_chunk(
+      [this, query, &entry, digest](const ShardScan::Chunk& chunk) {
+        entry.set_digest(entry.digest() + *digest);
+        if (chunk.is_last) query->unfinished_scans.pop_front();
+        continue_query(query);
+      },
+      [digest](const table::ShardSnapshot& snapshot, const ShardScan::Chunk& chunk) {
+        *digest = snapshot.compute_digest(chunk);
+      });
 }
 
 void SnapshotService::handle_close(net::ConnectionId connection) {

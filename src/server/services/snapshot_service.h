@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -23,31 +24,40 @@ class SnapshotService {
   void release_idle_sessions();
 
  private:
+  struct EncodedChunk {
+    pb::SnapshotReply reply;
+    base::Buffer payload;
+  };
+
   struct Session {
     net::ConnectionId connection = 0;
     base::TimePoint last_request_time;
-    std::unique_ptr<table::ShardSnapshot> snapshot;  // Null after the last chunk.
+    std::unique_ptr<ShardScan> scan;  // Null after the last chunk.
     uint32_t chunk_count = 0;
-    // The latest chunk, which a repeated request gets again.
-    pb::SnapshotReply reply;
-    base::Buffer payload;
+    EncodedChunk latest_chunk;  // A repeated request gets it again.
+    // If it is not empty, a chunk is being read for the first.
+    std::deque<Request> waiting_requests;
   };
 
   struct DigestQuery {
     net::ConnectionId connection = 0;
     pb::Message reply;
-    std::deque<table::ShardSnapshot> unread_snapshots;  // For the last entries of the reply.
+    std::deque<ShardScan> unfinished_scans;  // For the last entries of the reply.
   };
 
   Session* open_session(const pb::SnapshotRequest& request);
   Session* find_session(const pb::SnapshotRequest& request);
-  static void read_next_chunk(Session& session, bool accepts_compression);
-  void continue_query(std::unique_ptr<DigestQuery> query);
+  void answer_requests(Session& session);
+  void read_next_chunk(Session& session, bool accepts_compression);
+  // A default chunk tells the requester that the snapshot is unavailable.
+  void send_chunk(const Request& request, const EncodedChunk& chunk);
+  void continue_query(std::list<DigestQuery>::iterator query);
 
   NodeContext& context_;
   net::Transport& transport_;
   const ReplicaSet& replicas_;
   std::map<uint64_t, Session> sessions_;
+  std::list<DigestQuery> queries_;
 };
 
 }  // namespace spotps::server

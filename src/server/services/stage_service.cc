@@ -2,9 +2,24 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
-
 namespace spotps::server {
+namespace {
+
+Result<std::shared_ptr<const Stage>> decode_stage(
+    const base::Buffer& payload, const table::TableSchema& schema,
+    const std::vector<protocol::ShardId>& expected_shards) {
+  ASSIGN_OR_RETURN(std::vector<protocol::Slice> slices, protocol::decode_slices(payload));
+  auto stage = std::make_shared<const Stage>(std::move(slices));
+  if (stage->shards != expected_shards) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a stage has slices for shards {}; expected one for each of {}",
+                      stage->shards, expected_shards);
+  }
+  for (const protocol::Slice& slice : stage->slices) RETURN_IF_ERROR(schema.validate_update(slice));
+  return stage;
+}
+
+}  // namespace
 
 StageService::StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal)
     : transport_(transport), replicas_(replicas), wal_(wal) {}
@@ -34,35 +49,15 @@ Status StageService::handle_request(const Request& request) {
 
   const auto stage = std::make_shared<PendingStage>(
       PendingStage{.payload = request.payload, .requesters = {requester}});
-  ASSIGN_OR_RETURN(stage->slices, protocol::decode_slices(request.payload));
-  RETURN_IF_ERROR(validate_shards(stage->slices));
   pending_stages_[key] = stage;
-  const auto validate_contents = [&schema = replicas_.get_schema(), stage]() -> Status {
-    for (const protocol::Slice& slice : stage->slices)
-      RETURN_IF_ERROR(schema.validate_update(slice));
+  auto validate_contents = [&schema = *replicas_.get_schema(),
+                            shards = replicas_.get_current_shards(), stage]() -> Status {
+    ASSIGN_OR_RETURN(stage->decoded, decode_stage(stage->payload, schema, *shards));
     return {};
   };
   wal_.append_entry(
       {header.attempt_id(), request.payload, log.get_entry(log.get_last_index()).position},
-      validate_contents, std::bind_front(&StageService::finish_stage, this, key));
-  return {};
-}
-
-Status StageService::validate_shards(const std::vector<protocol::Slice>& slices) const {
-  std::vector<protocol::ShardId> shards;
-  shards.reserve(slices.size());
-  for (const protocol::Slice& slice : slices) shards.push_back(slice.shard);
-  std::ranges::sort(shards);
-  std::vector<protocol::ShardId> expected_shards;
-  expected_shards.reserve(slices.size());
-  for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (replica->is_current()) expected_shards.push_back(shard);
-  }
-  if (shards != expected_shards) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a stage has slices for shards {}; expected one for each of {}", shards,
-                      expected_shards);
-  }
+      std::move(validate_contents), std::bind_front(&StageService::finish_stage, this, key));
   return {};
 }
 
@@ -70,7 +65,7 @@ void StageService::finish_stage(StageKey key, const Result<SegmentNumber>& segme
   const std::shared_ptr<PendingStage> stage = std::move(pending_stages_.extract(key).mapped());
   Result<pb::StageReply::Outcome> outcome = pb::StageReply::DURABLE;
   if (segment.ok()) {
-    replicas_.add_slices(key.first, std::move(stage->slices), *segment);
+    replicas_.add_stage(key.first, {std::move(stage->decoded), *segment});
     if (replicas_.get_log().is_decided(key.first)) outcome = pb::StageReply::DECIDED;
   } else {
     outcome = segment.status();

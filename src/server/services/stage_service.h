@@ -16,8 +16,8 @@ class StageService {
  public:
   StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal);
 
-  // Returns an error, without replying, if the request is malformed. Invalid contents are refused
-  // later. Requires that the server's map is at least as new as the request's.
+  // Returns an error, without replying, if the request contradicts a pending one. Invalid contents
+  // are refused later. Requires that the server's map is at least as new as the request's.
   Status handle_request(const Request& request);
 
  private:
@@ -29,11 +29,10 @@ class StageService {
 
   struct PendingStage {
     base::Buffer payload;
-    std::vector<protocol::Slice> slices;
+    std::shared_ptr<const Stage> decoded;  // Set on the WAL's thread.
     absl::InlinedVector<Requester, 1> requesters;
   };
 
-  Status validate_shards(const std::vector<protocol::Slice>& slices) const;
   void finish_stage(StageKey key, const Result<SegmentNumber>& segment);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
 

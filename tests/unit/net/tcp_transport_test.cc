@@ -59,6 +59,27 @@ TEST_F(TcpTransportTest, DeliversOverTlsToAThreadedTransport) {
   expect_delivery_before_close(threaded->get_port());
 }
 
+TEST_F(TcpTransportTest, WorkerConnectionKeepsItsFramesWhenItMovesToADataThread) {
+  const auto threaded =
+      *ThreadedTransport::create(loop, "", "127.0.0.1:0", [](const Frame&) { return true; });
+  threaded->set_handler(&server_handler);
+  const ConnectionId connection =
+      client->connect(format_address({"127.0.0.1", threaded->get_port()}), PeerRole::kServer);
+  // The first read has several whole frames and the start of another.
+  std::vector<std::string> expected_frames;
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    client->send(connection, expected_frames.emplace_back(1000, letter), {});
+  }
+  for (const base::TimePoint deadline = loop.now() + std::chrono::seconds(30);
+       server_handler.frames.size() < expected_frames.size() && loop.now() < deadline;) {
+    loop.run_once(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(server_handler.frames, expected_frames);
+  client->close(connection);
+  loop.run();
+  EXPECT_EQ(server_handler.close_reason.code(), ErrorCode::kUnavailable);
+}
+
 void TcpTransportTest::expect_delivery_before_close(uint16_t port) {
   const std::string address = format_address({"localhost", port});
   const ConnectionId connection = client->connect(address, PeerRole::kServer);

@@ -1,0 +1,58 @@
+#include "server/replication/apply_round.h"
+
+#include <algorithm>
+
+namespace spotps::server {
+namespace {
+
+// What applying a batch costs without any slice, in bytes of slices.
+constexpr uint64_t kBatchOverheadBytes = 64;
+
+}  // namespace
+
+bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
+                     std::span<const protocol::ShardId> shards) {
+  return std::ranges::all_of(batch.commits, [&](const LogEntry::Commit& commit) {
+    const StageList& stages = staged.get_stages(commit.attempt_id);
+    if (!stages.empty() && std::ranges::equal(stages.front().stage->shards, shards)) return true;
+    return std::ranges::all_of(
+        shards, [&](protocol::ShardId shard) { return find_slice(stages, shard) != nullptr; });
+  });
+}
+
+ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
+                       protocol::LogIndex applied_index, std::span<const protocol::ShardId> shards,
+                       uint64_t quantum_bytes)
+    : start_min_clock_(log.get_entry(applied_index).min_clock),
+      end_position_(log.get_entry(applied_index).position) {
+  while (shard_bytes_ < quantum_bytes && end_position_.index < log.get_last_index()) {
+    const LogEntry& entry = log.get_entry(end_position_.index + 1);
+    if (!can_apply_batch(entry, staged, shards)) break;
+    end_position_ = entry.position;
+    shard_bytes_ += kBatchOverheadBytes;
+    Batch& batch = batches_.emplace_back(Batch{.min_clock = entry.min_clock});
+    batch.commits.reserve(entry.commits.size());
+    for (const LogEntry::Commit& commit : entry.commits) {
+      const StageList& stages = staged.get_stages(commit.attempt_id);
+      batch.commits.push_back({stages, commit.staleness_fraction});
+      for (const DurableStage& durable : stages) segments_[durable.segment] = entry.position.index;
+      shard_bytes_ += stages.front().stage->byte_count / stages.front().stage->shards.size();
+    }
+  }
+}
+
+void ApplyRound::apply_to_rows(protocol::ShardId shard, table::ShardRows& rows) const {
+  protocol::Clock previous_min_clock = start_min_clock_;
+  for (const Batch& batch : batches_) {
+    for (const Commit& commit : batch.commits) {
+      rows.apply_slice(*find_slice(commit.stages, shard), commit.staleness_fraction);
+    }
+    // Pulls wait for min_clock, so closing a window whenever it advances meets the staleness bound.
+    if (batch.min_clock > previous_min_clock) {
+      rows.close_window(previous_min_clock, batch.min_clock);
+    }
+    previous_min_clock = batch.min_clock;
+  }
+}
+
+}  // namespace spotps::server

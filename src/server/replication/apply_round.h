@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "server/replication/retained_log.h"
+#include "server/replication/staged_updates.h"
+#include "table/shard_rows.h"
+
+namespace spotps::server {
+
+// Returns whether every commit of batch has a staged slice for each of shards, which are ascending.
+bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
+                     std::span<const protocol::ShardId> shards);
+
+// Consecutive log batches with the stages that they commit. The event loop builds it once for all
+// replicas that are at the same log index, and each of them then applies it on a compute thread.
+class ApplyRound {
+ public:
+  // Takes the batches after applied_index that all of shards can apply, until they have about
+  // quantum_bytes of slices for each shard.
+  ApplyRound(const RetainedLog& log, const StagedUpdates& staged, protocol::LogIndex applied_index,
+             std::span<const protocol::ShardId> shards, uint64_t quantum_bytes);
+
+  protocol::LogPosition get_end_position() const { return end_position_; }
+  // Returns the mean size of its slices for one shard.
+  uint64_t get_shard_bytes() const { return shard_bytes_; }
+
+  // For each WAL segment of its stages, the index of the last batch that commits one.
+  const absl::btree_map<SegmentNumber, protocol::LogIndex>& get_segments() const {
+    return segments_;
+  }
+
+  // Thread-safe.
+  void apply_to_rows(protocol::ShardId shard, table::ShardRows& rows) const;
+
+ private:
+  struct Commit {
+    StageList stages;
+    float staleness_fraction = 0;
+  };
+
+  struct Batch {
+    std::vector<Commit> commits;
+    protocol::Clock min_clock = 0;  // After the batch.
+  };
+
+  const protocol::Clock start_min_clock_;
+  std::vector<Batch> batches_;
+  protocol::LogPosition end_position_;
+  uint64_t shard_bytes_ = 0;
+  absl::btree_map<SegmentNumber, protocol::LogIndex> segments_;
+};
+
+}  // namespace spotps::server
