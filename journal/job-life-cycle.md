@@ -38,11 +38,17 @@ server's anonymous memory, 1.6 MiB at its start:
 | Then one job of 8M key updates | 128 MiB | 23 MiB |
 | Then two more of those, and 5 tiny jobs | 218 MiB | 20 MiB |
 
-**The same command is recognized by a fingerprint** of its paths and input options, without listing
-anything. It includes `--output`: otherwise tonight's `--data 'clicks/*'` would resume last night's
+**The same command is recognized by a fingerprint** of its paths and input options, not of their
+files. It includes `--output`: otherwise tonight's `--data 'clicks/*'` would resume last night's
 paused job and report its model as tonight's. Any other command is planned, and must give the same
 settings. A changed file refuses the resume even if all of its units are committed, because the
 submitter does not work out which files the remaining units read.
+
+At first nothing was listed again. With a fixed `--output` and dated file names, the next night's
+command then looked like deleted input plus late files, and exported last night's model. It is now
+refused if it lists files and none is in the manifest. Refusing any mix of deleted and new files would
+also stop a job whose oldest file expired while a late one arrived. The price: a sliding window that
+keeps some of last night's files, with the same `--output`, still resumes last night's job.
 
 **A revised spec reconnects the workers.** Swapping a manifest under running readers needs locks on
 the hot path, for an event that happens once in many nights.

@@ -206,6 +206,27 @@ def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
     assert read_counts(tmp_path / "out") == count_features(text * 2)
 
 
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
+def test_sealed_job_is_not_exported_for_files_with_new_names(cluster, tmp_path, encode):
+    text = generate_criteo_text(1000)
+    input_directory = tmp_path / "input"
+    input_directory.mkdir()
+    (input_directory / "empty").touch()
+    (input_directory / "monday").write_bytes(encode(text.encode()))
+    arguments = [*DATA_ARGUMENTS, "--data", input_directory]
+    seal_without_submitter(cluster, "out", arguments)
+    arguments += ["--output", tmp_path / "out"]
+    (input_directory / "monday").rename(tmp_path / "monday")
+    (input_directory / "tuesday").write_bytes(encode(generate_criteo_text(900).encode()))
+    refusal = cluster.run_command("submit", *arguments, check=False)
+    assert refusal.returncode == 1 and not (tmp_path / "out" / "model").exists()
+    for expected_text in ["none of its files", f"{input_directory}/tuesday", "spotps cancel"]:
+        assert expected_text in refusal.stderr
+    (tmp_path / "monday").rename(input_directory / "monday")
+    cluster.run_command("submit", *arguments)
+    assert read_counts(tmp_path / "out") == count_features(text)
+
+
 def test_rewritten_compressed_file_with_equal_bytes_is_accepted(cluster, tmp_path):
     contents = gzip.compress(generate_criteo_text(1000).encode())
     (tmp_path / "day.gz").write_bytes(contents)
