@@ -30,8 +30,21 @@ Quantile buckets would make keys depend on the sample, and so differ between a t
 Parquet. Logarithmic buckets do not, but put 40.5 to 40.9 into one bucket. The sample therefore only
 chooses the precision, in steps of 4 bits, until no bucket has over a quarter of the distinct values.
 Up to 256 repeating values stay exact, so that versions 10.1 and 10.2 stay apart. Near a threshold,
-two samples of a large table can still choose differently; a model's own choice never changes. A
-column whose fractions all lie outside the sample stays categorical.
+two samples of a large table can still choose differently; a model's own choice never changes.
+
+At first, a column whose fractions all lay outside the sample stayed categorical. With fractions in 3
+of 100 synthetic files, the model had 9,004 to 9,008 keys, against 85 when the sample met one of them.
+
+| Option | Outcome |
+|---|---|
+| Scan all input before the job | Not built: a second pass over every row. |
+| Workers count fractions, and the job stops | Not built. The night's work would be lost. |
+| If the sample has only whole numbers, bucket each cell that has a fraction | Chosen: 94 to 100 keys. Whole numbers keep their keys, so identifiers are safe. |
+
+The sample still decides the bucket precision, and whether whole numbers are bucketed too. Such a
+column tests each cell for `.`, `,` and `-`. As a function call, that cost `convert` 10% more CPU time on
+20 columns of integers, so the test is inline. It follows the other columns' branch, and `predict` took
+the same time as before, within the noise of 7 alternating runs, on integers and on text.
 
 `t` and `f` are booleans only in a column that has nothing else, because `f` is also a code. Likewise
 `NA` is Namibia, except among numbers.
@@ -44,7 +57,9 @@ format. Those cannot be refused, since new categories are legitimate. The model 
 classes of each categorical column, and input that leaves them in a tenth of its cells gets a warning.
 
 Without a message, a single cell in another case or Unicode form is a new category, as is `1-` for
-`-1`; `3.328` is a fraction; and `predict` scores a final row of totals.
+`-1`; `3.328` is a fraction; and `predict` scores a final row of totals. Outside the sample, `$1.50`, or
+`1,5` without `--decimal-separator`, is a category among whole numbers. A file converted without
+`--model` is accepted even if it buckets unsampled fractions and the model does not, or the reverse.
 
 ## Down-sampling
 

@@ -1,6 +1,9 @@
 #include "data/features/cell_text.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
+
+#include <cmath>
 
 #include "data/features/column_names.h"
 #include "data/text/tokens.h"
@@ -81,6 +84,16 @@ std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_c
   std::string text(cell);
   absl::c_replace(text, ',', '.');
   return parse_number(text);
+}
+
+std::optional<float> parse_fractional_number(std::string_view cell, bool has_decimal_comma) {
+  if (cell.empty() || lacks_fraction_characters(cell)) return std::nullopt;
+  // A float would round away the fraction of 1234567.01.
+  std::string text(cell);
+  absl::c_replace(text, ',', '.');
+  double number = 0;
+  if (!absl::SimpleAtod(text, &number) || number == std::trunc(number)) return std::nullopt;
+  return parse_cell_number(cell, has_decimal_comma);
 }
 
 bool is_array_literal(std::string_view cell) {

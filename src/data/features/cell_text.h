@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string_view>
 
@@ -49,6 +50,23 @@ inline bool is_normal_category(std::string_view cell) {
   return (size >= kMinSizes[bytes[0]]) & (second_last >= kMinSecondLast[bytes[size - 1]]);
 }
 
+// A quick test that integers pass: whether every byte after a minus sign has bit 4 set. Blanks,
+// '.', ',' and '-' lack it, as does a letter of every text that normalize_category respells, so
+// such a cell is also a normal category. Requires !cell.empty().
+inline bool lacks_fraction_characters(std::string_view cell) {
+  if (cell.front() == '-' && cell.size() > 1) cell.remove_prefix(1);
+  const size_t size = cell.size();
+  if (size < 4) return (cell[0] & cell[size / 2] & cell[size - 1] & 0x10) != 0;
+  const auto load_word = [&](size_t offset) {
+    uint32_t word = 0;
+    std::memcpy(&word, cell.data() + offset, sizeof(word));
+    return word;
+  };
+  uint32_t common_bits = load_word(0) & load_word(size - 4);
+  for (size_t offset = 4; offset + 4 < size; offset += 4) common_bits &= load_word(offset);
+  return (~common_bits & 0x10101010) == 0;
+}
+
 bool is_missing_number(std::string_view cell);
 
 bool contains_digit(std::string_view cell);
@@ -58,6 +76,9 @@ bool is_placeholder(std::string_view cell);
 
 // As parse_number. With has_decimal_comma, "1,5" is 1.5, and "1.500" is ambiguous and refused.
 std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_comma);
+
+// As parse_cell_number, but returns nullopt for a whole number.
+std::optional<float> parse_fractional_number(std::string_view cell, bool has_decimal_comma);
 
 // Whether cell is an array as JSON, Python or PostgreSQL write it: [a, b], ['a', 'b'] or {a,b}.
 bool is_array_literal(std::string_view cell);

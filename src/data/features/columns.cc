@@ -81,6 +81,7 @@ std::vector<Column> make_criteo_columns(const pb::InputSchema& schema,
 
 void apply_inferred_type(const pb::InferredColumn& inferred, Column& column) {
   column.boolean_spelling = find_boolean_spelling(inferred.true_text());
+  column.buckets_fractions = inferred.buckets_fractions();
   if (inferred.mantissa_bit_count() == 0) return;
   column.type = ColumnType::kNumeric;
   column.is_inferred = true;

@@ -34,6 +34,8 @@ struct Column {
   int bucket_shift = kBucketShift;
   // kCategorical. If set, every spelling of a boolean is read as this one.
   const BooleanSpelling* boolean_spelling = nullptr;
+  // kCategorical. A number with a fraction is read as in a kNumeric column.
+  bool buckets_fractions = false;
 
   bool is_feature() const { return type > ColumnType::kIgnored; }
 };

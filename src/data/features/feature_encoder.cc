@@ -49,6 +49,12 @@ std::optional<float> get_number(const Cell& cell) {
       cell);
 }
 
+bool is_typed_fraction(const Cell& cell) {
+  if (const auto* number = std::get_if<float>(&cell)) return *number != std::trunc(*number);
+  const auto* number = std::get_if<double>(&cell);
+  return number != nullptr && *number != std::trunc(*number);
+}
+
 constexpr uint8_t kInvalidDigit = 16;
 constexpr auto kHexadecimalDigits = [] {
   std::array<uint8_t, 256> values{};
@@ -79,6 +85,15 @@ inline std::string_view get_category_text(const Column& column, std::string_view
                                           uint32_t reading_version) {
   if (!is_normal_category(cell)) cell = normalize_category(trim_blanks(cell), reading_version);
   return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
+}
+
+inline uint64_t make_category_key(const Column& column, std::string_view text,
+                                  bool has_decimal_comma) {
+  if (column.buckets_fractions && !lacks_fraction_characters(text)) {
+    const std::optional<float> number = parse_fractional_number(text, has_decimal_comma);
+    if (number) return make_bucket_key(column.seed, *number);
+  }
+  return make_text_key(column.seed, text);
 }
 
 Status make_number_error(const Column& column, std::string_view text, bool has_decimal_comma) {
@@ -125,8 +140,10 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
   if (!schema.crosses().empty()) resolve_crosses(schema);
   for (size_t index = 0; index < columns_.size(); ++index) {
     const Column& column = columns_[index];
-    const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical;
-    plain_seeds_.push_back(is_plain && column.boolean_spelling == nullptr ? column.seed : 0);
+    const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical &&
+                          column.boolean_spelling == nullptr;
+    plain_seeds_.push_back(is_plain && !column.buckets_fractions ? column.seed : 0);
+    integer_seeds_.push_back(is_plain && column.buckets_fractions ? column.seed : 0);
   }
 }
 
@@ -202,6 +219,10 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
     }
     if (index == column_count) return false;
     if (cell.empty()) return true;
+    if (index < seed_count && integer_seeds_[index] != 0 && lacks_fraction_characters(cell)) {
+      *next_key++ = make_text_key(integer_seeds_[index], cell);
+      return true;
+    }
     builder.commit_keys_through(next_key);
     const bool is_valid = add_text_cell(index, cell, builder, status);
     next_key = builder.reserve_keys(column_count);
@@ -220,7 +241,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
     label_ = cell.front() - '0';
   } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index)) {
     const std::string_view text = get_category_text(column, cell, reading_version_);
-    if (!text.empty()) builder.add_feature(make_text_key(column.seed, text));
+    if (!text.empty()) builder.add_feature(make_category_key(column, text, has_decimal_comma_));
     builder.assign_field(column.field_index);
   } else if (column.type != ColumnType::kIgnored) {
     Status status = add_cell(column_index, cell, builder);
@@ -271,6 +292,10 @@ Status FeatureEncoder::encode_element(size_t column_index, const Cell& element,
   const Column& column = columns_[column_index];
   const std::optional<float> number = get_number(element);
   if (number && encode_number(column, *number, features)) return {};
+  if (number && column.buckets_fractions && is_typed_fraction(element) && column.is_feature()) {
+    features.push_back({make_bucket_key(column.seed, *number), 1});
+    return {};
+  }
   NumberBuffer buffer;
   return encode_text(column,
                      std::visit([&](auto value) { return format_value(value, buffer); }, element),
@@ -299,7 +324,8 @@ Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
       return {};
     case ColumnType::kCategorical:
       text = get_category_text(column, text, reading_version_);
-      if (!text.empty()) features.push_back({make_text_key(column.seed, text), 1});
+      if (text.empty()) return {};
+      features.push_back({make_category_key(column, text, has_decimal_comma_), 1});
       return {};
     case ColumnType::kCriteoCategorical:
       features.push_back({make_criteo_categorical_key(column.seed, text), 1});

@@ -97,8 +97,9 @@ class FeatureEncoder {
   std::vector<Column> columns_;
   absl::flat_hash_map<std::string, size_t> column_indexes_;
   std::vector<Cross> crosses_;
-  std::vector<uint8_t> is_crossed_;    // By column index.
-  std::vector<uint64_t> plain_seeds_;  // 0 unless a column's cell is only normalized and hashed.
+  std::vector<uint8_t> is_crossed_;      // By column index.
+  std::vector<uint64_t> plain_seeds_;    // 0 unless a column's cell is only normalized and hashed.
+  std::vector<uint64_t> integer_seeds_;  // Replaces plain_seeds_ if a column buckets fractions.
   pb::LabelType label_type_;
   uint32_t reading_version_;
   char list_separator_;

@@ -205,6 +205,25 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
   return {};
 }
 
+// Only the option conflicts with buckets_fractions. Otherwise every converted file with a column of
+// identifiers would be refused for a model of reading version 0.
+Status check_same_fraction_keys(const pb::InputSchema& model_schema,
+                                const pb::InputSchema& input_schema) {
+  for (const auto& [schema, other_schema, subject] :
+       {std::tuple(&model_schema, &input_schema, "the input but not for the model"),
+        std::tuple(&input_schema, &model_schema, "the model but not for the input")}) {
+    const NameSet categorical_names(other_schema->categorical_columns());
+    for (const pb::InferredColumn& column : schema->inferred_columns()) {
+      if (!column.buckets_fractions() || !categorical_names.contains(column.name())) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--categorical-columns names {} for {}, so the keys of its numbers with "
+                        "fractions differ",
+                        quote_text(column.name()), subject);
+    }
+  }
+  return {};
+}
+
 Status check_same_normalization(const pb::InputSchema& model_schema,
                                 const pb::InputSchema& input_schema) {
   if (model_schema.reading_version() == input_schema.reading_version()) return {};
@@ -328,6 +347,7 @@ Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchem
                       describe_cross(cross));
   }
   RETURN_IF_ERROR(check_same_column_types(model_schema, input_schema));
+  RETURN_IF_ERROR(check_same_fraction_keys(model_schema, input_schema));
   return check_same_normalization(model_schema, input_schema);
 }
 

@@ -101,6 +101,24 @@ int infer_mantissa_bit_count(Cells cells, bool has_decimal_comma) {
   return formatted_count == 0 && texts.size() == numbers.size() ? kMantissaBitCount : 0;
 }
 
+// Whether cells are whole numbers, apart from missing values and a minority of placeholders. Such a
+// sample, even an empty one, may come from a numeric column.
+bool are_whole_numbers(Cells cells, bool has_decimal_comma) {
+  size_t number_count = 0;
+  size_t placeholder_count = 0;
+  for (const std::string& cell : cells) {
+    if (is_placeholder(cell)) {
+      placeholder_count += !is_missing_number(cell);
+    } else if (parse_cell_number(cell, has_decimal_comma) &&
+               !parse_fractional_number(cell, has_decimal_comma)) {
+      ++number_count;
+    } else {
+      return false;
+    }
+  }
+  return number_count >= placeholder_count;
+}
+
 // Returns the most frequent spelling if every cell is a boolean or missing, else nullptr. Letters
 // of different spellings, such as "f" and "n", are codes.
 const BooleanSpelling* infer_boolean_spelling(Cells cells) {
@@ -128,6 +146,7 @@ std::optional<pb::InferredColumn> infer_column_type(Cells cells, bool has_decima
   } else {
     column.set_mantissa_bit_count(infer_mantissa_bit_count(cells, has_decimal_comma));
   }
+  column.set_buckets_fractions(are_whole_numbers(cells, has_decimal_comma));
   column.set_depends_on_reading_version(
       column.mantissa_bit_count() == 0 && absl::c_any_of(cells, [](const std::string& cell) {
         return normalize_category(cell, 0) != normalize_category(cell, kReadingVersion);

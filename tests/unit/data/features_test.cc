@@ -117,6 +117,89 @@ TEST_F(FeaturesTest, FractionsLateInAFileMakeAColumnNumeric) {
   }
 }
 
+TEST_F(FeaturesTest, FractionsOutsideTheSampleAreBucketed) {
+  const auto get_bucket_key = [](float number) {
+    return make_bucket_key(base::hash_bytes("x"), number);
+  };
+  std::string text = "label,x\n";
+  std::vector<Row> expected_rows;
+  for (const auto& [cell, key] : {std::pair("2.081", get_bucket_key(2)),
+                                  {"\"2.09\"", get_bucket_key(2)},
+                                  {" -.5", get_bucket_key(-0.5)},
+                                  {".5", get_bucket_key(0.5)},
+                                  {"25e-2", get_bucket_key(0.25)},
+                                  {"1234567.00001", get_bucket_key(1234567)},
+                                  {"70.00", get_csv_key("x", "70")},
+                                  {"-1234567891", get_csv_key("x", "-1234567891")},
+                                  {"1.1.2", get_csv_key("x", "1.1.2")},
+                                  {"-", get_csv_key("x", "-")}}) {
+    text += fmt::format("1,{}\n", cell);
+    expected_rows.push_back({1, {key}});
+  }
+  for (const std::string rows : {"1,7\n0,8.0\n", "1,0\n0,1\n", "1,\n0,NA\n", "1,7\n0,other\n"}) {
+    options_ = {};
+    train_on("label,x\n" + rows);
+    for (const bool is_scoring : {false, true}) {
+      options_.is_scoring = is_scoring;
+      EXPECT_EQ(read_text(text), expected_rows) << rows;
+    }
+  }
+}
+
+TEST_F(FeaturesTest, FractionsInAnUnsampledFileAreBucketed) {
+  for (int index = 0; index < 100; ++index) {
+    write_file(fmt::format("parts/{:02}", index),
+               index == 1 ? "label,x\n1,2.081\n" : "label,x\n1,12345\n");
+  }
+  const pb::Manifest manifest = get_manifest({get_path("parts")});
+  ASSERT_THAT(manifest.schema().inferred_columns(),
+              ElementsAre(testing::Property(&pb::InferredColumn::buckets_fractions, true)));
+  ASSERT_TRUE(convert_input(manifest, get_path("binary")).ok());
+  for (const char* name : {"parts", "binary"}) {
+    const std::vector<Row> rows = read_location(get_path(name)).rows;
+    EXPECT_THAT(rows.at(0).keys, ElementsAre(get_csv_key("x", "12345")));
+    EXPECT_THAT(rows.at(1).keys, ElementsAre(make_bucket_key(base::hash_bytes("x"), 2)));
+  }
+}
+
+TEST_F(FeaturesTest, TypedFractionsOutsideTheSampleHaveTheKeysOfTheirText) {
+  options_.schema.set_decimal_separator(",");
+  train_on("label;x\n1;7\n");
+  const FeatureEncoder encoder(options_.model_schema.value());
+  const uint64_t bucket_key = make_bucket_key(base::hash_bytes("x"), 2);
+  for (const auto& [cell, expected_key] : {std::pair<Cell, uint64_t>("2,081"sv, bucket_key),
+                                           {2.081, bucket_key},
+                                           {2.081F, bucket_key},
+                                           {2.0, get_csv_key("x", "2")},
+                                           {int64_t{2}, get_csv_key("x", "2")}}) {
+    std::vector<Feature> features;
+    ASSERT_TRUE(encoder.encode_cell(0, cell, features).ok());
+    EXPECT_THAT(features, ElementsAre(testing::Field(&Feature::key, expected_key)));
+  }
+}
+
+TEST_F(FeaturesTest, CategoricalColumnsAndReadingVersion0KeepTheKeysOfFractions) {
+  const std::string text = "label,x\n1,2.081\n";
+  const std::vector<Row> expected_rows = {{1, {get_csv_key("x", "2.081")}}};
+  options_.schema.add_categorical_columns("x");
+  train_on("label,x\n1,7\n");
+  EXPECT_EQ(read_text(text), expected_rows);
+  options_.model_schema.value().clear_categorical_columns();
+  options_.model_schema.value().set_reading_version(0);
+  EXPECT_EQ(read_text(text), expected_rows);
+}
+
+TEST_F(FeaturesTest, CategoricalColumnsMustMatchAModelOfWholeNumbers) {
+  const std::string text = "label,x\n1,7\n";
+  const pb::InputSchema inferred_schema = get_manifest({convert_text(text)}).schema();
+  options_.schema.add_categorical_columns("x");
+  const pb::InputSchema categorical_schema = get_manifest({get_path("text")}).schema();
+  EXPECT_THAT(check_same_keys(categorical_schema, inferred_schema).message(),
+              HasSubstr("names \"x\" for the model but not for the input"));
+  options_.model_schema = inferred_schema;
+  EXPECT_THAT(get_text_error(text), HasSubstr("names \"x\" for the input but not for the model"));
+}
+
 TEST_F(FeaturesTest, EverySpellingOfAValueHasItsKey) {
   const std::string text = "label,mobile,new,id\n1,true,1,7\n0,false,0,\n";
   const std::vector<Row> expected_rows = read_text(text);
