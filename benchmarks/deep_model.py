@@ -155,7 +155,8 @@ def wait_for_model(cluster: spotps.LocalCluster, interval_seconds: float) -> spo
     while True:
         with contextlib.suppress(TimeoutError):
             return cluster.wait(interval_seconds)
-        processes = json.loads((cluster.output_directory / "cluster.json").read_text())["processes"]
+        cluster_path = Path(cluster.output_directory) / "cluster.json"
+        processes = json.loads(cluster_path.read_text())["processes"]
         pid = next(entry["pid"] for entry in processes if entry["role"] == "worker")
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGTERM)

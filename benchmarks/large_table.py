@@ -102,7 +102,8 @@ def run_job(key_count: int, arguments: argparse.Namespace, train_arguments: list
     phases = {"insert": math.ceil(key_count / KEYS_PER_CLOCK), "Zipf": arguments.phase_clocks,
               "uniform": arguments.phase_clocks}
     table = spotps.Table("weights", "float32", 1, "damped-adagrad", {"wire": "bfloat16"})
-    job = spotps.Job([table], PARTITION_COUNT, sum(phases.values()), server_count=arguments.servers)
+    clock_count = sum(phases.values())
+    job = spotps.Job([table], PARTITION_COUNT, clock_count, server_count=arguments.servers)
     command = [CLIENT_BINARY, "work", key_count, KEYS_PER_UNIT, phases["insert"], phases["Zipf"]]
     os.environ["SPOTPS_TRACE_DIRECTORY"] = str(directory)
     print(f"{key_count} keys", flush=True)
@@ -114,7 +115,7 @@ def run_job(key_count: int, arguments: argparse.Namespace, train_arguments: list
                 monitor.sample_memory()
                 monitor.sample_files()
                 time.sleep(0.2)
-        check_answer(cluster.wait(), directory / "out" / "model", key_count, job.clock_count)
+        check_answer(cluster.wait(), directory / "out" / "model", key_count, clock_count)
     times = compute_phase_times(directory, phases)
     rates = {phase: phases[phase] * KEYS_PER_CLOCK / (end_time - start_time)
              for phase, (start_time, end_time) in times.items()}
