@@ -50,6 +50,9 @@ struct WorkerOptions {
   std::function<Status()> check_interrupt;
   // Called on another thread when the spot notice arrives, before the worker drains.
   std::function<void()> on_spot_notice;
+  // The threads that send to and receive from servers. One limits a worker that computes on 8 or
+  // more; see journal/worker-threads.md.
+  uint32_t network_thread_count = 1;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.

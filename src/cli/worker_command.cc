@@ -11,6 +11,8 @@ namespace spotps::cli {
 namespace {
 
 constexpr int kMaxThreadCount = 512;
+// Sockets and TLS take about a fifth of the compute threads' CPU time.
+constexpr uint32_t kThreadsPerNetworkThread = 4;
 
 struct WorkerArguments {
   ConnectionOptions connection;
@@ -35,6 +37,7 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
                                     ? 1
                                     : arguments.thread_count.value_or(base::get_cpu_count());
   options.pipeline_depth = models::get_builtin_pipeline_depth(thread_count);
+  options.network_thread_count = std::max(thread_count / kThreadsPerNetworkThread, 1U);
   while (true) {
     Result<Worker> worker = Worker::connect(options);
     if (!worker.ok()) {

@@ -1,6 +1,7 @@
 #include "net/threaded_transport.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <pthread.h>
 
 #include <thread>
 #include <utility>
@@ -56,6 +57,12 @@ class ThreadedTransport::IoThread final : private TransportHandler {
 
   void start() {
     thread_ = std::thread([this] { loop_.run(); });
+  }
+
+  clockid_t get_cpu_clock() {
+    clockid_t clock = 0;
+    SPOTPS_CHECK(::pthread_getcpuclockid(thread_.native_handle(), &clock) == 0);
+    return clock;
   }
 
   void stop() {
@@ -164,14 +171,36 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
   return self;
 }
 
+Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create_for_worker(
+    EventLoop& node_loop, const std::string& credentials_directory, size_t data_thread_count) {
+  std::unique_ptr<ThreadedTransport> self(new ThreadedTransport(node_loop));
+  self->is_worker_ = true;
+  for (size_t index = 0; index <= data_thread_count; ++index) {
+    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(*self, index));
+    RETURN_IF_ERROR(thread.create_transport(credentials_directory));
+    thread.start();
+  }
+  return self;
+}
+
 ThreadedTransport::ThreadedTransport(EventLoop& node_loop) : node_loop_(node_loop) {}
 
 ThreadedTransport::~ThreadedTransport() {
   for (const auto& thread : threads_) thread->stop();
 }
 
+std::vector<clockid_t> ThreadedTransport::list_cpu_clocks() const {
+  std::vector<clockid_t> clocks;
+  clocks.reserve(threads_.size());
+  for (const auto& thread : threads_) clocks.push_back(thread->get_cpu_clock());
+  return clocks;
+}
+
 ConnectionId ThreadedTransport::connect(const std::string& address, PeerRole expected_role) {
-  const ConnectionId connection = 2 * outbound_count_++ + 1;
+  const ConnectionId thread_index = is_worker_ && expected_role == PeerRole::kServer
+                                        ? 1 + server_connection_count_++ % (threads_.size() - 1)
+                                        : 0;
+  const ConnectionId connection = (thread_index << kThreadIndexShift) + 2 * outbound_count_++ + 1;
   get_thread(connection).connect(connection, address, expected_role);
   return connection;
 }

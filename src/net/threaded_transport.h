@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ctime>
 #include <vector>
 
 #include "net/tcp_transport.h"
@@ -19,7 +20,13 @@ class ThreadedTransport final : public Transport {
       EventLoop& node_loop, const std::string& credentials_directory,
       const std::string& listen_address, FrameClassifier is_worker_frame = nullptr,
       size_t data_thread_count = 1);
+  // Does not listen. Distributes the connections to servers over the data threads.
+  static Result<std::unique_ptr<ThreadedTransport>> create_for_worker(
+      EventLoop& node_loop, const std::string& credentials_directory, size_t data_thread_count);
   ~ThreadedTransport() override;
+
+  // Returns the CPU-time clock of each thread.
+  std::vector<clockid_t> list_cpu_clocks() const;
 
   uint16_t get_port() const { return port_; }
 
@@ -41,6 +48,8 @@ class ThreadedTransport final : public Transport {
   uint64_t outbound_count_ = 0;
   absl::flat_hash_set<ConnectionId> closing_connections_;  // May still have events in transit.
   uint16_t port_ = 0;
+  bool is_worker_ = false;
+  size_t server_connection_count_ = 0;
 
   std::vector<std::unique_ptr<IoThread>> threads_;  // The first is the control thread.
   size_t detached_count_ = 0;                       // Used on the control thread.

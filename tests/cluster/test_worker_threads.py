@@ -27,14 +27,15 @@ def start_worker(train, start_spotps, *arguments):
     return worker
 
 
-def test_sums_are_exact_while_threaded_workers_are_drained_and_killed(start_train, start_spotps):
+@pytest.mark.parametrize("thread_count", [4, 8], ids=["one network thread", "two network threads"])
+def test_sums_are_exact_after_a_drain_and_a_kill(start_train, start_spotps, thread_count):
     train = start_train(*make_integer_arguments(PARTITION_COUNT, CLOCK_COUNT), "--workers", 0,
                         "--servers", 2)
-    drained_worker = start_worker(train, start_spotps, "--threads", 4)
-    assert 2 <= count_compute_threads(drained_worker.pid) <= 4
+    drained_worker = start_worker(train, start_spotps, "--threads", thread_count)
+    assert 2 <= count_compute_threads(drained_worker.pid) <= thread_count
     drained_worker.send_signal(signal.SIGTERM)
     drained_worker.wait_for_success()
-    start_worker(train, start_spotps, "--threads", 4).kill()
+    start_worker(train, start_spotps, "--threads", thread_count).kill()
     last_worker = start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 3)
     train.wait_for_success()
     assert "error" not in last_worker.read_log()

@@ -13,6 +13,7 @@
 #include "client/heap_thresholds.h"
 #include "client/spot_notice/notice_poller.h"
 #include "net/address.h"
+#include "net/threaded_transport.h"
 
 namespace spotps::client {
 namespace {
@@ -27,10 +28,6 @@ base::Duration read_clock(clockid_t clock) {
   timespec time = {};
   clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-base::Duration get_cpu_time_of_other_threads() {
-  return read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID);
 }
 
 void apply_defaults(WorkerOptions& options) {
@@ -188,9 +185,22 @@ void WorkerRuntime::stop() {
   SPOTPS_CHECK(ended_.wait().ok());
 }
 
+Status WorkerRuntime::create_transport() {
+  if (options_.network_thread_count <= 1) {
+    ASSIGN_OR_RETURN(transport_, net::TcpTransport::create(loop_, options_.credentials_directory));
+    return {};
+  }
+  ASSIGN_OR_RETURN(auto transport,
+                   net::ThreadedTransport::create_for_worker(loop_, options_.credentials_directory,
+                                                             options_.network_thread_count));
+  transport_cpu_clocks_ = transport->list_cpu_clocks();
+  transport_ = std::move(transport);
+  return {};
+}
+
 Status WorkerRuntime::start_thread() {
   ASSIGN_OR_RETURN(WorkerSessionOptions session_options, make_session_options(options_));
-  ASSIGN_OR_RETURN(transport_, net::TcpTransport::create(loop_, options_.credentials_directory));
+  RETURN_IF_ERROR(create_transport());
   session_ = std::make_unique<WorkerSession>(std::move(session_options), loop_, *transport_);
   const std::string trace_directory = base::get_environment_value({"SPOTPS_TRACE_DIRECTORY"});
   if (!trace_directory.empty()) {
@@ -212,12 +222,18 @@ Status WorkerRuntime::start_thread() {
                    .on_granted = [this] { serve_waiters(); },
                    .on_ended = std::bind_front(&WorkerRuntime::handle_ended, this),
                    .on_attempt_event = std::bind_front(&WorkerRuntime::handle_attempt_event, this),
-                   .get_compute_cpu_time = get_cpu_time_of_other_threads});
+                   .get_compute_cpu_time = [this] { return get_compute_cpu_time(); }});
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "spotps-network");
     loop_.run();
   });
   return {};
+}
+
+base::Duration WorkerRuntime::get_compute_cpu_time() const {
+  base::Duration time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID);
+  for (const clockid_t clock : transport_cpu_clocks_) time -= read_clock(clock);
+  return time;
 }
 
 void WorkerRuntime::handle_joined() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <deque>
 #include <map>
 #include <memory>
@@ -65,9 +66,11 @@ class WorkerRuntime {
  private:
   using AttemptCompletion = Completion<std::shared_ptr<OpenAttempt>>;
 
+  Status create_transport();
   Status start_thread();
 
   // The functions below run on the network thread.
+  base::Duration get_compute_cpu_time() const;
   void handle_joined();
   void handle_ended(const Status& status);
   void handle_attempt_event(const Grant& grant, AttemptEvent event);
@@ -77,7 +80,8 @@ class WorkerRuntime {
 
   WorkerOptions options_;
   net::EventLoop loop_;
-  std::unique_ptr<net::TcpTransport> transport_;
+  std::unique_ptr<net::Transport> transport_;
+  std::vector<clockid_t> transport_cpu_clocks_;  // Empty if it has no threads of its own.
   std::unique_ptr<WorkerSession> session_;
   std::unique_ptr<SigtermWatcher> sigterm_watcher_;
   std::thread thread_;
