@@ -37,6 +37,8 @@ The first guess was wrong because consecutive units go to different workers, so 
 
 ## What a reader cannot fix
 
+[remote-input.md](remote-input.md) continues this.
+
 For the same reason every process needs nearly every page, and all the dictionaries. `convert` fetches
 1.0 times the file, but that job fetches 5.0 times: once for planning's scattered samples and once
 per worker. Getting near 1 requires that a worker keeps a row group for many units, and that planning

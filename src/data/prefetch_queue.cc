@@ -7,7 +7,7 @@
 namespace spotps::data {
 namespace {
 
-constexpr uint64_t kMaxOutstandingByteCount = 32 << 20;
+constexpr uint64_t kMaxOutstandingByteCount = 20 << 20;
 constexpr uint64_t kMaxGapSize = 64 << 10;  // Fetching this much costs less than another request.
 constexpr uint64_t kFooterSize = 64 << 10;
 constexpr uint64_t kLastRowSize = 4 << 10;

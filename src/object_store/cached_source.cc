@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kAlignment = 16 << 10;
 constexpr uint64_t kMaxRequestSize = 4 << 20;
 constexpr uint64_t kCacheCapacity = 256 << 20;  // Two row groups as Spark writes them.
+constexpr uint64_t kMaxUnreadSize = kCacheCapacity / 4 * 3;
 constexpr uint64_t kMaxReadAheadSize = 2 << 20;
 
 using Requests = std::vector<std::shared_ptr<RangeRequest>>;
@@ -26,11 +27,13 @@ struct CachedFile {
   std::chrono::milliseconds retry_timeout;
 };
 
-// Holds disjoint requests, finished or not, and evicts the least recently used. Thread-safe.
+// Holds disjoint requests, finished or not, and evicts the least recently used. Up to
+// kMaxUnreadSize, those that were not read since their last prefetch are exempt. Thread-safe.
 class RequestCache {
  public:
   // Returns consecutive requests that cover [begin, end), and starts those that are new.
-  Requests acquire_requests(const CachedFile& file, uint64_t begin, uint64_t end) {
+  Requests acquire_requests(const CachedFile& file, uint64_t begin, uint64_t end,
+                            bool is_prefetch) {
     end = std::min((end + kAlignment - 1) / kAlignment * kAlignment, file.info.byte_count);
     Requests requests;
     const std::lock_guard lock(mutex_);
@@ -44,11 +47,15 @@ class RequestCache {
         remove_entry(entry);
         continue;
       }
-      recent_keys_.splice(recent_keys_.begin(), recent_keys_, entry->second.recency);
+      move_to_front(entry->second, is_prefetch ? unread_list_ : read_list_);
       requests.push_back(entry->second.request);
       offset = entry->first.second;
     }
-    while (byte_count_ > kCacheCapacity) remove_entry(entries_.find(recent_keys_.back()));
+    while (read_list_.byte_count + unread_list_.byte_count > kCacheCapacity) {
+      const RecencyList& list =
+          unread_list_.byte_count > kMaxUnreadSize ? unread_list_ : read_list_;
+      remove_entry(entries_.find(list.keys.back()));
+    }
     return requests;
   }
 
@@ -72,8 +79,13 @@ class RequestCache {
 
  private:
   using Key = std::pair<uint64_t, uint64_t>;  // The file's hash and the request's end offset.
+  struct RecencyList {
+    std::list<Key> keys;
+    uint64_t byte_count = 0;
+  };
   struct Entry {
     std::shared_ptr<RangeRequest> request;
+    RecencyList* list;
     std::list<Key>::iterator recency;
   };
   using Entries = std::map<Key, Entry>;
@@ -82,21 +94,29 @@ class RequestCache {
     auto request =
         std::make_shared<RangeRequest>(file.info, begin, end - begin, file.retry_timeout);
     request->start_transfer();
-    byte_count_ += end - begin;
-    const Key key = recent_keys_.emplace_front(file.hash, end);
-    return entries_.emplace(key, Entry{std::move(request), recent_keys_.begin()}).first;
+    read_list_.byte_count += end - begin;
+    const Key key = read_list_.keys.emplace_front(file.hash, end);
+    return entries_.emplace(key, Entry{std::move(request), &read_list_, read_list_.keys.begin()})
+        .first;
+  }
+
+  static void move_to_front(Entry& entry, RecencyList& list) {
+    entry.list->byte_count -= entry.request->get_size();
+    list.byte_count += entry.request->get_size();
+    list.keys.splice(list.keys.begin(), entry.list->keys, entry.recency);
+    entry.list = &list;
   }
 
   void remove_entry(Entries::iterator entry) {
-    byte_count_ -= entry->second.request->get_size();
-    recent_keys_.erase(entry->second.recency);
+    entry->second.list->byte_count -= entry->second.request->get_size();
+    entry->second.list->keys.erase(entry->second.recency);
     entries_.erase(entry);
   }
 
   std::mutex mutex_;
   Entries entries_;
-  std::list<Key> recent_keys_;
-  uint64_t byte_count_ = 0;
+  RecencyList read_list_;
+  RecencyList unread_list_;
 };
 
 std::vector<PrefetchRange> merge_ranges(std::vector<PrefetchRange> ranges) {
@@ -116,7 +136,8 @@ class CachedSource final : public ByteSource {
   Status read_at(uint64_t offset, std::span<char> bytes) override {
     if (bytes.empty()) return {};
     for (const std::shared_ptr<RangeRequest>& request :
-         get_process_local<RequestCache>().acquire_requests(file_, offset, offset + bytes.size())) {
+         get_process_local<RequestCache>().acquire_requests(file_, offset, offset + bytes.size(),
+                                                            /*is_prefetch=*/false)) {
       ASSIGN_OR_RETURN(const std::string_view fetched, request->wait_for_bytes());
       const size_t size = fetched.copy(bytes.data(), bytes.size(), offset - request->get_offset());
       bytes = bytes.subspan(size);
@@ -142,7 +163,7 @@ class CachedSource final : public ByteSource {
     const double share = std::min(1.0, kCacheCapacity / 2.0 / total_size);
     for (const PrefetchRange& range : ranges) {
       const auto size = static_cast<uint64_t>((range.end - range.begin) * share);
-      cache.acquire_requests(file_, range.begin, range.begin + size);
+      cache.acquire_requests(file_, range.begin, range.begin + size, /*is_prefetch=*/true);
     }
   }
 
