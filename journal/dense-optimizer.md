@@ -41,8 +41,10 @@ leaves the sorted Criteo rows at 0.4798.
 |---|---|
 | Constant; `fm` | 0.5877; 0.4698 |
 | Sequential, embedding rates 0.05, 0.1 and 0.2 | 0.4266, 0.4279, 0.4316 |
+| Sequential, embedding rate 0.025; 0.05 with a dense rate of 0.001 | 0.4273; 0.4300 |
 | Delay 40; ramp 1/4, and the factors' rate for linear weights | 0.4277 |
 | Delay 1,643; ramp 1/4 | 0.4297: 0.74% above the best, against a target of 0.5% |
+| Delay 1,635; ramp 1/32, the default | 0.4304: 0.89% above. The slower ramp does not help here. |
 
 ## Wrong guesses
 
