@@ -19,7 +19,7 @@ set_target_properties(
                            SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/spotps)
-write_basic_package_version_file(spotps-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(spotps-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS spotps_shared EXPORT spotps_targets LIBRARY COMPONENT client)
 install(DIRECTORY include/spotps TYPE INCLUDE COMPONENT client)
 install(EXPORT spotps_targets FILE spotps-config.cmake NAMESPACE spotps::

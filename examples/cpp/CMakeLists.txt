@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.16)
 project(counting_worker LANGUAGES CXX)
 
-find_package(spotps 0.1 REQUIRED)
+find_package(spotps 0.2 REQUIRED)
 
 foreach(name counting_worker logistic_worker score_row)
   add_executable(${name} ${name}.cc)
