@@ -156,6 +156,7 @@ inline void blend_update(const ColumnGroupParameters& group, ColumnBlock block, 
   if constexpr (std::is_same_v<Rule, AdagradRule> || std::is_same_v<Rule, FtrlRule>) {
     *block.accumulator += squared_gradient_sum;
   }
+#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
   for (size_t index = 0; index < block.column_count; ++index) {
     const float change = updates[index] - contraction * block.values[index];
     if constexpr (std::is_same_v<Rule, FtrlRule>) {

@@ -344,6 +344,8 @@ class FloatKernel final : public RowKernel {
       if (group.column_count == kUsualFactorCount) {
         blend_columns(kUsualFactorCount,
                       load_columns<kUsualFactorCount>(updates.skip(group.first_column)));
+      } else if (group.column_count == 1) {
+        blend_columns(1, updates.skip(group.first_column));
       } else {
         blend_columns(group.column_count, updates.skip(group.first_column));
       }
