@@ -42,6 +42,13 @@ Status check_ports_free(const ClusterLayout& layout) {
   return {};
 }
 
+// Divides the cores among the process_count processes of one role.
+std::string make_threads_option(uint32_t index, uint32_t process_count) {
+  constexpr uint32_t kMaxThreadCount = 64;  // Both roles accept this many.
+  return fmt::format("--threads={}", std::clamp((base::get_cpu_count() + index) / process_count, 1U,
+                                                kMaxThreadCount));
+}
+
 class NodeDescriber {
  public:
   NodeDescriber(const LaunchOptions& options, std::string executable)
@@ -71,7 +78,8 @@ class NodeDescriber {
         {"--listen", format_server_address(options_.layout, index), "--data-directory",
          node.data_directory, "--name", fmt::format("server-{}", index), "--machine",
          fmt::format("machine-{}", index),
-         fmt::format("--checkpoint-interval-ms={}", options_.checkpoint_interval_ms)});
+         fmt::format("--checkpoint-interval-ms={}", options_.checkpoint_interval_ms),
+         make_threads_option(index, options_.layout.server_count)});
     return node;
   }
 
@@ -87,10 +95,8 @@ class NodeDescriber {
       node.command = {shell, "-c", options_.worker_command};
       return node;
     }
-    const uint32_t thread_count =
-        std::max((base::get_cpu_count() + index) / options_.worker_count, 1U);
     node.command.insert(node.command.end(),
-                        {"--name", name, fmt::format("--threads={}", thread_count)});
+                        {"--name", name, make_threads_option(index, options_.worker_count)});
     return node;
   }
 
