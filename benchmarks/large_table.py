@@ -2,7 +2,7 @@
 
 Rows are those of logistic regression: a weight and an accumulator, with bfloat16 on the wire. Each
 job inserts all its keys, then pulls and pushes skewed keys, then uniform keys, with two replicas
-and fdatasync. By default a phase is as long as the large table's checkpoint cycle. All processes
+and fdatasync. The two phases together span about one large-table checkpoint cycle. All processes
 share 16 cores and the disk of --directory. 400M keys need about 27 GB of memory and 70 GB of free
 disk space; with less space the servers checkpoint more often. Other arguments are passed to
 `train`.

@@ -85,6 +85,24 @@ so that they reuse the key packing, at a cost of up to 3 bits for each ID. Encod
 
 The time that remains with 2,400 shards is the cost of a slice for every shard and attempt, and of a model file for every shard.
 
+## On an idle machine
+
+16 cores without AVX-512; `0d05606` alternating with `36fc7c2`, both with single-loop servers:
+
+| | Before | After |
+|---|---|---|
+| `benchmarks/pull_push`, M keys/s | 74.5, 71.6, 72.3 | 76.5, 76.9, 76.7 |
+| Its CPU ns; its disk bytes, per key | 191-196; 28.6 | 185-187; 12.3 |
+| The same from Python, M keys/s, one run | 62.1 | 64.5 |
+| `server_stages --keys 10000000`, uniform, ns per key: insert, update, read | 61, 17.0, 15.7 | 78, 14.7, 37.4 |
+
+The goal of 161M keys/s is missed: that benchmark is limited by CPU time, and the dearer read takes most of what the bytes save.
+
+One run of `benchmarks/large_table` gave the 400M-key table 93% of the small table's rate with Zipf keys and 63% with uniform
+keys, where [large-table.md](large-table.md) has 32-44% and 34-49%. The smaller WAL has made the checkpoint cycle longer than a phase,
+and the only checkpoint fell in the uniform one. So 93% is too kind, and the fair figure is that of both phases together: 73%.
+Peak server memory was 25.1 bytes per key and replica instead of 30.4; the table alone takes 22.5 to 22.8.
+
 ## Wrong guess: that the table would get faster
 
 A prototype had applied by ID three times as fast as by hash. But the release's table holds a narrow row in its bucket, so a
