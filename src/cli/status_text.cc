@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxUnhealthyWorkerCount = 10;
 constexpr int kMaxBlockingUnitCount = 4;
 constexpr int kMaxOpenClockCount = 5;
+constexpr int kMaxEventCount = 8;
 
 using Table = std::vector<std::vector<std::string>>;
 
@@ -44,6 +45,8 @@ void add_clock_rows(const pb::JobStatus& status, Table& table) {
                   status.committed_unit_count(), client::get_total_unit_count(status));
   if (const auto seconds_left = client::estimate_seconds_left(status)) {
     progress += fmt::format(", {} left", base::format_seconds(*seconds_left));
+  } else if (status.phase() == pb::PHASE_RUNNING) {
+    progress += ", estimating the time left";
   }
   table.push_back({"Progress", progress});
   if (!status.wait_reason().empty()) table.push_back({"Waiting", status.wait_reason()});
@@ -86,12 +89,34 @@ void add_excluded_worker_rows(const pb::JobStatus& status, Table& table) {
   if (omitted_count > 0) table.push_back({"", fmt::format("and {} more", omitted_count)});
 }
 
+void add_bottleneck_rows(const pb::JobStatus& status, Table& table) {
+  if (status.bottleneck().empty()) return;
+  table.push_back(
+      {"Worker time", client::format_time_fractions(
+                          client::convert_time_fractions_to_json(status.recent_usage()))});
+  table.push_back({"Bottleneck", status.bottleneck() + ". " + status.advice()});
+  if (!status.slowest_server().empty())
+    table.push_back({"Slowest", "server " + status.slowest_server()});
+}
+
+void add_event_rows(const pb::JobStatus& status, Table& table) {
+  const char* heading = "Events";
+  for (int index = std::max(0, status.events_size() - kMaxEventCount); index < status.events_size();
+       ++index) {
+    const pb::JobEvent& event = status.events(index);
+    table.push_back({std::exchange(heading, ""),
+                     fmt::format("{} ago: {}", base::format_seconds(event.age_seconds()),
+                                 event.description())});
+  }
+}
+
 void add_job_rows(const pb::JobStatus& status, Table& table) {
   const pb::JobCounters& counters = status.counters();
   table.push_back(
       {"Job", fmt::format("{} ({}, staleness bound {}): {}", status.job_id(), status.model(),
                           status.staleness_bound(), client::get_phase_name(status.phase()))});
   if (!status.failure_reason().empty()) table.push_back({"Failure", status.failure_reason()});
+  if (status.phase() == pb::PHASE_RUNNING) table.push_back({"Health", client::get_health(status)});
   add_clock_rows(status, table);
   table.push_back({"Throughput", fmt::format("{} examples/s, {} units/s; {} examples so far",
                                              base::format_count(status.examples_per_second()),
@@ -101,6 +126,7 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
     table.push_back({"Loss", fmt::format("{:.5f}", status.recent_loss())});
   table.push_back({"Workers", summarize_workers(status)});
   add_excluded_worker_rows(status, table);
+  add_bottleneck_rows(status, table);
   table.push_back(
       {"Faults", fmt::format("{} revocations, {} reassignments (slowest {:.2f}s), {} backup "
                              "attempts, {} rejected pushes",
@@ -136,14 +162,16 @@ void add_resource_rows(const pb::JobStatus& status, Table& table) {
 
 Table make_server_table(const pb::JobStatus& status) {
   Table table = {{"SERVER", "ADDRESS", "MACHINE", "STATE", "SYNCED", "APPLIED", "ROWS", "MEMORY",
-                  "STAGED", "FREE MEMORY", "FREE DISK"}};
+                  "STAGED", "FREE MEMORY", "FREE DISK", "SHARE", "MS/PUSH"}};
   for (const pb::ServerStatus& server : status.servers()) {
     table.push_back({server.name(), server.address(), server.machine(), server.state(),
                      fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
                      std::to_string(server.applied_index()), base::format_count(server.row_count()),
                      format_bytes(server.table_bytes()), format_bytes(server.staged_bytes()),
                      format_bytes(server.free_memory_bytes()),
-                     format_bytes(server.free_disk_bytes())});
+                     format_bytes(server.free_disk_bytes()),
+                     fmt::format("{:.0f}%", 100 * server.share()),
+                     fmt::format("{:.1f}", 1000 * server.push_latency_seconds())});
   }
   // Shorter names first, so that server-9 precedes server-10.
   std::ranges::sort(table.begin() + 1, table.end(), {},
@@ -176,11 +204,13 @@ std::string format_status_text(const pb::JobStatus& status, bool lists_all_worke
   }
   add_resource_rows(status, summary);
   summary.push_back(
-      {"Coordinator", fmt::format("{}, term {}, log index {}", status.active_coordinator(),
-                                  status.term(), status.log_index())});
+      {"Coordinator", fmt::format("{}, term {}, log index {}; {} of {} live",
+                                  status.active_coordinator(), status.term(), status.log_index(),
+                                  status.live_coordinator_count(), status.coordinator_count())});
   for (const auto& [address, error] : status.coordinator_disk_errors()) {
     summary.push_back({"Disk", fmt::format("coordinator {}: {}", address, error)});
   }
+  add_event_rows(status, summary);
   std::string text = format_table(summary);
   for (const Table& table :
        {make_server_table(status), make_worker_table(status, lists_all_workers)}) {

@@ -76,6 +76,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const Status job_status = submit::run_job(run, state.spec);
   progress.has_failed = !job_status.ok();
   if (job_status.ok()) state.is_resumable = false;
+  if (dashboard && !run.stop_token.stop_requested()) dashboard->wait_for_open_pages();
   // Deleting the files and ending the processes each take a while, so they overlap. The caller
   // removes what is left. A user's workers may still need the credentials.
   std::jthread remover;

@@ -2,10 +2,19 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
+#include "protocol/worker_usage.h"
+
 namespace spotps::client {
+namespace {
+
+// Earlier rates are those of the ramp.
+constexpr double kMinEstimatedProgressFraction = 0.1;
+
+}  // namespace
 
 std::string get_phase_name(pb::JobPhase phase) {
   return absl::AsciiStrToLower(absl::StripPrefix(pb::JobPhase_Name(phase), "PHASE_"));
@@ -27,14 +36,45 @@ double estimate_progress_fraction(const pb::JobStatus& status) {
 
 std::optional<double> estimate_seconds_left(const pb::JobStatus& status) {
   if (status.phase() != pb::PHASE_RUNNING || status.min_clock() < 0 ||
-      status.units_per_second() <= 0) {
+      status.sustained_units_per_second() <= 0 ||
+      estimate_progress_fraction(status) < kMinEstimatedProgressFraction) {
     return std::nullopt;
   }
   const double remaining_fraction = 1 - estimate_progress_fraction(status);
-  if (status.estimated_example_count() > 0 && status.examples_per_second() > 0) {
-    return remaining_fraction * status.estimated_example_count() / status.examples_per_second();
+  if (status.estimated_example_count() > 0 && status.sustained_examples_per_second() > 0) {
+    return remaining_fraction * status.estimated_example_count() /
+           status.sustained_examples_per_second();
   }
-  return remaining_fraction * get_total_unit_count(status) / status.units_per_second();
+  return remaining_fraction * get_total_unit_count(status) / status.sustained_units_per_second();
+}
+
+std::string get_health(const pb::JobStatus& status) {
+  if (status.phase() == pb::PHASE_RUNNING && !status.wait_reason().empty()) return "waiting";
+  const bool has_failed_server = std::ranges::any_of(status.servers(), [](const auto& server) {
+    return server.state() == "evicted" || (server.state() == "lost" && server.replica_count() > 0);
+  });
+  return has_failed_server || status.under_replicated_shard_count() > 0 ||
+                 status.live_coordinator_count() < status.coordinator_count()
+             ? "degraded"
+             : "healthy";
+}
+
+protocol::Json convert_time_fractions_to_json(const pb::WorkerUsage& usage) {
+  const double total_seconds = protocol::sum_activity_seconds(usage);
+  protocol::Json fractions;
+  for (const auto& [name, seconds] : protocol::list_activity_seconds(usage)) {
+    fractions[name] = total_seconds > 0 ? seconds / total_seconds : 0;
+  }
+  return fractions;
+}
+
+std::string format_time_fractions(const protocol::Json& fractions) {
+  std::string text;
+  for (const auto& entry : fractions.items()) {
+    text += fmt::format("{}{} {:.0f}%", text.empty() ? "" : ", ", entry.key(),
+                        100 * entry.value().get<double>());
+  }
+  return text;
 }
 
 std::optional<WorkerCost> compute_worker_cost(const pb::JobStatus& status) {
@@ -58,6 +98,9 @@ protocol::Json convert_status_to_json(const pb::JobStatus& status) {
   // Scripts can rely on these objects before the first commit too.
   json["totals"] = protocol::convert_to_json(status.totals());
   json["counters"] = protocol::convert_to_json(status.counters());
+  json["recent_usage"] = protocol::convert_to_json(status.recent_usage());
+  json["time_fractions"] = convert_time_fractions_to_json(status.recent_usage());
+  json["health"] = get_health(status);
   json["total_unit_count"] = get_total_unit_count(status);
   json["progress_fraction"] = estimate_progress_fraction(status);
   const std::optional<double> seconds_left = estimate_seconds_left(status);

@@ -19,8 +19,18 @@ uint64_t get_total_unit_count(const pb::JobStatus& status);
 // The committed share of the job's work, in [0, 1].
 double estimate_progress_fraction(const pb::JobStatus& status);
 
-// Unset unless the job is running and committing.
+// Unset unless the job is running and committing, and a tenth of it is done.
 std::optional<double> estimate_seconds_left(const pb::JobStatus& status);
+
+// Returns "waiting" if a running job cannot advance, "degraded" if it lacks a server, a replica or
+// a coordinator, and otherwise "healthy".
+std::string get_health(const pb::JobStatus& status);
+
+// Returns the fraction of the workers' time for each activity; all are 0 without a measurement.
+protocol::Json convert_time_fractions_to_json(const pb::WorkerUsage& usage);
+
+// Returns, for example, "input 10%, compute 85%, ...", for convert_time_fractions_to_json's result.
+std::string format_time_fractions(const protocol::Json& fractions);
 
 // The workers' connected time at each of the user's prices.
 struct WorkerCost {

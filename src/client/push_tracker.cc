@@ -1,5 +1,6 @@
 #include "client/push_tracker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace spotps::client {
@@ -87,6 +88,7 @@ void PushTracker::abort_pushes() {
 }
 
 void PushTracker::stage_push(Push& push) {
+  notify_phase();
   cancel_stages(push);
   push.commit.set_map_version(channels_.get_shard_map().version());
   std::vector<std::vector<base::Buffer>> server_slices = group_slices_by_server(push);
@@ -147,6 +149,7 @@ void PushTracker::cancel_stages(Push& push) {
 
 void PushTracker::start_commit(Push& push) {
   push.commit_request_id = next_commit_request_id_++;
+  notify_phase();
   send_commit(push);
 }
 
@@ -163,11 +166,22 @@ void PushTracker::finish_push(protocol::AttemptId attempt_id, const Result<PushO
                               protocol::LogIndex log_index) {
   cancel_stages(pushes_.at(attempt_id));
   pushes_.erase(attempt_id);
+  notify_phase();
   outcome_handler_(attempt_id, outcome, log_index);
 }
 
 bool PushTracker::has_newer_map(const Push& push) const {
   return channels_.get_shard_map().version() > push.commit.map_version();
+}
+
+void PushTracker::notify_phase() {
+  if (!phase_handler_) return;
+  PushPhase phase = pushes_.empty() ? PushPhase::kNone : PushPhase::kCommitting;
+  if (std::ranges::any_of(pushes_,
+                          [](const auto& entry) { return entry.second.commit_request_id == 0; })) {
+    phase = PushPhase::kStaging;
+  }
+  if (std::exchange(phase_, phase) != phase) phase_handler_(phase);
 }
 
 }  // namespace spotps::client

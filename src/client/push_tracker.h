@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -9,6 +10,9 @@
 #include "spotps/unit.h"
 
 namespace spotps::client {
+
+// Of all of a worker's pushes: kStaging if any is staging.
+enum class PushPhase { kNone, kStaging, kCommitting };
 
 // Takes each push through stage and commit, across map changes and coordinator failovers.
 //
@@ -42,6 +46,11 @@ class PushTracker {
 
   bool has_pushes() const { return !pushes_.empty(); }
 
+  // handler is called synchronously when the PushPhase changes.
+  void set_phase_handler(std::function<void(PushPhase)> handler) {
+    phase_handler_ = std::move(handler);
+  }
+
  private:
   struct Push {
     pb::CommitRequest commit;
@@ -65,11 +74,14 @@ class PushTracker {
   void finish_push(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
                    protocol::LogIndex log_index = 0);
   bool has_newer_map(const Push& push) const;
+  void notify_phase();
 
   base::Executor& executor_;
   ServerChannels& channels_;
   CoordinatorLink& link_;
   OutcomeHandler outcome_handler_;
+  std::function<void(PushPhase)> phase_handler_;
+  PushPhase phase_ = PushPhase::kNone;
   std::map<protocol::AttemptId, Push> pushes_;
   RequestId next_commit_request_id_ = 1;
 };

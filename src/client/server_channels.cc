@@ -138,6 +138,23 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
   return server_ids;
 }
 
+void ServerChannels::take_usage(pb::WorkerReport& report) {
+  const base::TimePoint now = clock_.now();
+  for (const auto& [request_id, pending] : requests_) {
+    if (!pending.request.message.has_stage_request()) continue;
+    channels_[pending.request.server_id].stage_wait +=
+        now - std::max(pending.start_time, usage_time_);
+  }
+  usage_time_ = now;
+  for (Channel& channel : channels_) {
+    report.add_stage_wait_seconds(
+        static_cast<float>(base::to_seconds(std::exchange(channel.stage_wait, {}))));
+    report.add_stage_reply_counts(std::exchange(channel.stage_reply_count, 0));
+  }
+  report.mutable_usage()->set_sent_bytes(std::exchange(sent_bytes_, 0));
+  report.mutable_usage()->set_received_bytes(std::exchange(received_bytes_, 0));
+}
+
 void ServerChannels::handle_message(net::ConnectionId connection, const pb::Message& message,
                                     base::Buffer payload) {
   const auto entry = server_ids_.find(connection);
@@ -158,7 +175,10 @@ void ServerChannels::handle_message(net::ConnectionId connection, const pb::Mess
       pending != requests_.end()) {
     channel.stage_reply_time = clock_.now();
     channel.stage_latency = channel.stage_reply_time - pending->second.start_time;
+    channel.stage_wait += std::min(channel.stage_latency, channel.stage_reply_time - usage_time_);
+    ++channel.stage_reply_count;
   }
+  received_bytes_ += payload.span().size();
   finish_request(message.request_id(), status, message, std::move(payload));
 }
 
@@ -201,6 +221,7 @@ void ServerChannels::transmit_request(Request& request) {
     channel.connect_time = clock_.now();
     server_ids_[channel.connection] = request.server_id;
   }
+  for (const base::Buffer& part : request.payload_parts) sent_bytes_ += part.span().size();
   protocol::send_message(transport_, channel.connection, request.message, request.payload_parts);
 }
 

@@ -56,6 +56,9 @@ class ServerChannels {
   // See WorkerReport::late_server_ids. A server without replicas is late until it has answered.
   std::vector<protocol::ServerId> list_late_servers() const;
 
+  // Sets the bytes and the stage waits since the previous call.
+  void take_usage(pb::WorkerReport& report);
+
   // Probes every server with replicas that has no request in flight.
   void probe_idle_servers();
 
@@ -85,6 +88,9 @@ class ServerChannels {
     // Of the last acknowledged stage.
     base::Duration stage_latency{};
     base::TimePoint stage_reply_time;
+    // Since usage_time_.
+    base::Duration stage_wait{};
+    uint32_t stage_reply_count = 0;
   };
 
   struct PendingRequest {
@@ -114,6 +120,9 @@ class ServerChannels {
   absl::flat_hash_map<net::ConnectionId, protocol::ServerId> server_ids_;
   std::map<RequestId, PendingRequest> requests_;
   RequestId next_request_id_ = 1;
+  base::TimePoint usage_time_;  // Of the last take_usage, which resets the byte counts.
+  uint64_t sent_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -13,6 +13,7 @@ namespace spotps::client {
 namespace {
 
 constexpr base::Duration kTickInterval = rpc::kWorkerHeartbeatInterval / 2;
+constexpr base::Duration kMinUsageInterval = std::chrono::milliseconds(100);
 // The wait for open attempts after the job has ended.
 constexpr base::Duration kLingerTimeout = 2 * rpc::kNodeTimeout;
 
@@ -60,6 +61,7 @@ WorkerSession::WorkerSession(WorkerSessionOptions options, base::Executor& execu
 
 void WorkerSession::start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
+  push_tracker_.set_phase_handler(callbacks_.on_push_phase);
   transport_.set_handler(this);
   link_.start();
   last_tick_time_ = last_report_time_ = executor_.now();
@@ -413,6 +415,11 @@ void WorkerSession::send_report() {
   }
   for (const protocol::ServerId server_id : channels_.list_late_servers()) {
     report.add_late_server_ids(server_id);
+  }
+  if (callbacks_.take_usage && (last_report_time_ >= next_usage_time_ || is_stopped_)) {
+    next_usage_time_ = last_report_time_ + kMinUsageInterval;
+    callbacks_.take_usage(*report.mutable_usage());
+    channels_.take_usage(report);
   }
   for (const auto& [attempt_id, attempt] : attempts_) {
     pb::WorkerReport::Attempt& entry = *report.add_attempts();

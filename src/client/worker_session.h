@@ -60,6 +60,10 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     std::function<void(const Grant&, AttemptEvent)> on_attempt_event;
     // Called synchronously. Returns the CPU time of the process, less the session's own.
     std::function<base::Duration()> get_compute_cpu_time;
+    // Called synchronously; it must not call the session.
+    std::function<void(PushPhase)> on_push_phase;
+    // Called synchronously. Sets the seconds since the previous call.
+    std::function<void(pb::WorkerUsage&)> take_usage;
   };
 
   WorkerSession(WorkerSessionOptions options, base::Executor& executor, net::Transport& transport);
@@ -149,6 +153,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;
   base::TimePoint last_report_time_;
+  base::TimePoint next_usage_time_;
   base::TimePoint last_tick_time_;
   base::TimePoint last_activity_time_;
   base::Duration compute_cpu_time_{};  // At last_tick_time_.

@@ -1,5 +1,6 @@
 #include "coordinator/active_coordinator.h"
 
+#include "coordinator/job/bottleneck.h"
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
 
@@ -104,12 +105,14 @@ void ActiveCoordinator::handle_durable_state() {
     created_index_ = state.get_created_index();
     replicas_ = std::make_unique<ReplicaManager>(context_, log_, servers_, workers_);
     rate_meter_ = {};
+    events_ = {};
   }
   // Servers come first: a worker's next pull waits until they have applied its commit.
   servers_.handle_durable_state();
   workers_.handle_durable_state();
   standbys_.set_term(state.get_term().term());
   if (!has_shard_map(log_.get_pending_state())) manage_replicas();
+  update_events();
 }
 
 void ActiveCoordinator::tick() {
@@ -119,6 +122,7 @@ void ActiveCoordinator::tick() {
   commits_.seal_complete_job();
   standbys_.tick();
   rate_meter_.add_sample(log_.get_durable_state(), context_.executor.now());
+  update_events();
   max_worker_count_ = std::max(max_worker_count_, workers_.get_session_count());
   // In a mass join the workers that are still outside are queued, not cut off.
   if (!is_isolated() || workers_.get_session_count() > connected_worker_count_) {
@@ -127,18 +131,37 @@ void ActiveCoordinator::tick() {
   }
 }
 
+pb::JobStatus ActiveCoordinator::make_cluster_status() const {
+  pb::JobStatus status = make_job_status(log_.get_durable_state());
+  replicas_->fill_status(status);
+  if (status.phase() != pb::PHASE_SEALED) status.set_worker_count(workers_.get_session_count());
+  const size_t coordinator_count = context_.options.coordinator_addresses.size();
+  status.set_coordinator_count(coordinator_count);
+  status.set_live_coordinator_count(std::min(1 + standbys_.get_standby_count(), coordinator_count));
+  return status;
+}
+
+void ActiveCoordinator::update_events() {
+  const protocol::JobState& state = log_.get_durable_state();
+  const base::TimePoint now = context_.executor.now();
+  if (events_.needs_update(state.get_phase(), now)) {
+    events_.update(make_cluster_status(), state.get_shard_map(), now);
+  }
+}
+
 pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   const protocol::JobState& state = log_.get_durable_state();
-  pb::JobStatus status = make_job_status(state);
-  replicas_->fill_status(status);
+  const base::TimePoint now = context_.executor.now();
+  pb::JobStatus status = make_cluster_status();
   standbys_.fill_status(status);
   if (!has_unfinished_job(state)) servers_.fill_idle_status(status);
-  rate_meter_.fill_status(state, context_.executor.now(), status);
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
-  } else if (state.get_phase() != pb::PHASE_SEALED) {
-    status.set_worker_count(workers_.get_session_count());
+    workers_.get_usage_meter().fill_status(now, status);
+    diagnose_bottleneck(state.get_spec().scheduling(), replicas_->get_pause_reason(), status);
   }
+  rate_meter_.fill_status(now, status);
+  events_.fill_status(now, status);
   if (!replicas_->get_pause_reason().empty() && state.get_phase() == pb::PHASE_RUNNING) {
     status.set_wait_reason(replicas_->get_pause_reason());
   }

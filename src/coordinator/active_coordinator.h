@@ -6,6 +6,7 @@
 #include "coordinator/cluster/server_sessions.h"
 #include "coordinator/cluster/standby_sessions.h"
 #include "coordinator/job/commit_service.h"
+#include "coordinator/job/event_log.h"
 #include "coordinator/job/job_status.h"
 #include "coordinator/job/operator_service.h"
 #include "coordinator/job/worker_sessions.h"
@@ -46,6 +47,8 @@ class ActiveCoordinator {
   void dispatch_job_message(net::ConnectionId connection, const pb::Message& message);
   void admit_worker(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
+  pb::JobStatus make_cluster_status() const;
+  void update_events();
   bool is_isolated() const;
 
   CoordinatorContext& context_;
@@ -57,6 +60,7 @@ class ActiveCoordinator {
   StandbySessions standbys_;
   std::unique_ptr<ReplicaManager> replicas_;  // Replaced for each job.
   RateMeter rate_meter_;
+  EventLog events_;
   protocol::LogIndex created_index_ = 0;
   base::TimePoint connected_time_;
   size_t connected_worker_count_ = 0;  // At connected_time_.

@@ -1,5 +1,7 @@
 #include "dashboard/dashboard.h"
 
+#include <atomic>
+
 #include "client/job_status.h"
 #include "dashboard/assets.h"
 #include "dashboard/http_server.h"
@@ -8,6 +10,9 @@
 
 namespace spotps::dashboard {
 namespace {
+
+// Exceeds the sum of the poll intervals of StatusPoller and of the page.
+constexpr base::Duration kPageUpdateDelay = std::chrono::seconds(3);
 
 HttpResponse make_json_response(int status_code, const protocol::Json& json) {
   return {status_code, "application/json", protocol::format_json(json, /*is_indented=*/false)};
@@ -30,13 +35,23 @@ class PollingDashboard final : public Dashboard {
 
   const std::string& get_url() const override { return url_; }
 
+  void wait_for_open_pages() const override {
+    if (std::chrono::steady_clock::now() < page_request_time_.load() + kPageUpdateDelay) {
+      std::this_thread::sleep_for(kPageUpdateDelay);
+    }
+  }
+
  private:
-  HttpRoutes make_routes() const {
+  HttpRoutes make_routes() {
     return {{"/", make_asset_handler("text/html", kIndexHtml)},
             {"/dashboard.css", make_asset_handler("text/css", kDashboardCss)},
             {"/dashboard.js", make_asset_handler("text/javascript", kDashboardJs)},
             {"/status.json", [this] { return make_status_response(); }},
-            {"/history.json", [this] { return make_json_response(200, poller_.get_history()); }},
+            {"/history.json",
+             [this] {
+               page_request_time_ = std::chrono::steady_clock::now();
+               return make_json_response(200, poller_.get_history());
+             }},
             {"/metrics", [this] {
                return HttpResponse{200, "text/plain; version=0.0.4",
                                    format_metrics(poller_.get_status())};
@@ -49,6 +64,7 @@ class PollingDashboard final : public Dashboard {
                        : make_json_response(503, {{"error", status.status().message()}});
   }
 
+  std::atomic<base::TimePoint> page_request_time_ = base::TimePoint::min();
   StatusPoller poller_;
   HttpServer server_;
   std::string url_;

@@ -22,6 +22,10 @@ class Dashboard {
 
   // For example "http://127.0.0.1:8080/".
   virtual const std::string& get_url() const = 0;
+
+  // Call when the job has ended, before the coordinators stop. If a page is open, blocks for long
+  // enough that it receives the outcome.
+  virtual void wait_for_open_pages() const = 0;
 };
 
 }  // namespace spotps::dashboard

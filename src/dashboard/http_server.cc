@@ -9,11 +9,11 @@
 namespace spotps::dashboard {
 namespace {
 
-constexpr int kThreadCount = 8;
 constexpr int kMaxConnectionCount = 64;
 constexpr time_t kTimeoutSeconds = 2;
 
 // Stops accepting at kMaxConnectionCount, so that idle connections wait in the kernel's backlog.
+// Each connection has its own thread, so that idle ones time out concurrently.
 class BoundedThreadPool final : public httplib::TaskQueue {
  public:
   // The result is void in older releases of httplib, and bool in newer ones.
@@ -29,7 +29,7 @@ class BoundedThreadPool final : public httplib::TaskQueue {
 
  private:
   std::counting_semaphore<> free_slots_{kMaxConnectionCount};
-  httplib::ThreadPool pool_{kThreadCount};
+  httplib::ThreadPool pool_{kMaxConnectionCount};
 };
 
 int verify_operator(int is_chain_valid, X509_STORE_CTX* chain) {
@@ -80,11 +80,6 @@ HttpResponse route_request(const HttpRoutes& routes, const httplib::Request& req
 
 void configure_server(const HttpRoutes& routes, httplib::Server& server) {
   server.new_task_queue = [] { return new BoundedThreadPool; };
-  // The library's default, SO_REUSEPORT, would let two processes share a port.
-  server.set_socket_options([](int socket) {
-    const int enabled = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  });
   server.set_tcp_nodelay(true).set_keep_alive_max_count(1).set_keep_alive_timeout(1);
   server.set_read_timeout(kTimeoutSeconds).set_write_timeout(kTimeoutSeconds);
   server.set_default_headers(
@@ -104,9 +99,19 @@ void configure_server(const HttpRoutes& routes, httplib::Server& server) {
 }
 
 Result<uint16_t> bind_server(const net::Address& address, httplib::Server& server) {
-  if (address.port != 0 && server.bind_to_port(address.host, address.port)) return address.port;
-  const int port = address.port == 0 ? server.bind_to_any_port(address.host) : -1;
-  if (port < 0) return make_errno_error("listen on", net::format_address(address));
+  const auto listening_socket = std::make_shared<int>(-1);
+  // The library's default, SO_REUSEPORT, would let two processes share a port.
+  server.set_socket_options([listening_socket](int socket) {
+    const int enabled = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+    *listening_socket = socket;
+  });
+  int port = address.port == 0 ? server.bind_to_any_port(address.host) : -1;
+  if (address.port != 0 && server.bind_to_port(address.host, address.port)) port = address.port;
+  // The library's backlog is 5.
+  if (port < 0 || ::listen(*listening_socket, SOMAXCONN) != 0) {
+    return make_errno_error("listen on", net::format_address(address));
+  }
   return static_cast<uint16_t>(port);
 }
 

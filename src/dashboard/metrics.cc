@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/job_status.h"
+#include "protocol/worker_usage.h"
 
 namespace spotps::dashboard {
 namespace {
@@ -44,6 +45,11 @@ void add_job_metrics(const pb::JobStatus& status, MetricList& metrics) {
   }
   metrics.add_series("job_waiting", "1 while the job cannot advance.",
                      !status.wait_reason().empty());
+  metrics.add_series("coordinators", "Configured coordinators.", status.coordinator_count());
+  metrics.add_series("live_coordinators", "The active coordinator and its standbys.",
+                     status.live_coordinator_count());
+  metrics.add_series("coordinator_disk_errors", "Coordinators with a full disk.",
+                     status.coordinator_disk_errors_size());
   metrics.add_series("term", "Grows with each coordinator failover.", status.term());
   metrics.add_series("log_index", "Batches in the commit log.", status.log_index());
   metrics.add_series("progress_ratio", "The committed share of the work.",
@@ -66,6 +72,8 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   for (const auto& [state, count] : counts_by_state) {
     metrics.add_series("workers", "Connected workers.", count, {{"state", state}});
   }
+  metrics.add_series("excluded_workers", "Excluded workers, including recently exited ones.",
+                     status.excluded_worker_count());
   const pb::JobCounters& counters = status.counters();
   metrics.add_series("revocations_total", "Workers lost or drained.", counters.revocation_count());
   metrics.add_series("reassignments_total", "Units taken from a lost or stalled worker.",
@@ -86,6 +94,22 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   }
 }
 
+void add_usage_metrics(const pb::JobStatus& status, MetricList& metrics) {
+  for (const char* name : {"input", "compute", "servers", "commit", "staleness", "ramp"}) {
+    metrics.add_series("bottleneck", "1 for what limits the job.", status.bottleneck() == name,
+                       {{"bottleneck", name}});
+  }
+  const pb::WorkerUsage& usage = status.counters().worker_usage();
+  for (const auto& [name, seconds] : protocol::list_activity_seconds(usage)) {
+    metrics.add_series("worker_activity_seconds_total", "Workers' wall time.", seconds,
+                       {{"activity", name}});
+  }
+  metrics.add_series("worker_cpu_seconds_total", "Workers' CPU time.", usage.cpu_seconds());
+  metrics.add_series("worker_sent_bytes_total", "Payloads sent to servers.", usage.sent_bytes());
+  metrics.add_series("worker_received_bytes_total", "Payloads received from servers.",
+                     usage.received_bytes());
+}
+
 void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {
   metrics.add_series("shards", "Virtual shards.", status.shard_count());
   metrics.add_series("under_replicated_shards", "Shards with fewer than two synced replicas.",
@@ -104,6 +128,18 @@ void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {
   add_for_servers("server_rows", "Rows in the server's replicas.", &Server::row_count);
   add_for_servers("server_table_bytes", "Memory of the row tables.", &Server::table_bytes);
   add_for_servers("server_staged_bytes", "Staged updates not yet applied.", &Server::staged_bytes);
+  add_for_servers("server_share_ratio", "Share of an even number of replicas.", &Server::share);
+  add_for_servers("server_push_latency_seconds", "Recent mean latency of a push.",
+                  &Server::push_latency_seconds);
+  add_for_servers("server_slowest", "1 for the highest push latency.",
+                  [&](const Server& server) { return server.name() == status.slowest_server(); });
+  add_for_servers("server_cpu_seconds_total", "CPU time of the process.", &Server::cpu_seconds);
+  add_for_servers("server_free_memory_bytes", "Free memory.", &Server::free_memory_bytes);
+  add_for_servers("server_free_disk_bytes", "Free disk space.", &Server::free_disk_bytes);
+  add_for_servers("server_exhausted", "1 if it is out of memory, disk space or file descriptors.",
+                  [](const Server& server) { return !server.exhausted_resource().empty(); });
+  add_for_servers("server_has_error", "1 if it was lost or evicted in this term.",
+                  [](const Server& server) { return !server.last_error().empty(); });
 }
 
 }  // namespace
@@ -114,6 +150,7 @@ std::string format_metrics(const Result<pb::JobStatus>& status) {
   if (status.ok()) {
     add_job_metrics(*status, metrics);
     add_worker_metrics(*status, metrics);
+    add_usage_metrics(*status, metrics);
     add_server_metrics(*status, metrics);
   }
   return metrics.serialize();

@@ -5,6 +5,7 @@
 #include "protocol/loss_trend.h"
 #include "protocol/shard_map.h"
 #include "protocol/training_clocks.h"
+#include "protocol/worker_usage.h"
 
 namespace spotps::protocol {
 namespace {
@@ -35,6 +36,7 @@ void add_counters(const pb::JobCounters& added, pb::JobCounters& totals) {
       std::max(totals.max_reassignment_seconds(), added.max_reassignment_seconds()));
   totals.set_max_clock_stall_seconds(
       std::max(totals.max_clock_stall_seconds(), added.max_clock_stall_seconds()));
+  if (added.has_worker_usage()) add_usage(added.worker_usage(), *totals.mutable_worker_usage());
 }
 
 Result<JobState> JobState::restore(const pb::JobSnapshot& snapshot) {

@@ -53,6 +53,8 @@ std::string format_progress(const pb::JobStatus& status) {
   text += fmt::format("  {}  {} workers", format_throughput(status), status.worker_count());
   if (const auto seconds_left = client::estimate_seconds_left(status)) {
     text += fmt::format("  {} left", base::format_seconds(*seconds_left));
+  } else {
+    text += "  estimating";
   }
   return text;
 }

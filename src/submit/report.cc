@@ -66,6 +66,17 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
   report.update(protocol::convert_to_json(status.counters()));
   report["validation_log_loss"] = nullptr;
   report.update(validation);
+  const pb::WorkerUsage& usage = status.counters().worker_usage();
+  report["worker_usage"] = protocol::convert_to_json(usage);
+  report["time_fractions"] = client::convert_time_fractions_to_json(usage);
+  protocol::Json& servers = report["servers"] = protocol::Json::array();
+  for (const pb::ServerStatus& server : status.servers()) {
+    servers.push_back({{"name", server.name()},
+                       {"cpu_seconds", server.cpu_seconds()},
+                       {"table_bytes", server.table_bytes()},
+                       {"last_error", server.last_error()}});
+  }
+  report.update(measurements.timeline.convert_to_json());
   return report;
 }
 
@@ -86,6 +97,10 @@ std::string format_report_summary(const protocol::Json& report) {
                       report.at("revocation_count").dump(), report.at("reassignment_count").dump(),
                       get_number(report, "max_reassignment_seconds"),
                       report.at("rejected_push_count").dump());
+  if (const auto bottleneck = report.at("bottleneck").get<std::string>(); !bottleneck.empty()) {
+    text += fmt::format("Bottleneck: {} (worker time: {})\n", bottleneck,
+                        client::format_time_fractions(report.at("time_fractions")));
+  }
   if (const protocol::Json& cost = report.at("cost"); !cost.is_null()) {
     text += fmt::format("Workers cost {:.2f}, against {:.2f} on demand\n", get_number(cost, "spot"),
                         get_number(cost, "on_demand"));

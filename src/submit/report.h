@@ -6,6 +6,7 @@
 #include "models/store/model.pb.h"
 #include "protocol/message_json.h"
 #include "protocol/status.pb.h"
+#include "submit/job_timeline.h"
 
 namespace spotps::submit {
 
@@ -16,6 +17,7 @@ struct RunMeasurements {
   double warm_start_seconds = 0;
   double export_seconds = 0;
   double evaluation_seconds = 0;
+  JobTimeline timeline;
 };
 
 inline double get_seconds_since(base::TimePoint time) {

@@ -186,6 +186,7 @@ class JobRunner {
                        call_through_outage(request, pb::Message::kStatusReply));
       const pb::JobStatus& status = reply.status_reply();
       options_.on_status(status);
+      measurements_.timeline.add_status(get_seconds_since(options_.start_time), status);
       if (status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_SEALED) return status;
       // A deposed coordinator may report a pause that has ended, but it cannot answer this request.
       ASSIGN_OR_RETURN(const pb::JobReply job, client_.fetch_job(job_id, options_.outage_timeout));

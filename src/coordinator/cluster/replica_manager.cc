@@ -154,6 +154,8 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
     const pb::ServerResources& resources = health.report.resources();
     server.set_free_memory_bytes(resources.free_memory_bytes());
     server.set_free_disk_bytes(resources.free_disk_bytes());
+    server.set_cpu_seconds(resources.cpu_seconds());
+    server.set_share(shares_.get_share(server_id));
     server.set_exhausted_resource(resources.exhausted_resource());
     if (server.exhausted_resource().empty() &&
         !has_descriptors_for(health, workers_.get_session_count() + 1)) {

@@ -94,6 +94,8 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   scheduler_->handle_report(session.worker_id, report, context_.get_running_time());
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
+  usage_meter_.add_report(report, log_.get_durable_state().get_shard_map().servers_size(),
+                          context_.executor.now());
   session.report_sequence = report.sequence();
   session.report_time = context_.get_running_time();
   session.is_busy = !report.attempts().empty() || !report.unresponsive_server_ids().empty();
@@ -243,6 +245,7 @@ void WorkerSessions::start_job() {
   created_index_ = log_.get_durable_state().get_created_index();
   scheduler_.reset();
   rejected_push_count_ = 0;
+  usage_meter_ = {};
   std::vector<net::ConnectionId> previous_connections;
   for (const auto& [connection, session] : sessions_) {
     if (session.job_id != 0) previous_connections.push_back(connection);
@@ -343,6 +346,7 @@ void WorkerSessions::log_counters() {
   pb::LogRecord record;
   auto& counters = *record.mutable_counters_added();
   if (scheduler_) counters = scheduler_->take_counters(context_.get_running_time());
+  usage_meter_.take_counters(counters);
   counters.set_rejected_push_count(std::exchange(rejected_push_count_, 0));
   log_.append(std::move(record));
 }

@@ -5,6 +5,7 @@
 
 #include "coordinator/callback_guard.h"
 #include "coordinator/coordinator_context.h"
+#include "coordinator/job/usage_meter.h"
 #include "coordinator/log/log_writer.h"
 #include "coordinator/scheduler/scheduler.h"
 
@@ -57,6 +58,7 @@ class WorkerSessions {
   void close_newest_sessions(size_t max_session_count);
 
   ServerFailureReports collect_server_failure_reports() const;
+  const UsageMeter& get_usage_meter() const { return usage_meter_; }
 
  private:
   struct Session {
@@ -107,6 +109,7 @@ class WorkerSessions {
   uint32_t under_replicated_shard_count_ = 0;
   uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
 
+  UsageMeter usage_meter_;
   uint64_t rejected_push_count_ = 0;
   base::TimePoint counter_time_;
   base::Duration clock_offset_;  // The executor's time less the running time, at the last tick.

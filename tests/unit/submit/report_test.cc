@@ -54,6 +54,8 @@ TEST(ProgressTest, CountsExamplesAndShowsTheWaitReason) {
   status.mutable_totals()->set_example_count(2'000'000);
   status.set_examples_per_second(50'000);
   status.set_units_per_second(1);
+  status.set_sustained_examples_per_second(50'000);
+  status.set_sustained_units_per_second(1);
   status.set_recent_loss(0.45);
   status.set_worker_count(8);
   EXPECT_EQ(format_progress(status),

@@ -1,0 +1,113 @@
+#include "coordinator/job/bottleneck.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/text_format.h"
+#include "protocol/in_flight_limit.h"
+#include "protocol/worker_usage.h"
+
+namespace spotps::coordinator {
+namespace {
+
+// Above this fraction of waiting, the job has more workers than it can use.
+constexpr double kMaxWaitingFraction = 1.0 / 3;
+// A server is an outlier if its latency exceeds both this multiple of the median and the minimum.
+constexpr double kOutlierLatencyRatio = 3;
+constexpr double kMinOutlierLatencySeconds = 0.01;
+
+struct Diagnosis {
+  std::string bottleneck;
+  std::string advice;
+};
+
+// Returns an empty string unless slowest_server is an outlier.
+std::string describe_outlier_server(const pb::JobStatus& status) {
+  std::vector<double> latencies;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.push_latency_seconds() > 0) latencies.push_back(server.push_latency_seconds());
+  }
+  if (latencies.empty()) return "";
+  std::ranges::sort(latencies);
+  const double median = latencies[(latencies.size() - 1) / 2];
+  if (latencies.back() < std::max(kOutlierLatencyRatio * median, kMinOutlierLatencySeconds))
+    return "";
+  return fmt::format(
+      "Server {} takes {:.0f} ms per push, against a median of {:.0f} ms. Repair or drain it; more "
+      "workers would not help.",
+      status.slowest_server(), 1000 * latencies.back(), 1000 * median);
+}
+
+// Returns whether the ramp or the taper allows fewer units in flight than the other limits do.
+bool is_ramping(const pb::SchedulingSpec& scheduling, const pb::JobStatus& status) {
+  const uint64_t partition_count = status.partition_count();
+  const uint64_t limit = protocol::get_in_flight_limit(scheduling, status.committed_unit_count(),
+                                                       status.clock_count() * partition_count);
+  return limit < (status.staleness_bound() + uint64_t{1}) * partition_count &&
+         (scheduling.max_units_in_flight() == 0 || limit < scheduling.max_units_in_flight());
+}
+
+Diagnosis make_diagnosis(const pb::SchedulingSpec& scheduling, const pb::JobStatus& status) {
+  const pb::WorkerUsage& usage = status.recent_usage();
+  const double server_seconds = usage.pull_seconds() + usage.push_seconds();
+  const bool is_remote =
+      server_seconds + usage.commit_seconds() > usage.input_seconds() + usage.compute_seconds();
+  const bool is_server_bound = is_remote && server_seconds >= usage.commit_seconds();
+  const bool is_input_bound = !is_remote && usage.input_seconds() > usage.compute_seconds();
+  const bool has_idle_workers =
+      usage.waiting_seconds() > kMaxWaitingFraction * protocol::sum_activity_seconds(usage);
+
+  // These two faults also make the unaffected workers wait, so they precede the limits.
+  if (std::string advice = describe_outlier_server(status); is_server_bound && !advice.empty()) {
+    return {"servers", std::move(advice)};
+  }
+  if (is_input_bound && usage.input_seconds() > 2 * usage.cpu_seconds()) {
+    return {"input",
+            fmt::format("Workers are blocked while they read input. Faster storage would help{}.",
+                        has_idle_workers ? "; more workers would not"
+                                         : ", or more workers if the storage is not saturated")};
+  }
+  if (has_idle_workers && is_ramping(scheduling, status)) {
+    return {"ramp",
+            "Few units may be in flight at the start and the end of a job. Fewer workers would do "
+            "for now."};
+  }
+  if (is_server_bound) {
+    return {"servers",
+            fmt::format("Workers wait for all servers or for the network, at {}B/s. More servers "
+                        "or a faster network would help; fewer workers would do.",
+                        base::format_count(usage.sent_bytes() + usage.received_bytes()))};
+  }
+  if (is_remote) {
+    return {"commit",
+            "Workers wait for commits. Faster coordinator disks or larger units would help; more "
+            "workers or servers would not."};
+  }
+  if (has_idle_workers) {
+    return {"staleness",
+            "The staleness bound or the limit on units in flight leaves workers idle. Fewer "
+            "workers would do."};
+  }
+  if (is_input_bound)
+    return {"input",
+            "Workers are busy parsing input. More workers would help; more servers would not."};
+  return {"compute",
+          "Workers are busy computing. More workers would help; more servers would not."};
+}
+
+}  // namespace
+
+void diagnose_bottleneck(const pb::SchedulingSpec& scheduling,
+                         const std::string& grant_pause_reason, pb::JobStatus& status) {
+  if (status.worker_count() == 0 || status.min_clock() < 0 || !status.has_recent_usage()) return;
+  Diagnosis diagnosis =
+      grant_pause_reason.empty()
+          ? make_diagnosis(scheduling, status)
+          : Diagnosis{"servers", fmt::format("No units are granted: {}.", grant_pause_reason)};
+  status.set_bottleneck(std::move(diagnosis.bottleneck));
+  status.set_advice(std::move(diagnosis.advice));
+}
+
+}  // namespace spotps::coordinator

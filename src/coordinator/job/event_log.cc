@@ -1,0 +1,95 @@
+#include "coordinator/job/event_log.h"
+
+#include <fmt/format.h>
+
+namespace spotps::coordinator {
+namespace {
+
+constexpr base::Duration kUpdateInterval = std::chrono::milliseconds(250);
+// Changes of the fleet are combined, so that they do not displace the other events.
+constexpr base::Duration kMinWorkerEventInterval = std::chrono::seconds(5);
+constexpr size_t kMaxEventCount = 32;
+
+}  // namespace
+
+bool EventLog::needs_update(pb::JobPhase phase, base::TimePoint now) const {
+  return !previous_status_ || previous_status_->phase() != phase ||
+         now - update_time_ >= kUpdateInterval;
+}
+
+void EventLog::update(pb::JobStatus status, const pb::ShardMap& map, base::TimePoint now) {
+  update_time_ = now;
+  if (previous_status_) {
+    const pb::JobStatus& previous = *previous_status_;
+    if (status.phase() != previous.phase()) {
+      if (status.phase() == pb::PHASE_PAUSED) add_event("the job was paused");
+      if (status.phase() == pb::PHASE_RUNNING) add_event("the job was resumed");
+      if (status.phase() == pb::PHASE_SEALED) add_event("training ended");
+    }
+    if (status.live_coordinator_count() != previous.live_coordinator_count()) {
+      add_event(fmt::format("{} of {} coordinators are live", status.live_coordinator_count(),
+                            status.coordinator_count()));
+    }
+    compare_servers(previous, status, map);
+    if (status.phase() == pb::PHASE_RUNNING) compare_workers(status);
+  } else {
+    add_event(fmt::format("coordinator {} is active in term {}", status.active_coordinator(),
+                          status.term()));
+    revocation_count_ = status.counters().revocation_count();
+  }
+  incarnations_.clear();
+  for (const auto& server : map.servers()) incarnations_.push_back(server.incarnation());
+  previous_status_ = std::move(status);
+}
+
+void EventLog::fill_status(base::TimePoint now, pb::JobStatus& status) const {
+  uint64_t sequence = dropped_event_count_;
+  for (const Event& event : events_) {
+    pb::JobEvent& entry = *status.add_events();
+    entry.set_sequence(++sequence);
+    entry.set_age_seconds(base::to_seconds(now - event.time));
+    entry.set_description(event.description);
+  }
+}
+
+void EventLog::add_event(std::string description) {
+  events_.push_back({update_time_, std::move(description)});
+  if (events_.size() <= kMaxEventCount) return;
+  events_.pop_front();
+  ++dropped_event_count_;
+}
+
+void EventLog::compare_servers(const pb::JobStatus& previous, const pb::JobStatus& status,
+                               const pb::ShardMap& map) {
+  for (int server_id = 0; server_id < map.servers_size(); ++server_id) {
+    const pb::ServerStatus& server = status.servers(server_id);
+    if (server_id >= std::ssize(incarnations_)) {
+      add_event(fmt::format("server {} joined", server.name()));
+    } else if (map.servers(server_id).incarnation() != incarnations_[server_id]) {
+      add_event(fmt::format("server {} restarted", server.name()));
+    } else if (server.state() != previous.servers(server_id).state()) {
+      add_event(fmt::format("server {} is {}", server.name(), server.state()));
+    }
+  }
+  const uint32_t shard_count = status.under_replicated_shard_count();
+  if (status.phase() == pb::PHASE_RUNNING &&
+      (shard_count == 0) != (previous.under_replicated_shard_count() == 0)) {
+    add_event(shard_count == 0 ? "all shards have two synced replicas"
+                               : fmt::format("{} shards are under-replicated", shard_count));
+  }
+}
+
+void EventLog::compare_workers(const pb::JobStatus& status) {
+  const uint64_t revocation_count = status.counters().revocation_count();
+  if (update_time_ - worker_event_time_ < kMinWorkerEventInterval ||
+      (status.worker_count() == worker_count_ && revocation_count == revocation_count_)) {
+    return;
+  }
+  add_event(fmt::format("workers: {} (was {}), {} revoked", status.worker_count(), worker_count_,
+                        revocation_count - revocation_count_));
+  worker_event_time_ = update_time_;
+  worker_count_ = status.worker_count();
+  revocation_count_ = revocation_count;
+}
+
+}  // namespace spotps::coordinator
