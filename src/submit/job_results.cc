@@ -8,6 +8,7 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
+#include "object_store/byte_source.h"
 #include "submit/commit_history.h"
 #include "submit/job_output.h"
 #include "submit/model_subset.h"
@@ -47,6 +48,7 @@ class ResultWriter {
     measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
+    report["input_paths"] = list_input_paths();
     const bool is_rejected = !evaluation.rejection_reason.empty();
     if (is_rejected) report["rejection_reason"] = evaluation.rejection_reason;
     RETURN_IF_ERROR(write_report(report, history));
@@ -55,6 +57,14 @@ class ResultWriter {
   }
 
  private:
+  std::vector<std::string> list_input_paths() const {
+    std::vector<std::string> paths;
+    for (const auto& file : workload_.manifest().files()) {
+      paths.push_back(object_store::redact_location(file.location()));
+    }
+    return paths;
+  }
+
   Status check_has_rows(const pb::JobStatus& status) const {
     if (!workload_.has_manifest() || workload_.model().kind() == pb::MODEL_CUSTOM ||
         status.totals().example_count() > 0) {

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from dashboard_page import open_page
 from harness import BackgroundProcess, TrainProcess, make_command
 
 LOG_TAIL_LENGTH = 2000
@@ -56,3 +57,10 @@ def start_train(tmp_path, background_processes):
             TrainProcess(arguments, output_directory, log_path, environment))
         return background_processes[-1]
     return start
+
+
+@pytest.fixture
+def page():
+    """A DashboardPage."""
+    with open_page() as dashboard_page:
+        yield dashboard_page

@@ -1,72 +1,38 @@
 """The dashboard and the metrics of a running job."""
 
+import contextlib
 import json
-import os
-import re
 import shutil
 import signal
-import urllib.request
+import socket
+import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 
-from harness import allocate_loopback_host, get_status, wait_until
+from dashboard_page import fetch_metrics, fetch_text, open_page, read_dashboard_url
+from harness import allocate_loopback_host, get_status, run_spotps, wait_until
 
+LONG_JOB = ["--data", "synthetic:rows=1e8", "--unit-size", 256, "--workers", 2,
+            "--compute-time-ms", 100, "--restart-delay-ms", -1]
 MARKUP_NAME = "<b id=injected>\"worker\" & co</b>"
 
 
-def fetch_text(url):
-    """Returns the body, or None if the request fails."""
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) \
-                as response:
-            return response.read().decode()
-    except OSError:
-        return None
-
-
-def fetch_metrics(url):
-    lines = (fetch_text(url + "metrics") or "").splitlines()
-    return {name: float(value) for name, value in
-            (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
-
-
-@pytest.fixture
-def browser():
-    webdriver = pytest.importorskip("selenium.webdriver")
-    if not (shutil.which("chromium") and shutil.which("chromedriver")):
-        pytest.skip("requires chromium; run make install-optional")
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for name in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
-                 "disable-background-networking", "disable-component-update",
-                 "disable-dev-shm-usage", "window-size=1280,900",
-                 *(["no-sandbox"] if os.geteuid() == 0 else [])]:
-        options.add_argument(f"--{name}")
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    service = webdriver.chrome.service.Service(shutil.which("chromedriver"))
-    with webdriver.Chrome(service=service, options=options) as driver:
-        yield driver
-
-
-def test_page_follows_a_run_with_revocations(browser, start_train, start_spotps):
+def test_page_follows_a_run_with_revocations(page, start_train, start_spotps):
     train = start_train("--data", "synthetic:rows=1e8", "--unit-size", 256, "--workers", 4,
                         "--compute-time-ms", 100, "--restart-delay-ms", -1,
                         "--spot-price", 36, "--on-demand-price", 360)
-    url = train.wait_until(lambda: re.search(r"dashboard: (\S+)", train.read_log()))[1]
+    browser, select = page.browser, page.select
+    url = read_dashboard_url(train)
     train.wait_until(lambda: fetch_text(url + "status.json"), "the dashboard has a status")
     browser.get(url)
-
-    def select(selector, expression="element.textContent"):
-        return browser.execute_script(
-            f"return [...document.querySelectorAll(arguments[0])].map(element => {expression})",
-            selector)
 
     def get_figure(label):
         return dict(select("#figures section", "[...element.children].slice(0, 2).map("
                            "child => child.textContent)")).get(label)
 
     wait_until(lambda: len(select("#fleet i")) == 4 and select("#loss-chart .series"))
-    assert select("#phase") == ["running"]
+    wait_until(lambda: select("#phase") == ["running"])
     assert 0.3 < float(get_figure("Training loss")) < 0.8
     assert len(select("#servers .server")) == 3 and select("#clocks .bar")
 
@@ -92,6 +58,98 @@ def test_page_follows_a_run_with_revocations(browser, start_train, start_spotps)
 
     train.kill()
     wait_until(lambda: select("#phase") == ["disconnected"])
+
+
+@pytest.mark.parametrize("outcome, message", [
+    ("succeeded", "its model is exported"), ("paused", "clicks.libsvm"),
+    ("cancelled", "The job was cancelled"), ("failed", "--max-validation-loss")])
+def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotps, tmp_path,
+                                                  outcome, message):
+    path = tmp_path / "clicks.libsvm"
+    path.write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 5000)
+    limits = ["--validation", path, "--max-validation-loss", 0.01] if outcome == "failed" else []
+    train = start_train("--data", path, "--workers", 0, "--epochs", 1, "--unit-size", 2000, *limits)
+    page.browser.get(read_dashboard_url(train))
+    page.wait_for_text("#notice", "waiting for workers")
+    assert page.select("#phase") == ["waiting"]
+    if outcome == "paused":
+        path.write_text("x" * (path.stat().st_size - 1) + "\n")
+    if outcome == "cancelled":
+        run_spotps("cancel", "--coordinators", train.get_coordinators())
+    else:
+        start_spotps("worker", "--coordinators", train.get_coordinators())
+    assert (train.wait_for_exit() == 0) == (outcome == "succeeded")
+    page.wait_for_text("#coordinator", "no longer connected")
+    assert page.select("#phase") == [outcome]
+    assert message in page.select("#notice")[0]
+    if outcome == "succeeded":
+        assert page.select("#percentage") == ["100%"]
+        assert "20K examples in" in page.select("#figures")[0]
+
+
+def test_page_shows_lost_processes_and_an_outage(page, start_train):
+    train = start_train(*LONG_JOB)
+    train.wait_for_commits()
+    page.browser.get(read_dashboard_url(train))
+    wait_until(lambda: len(page.select("#fleet i")) == 2)
+    page.browser.switch_to.active_element.send_keys("\t")
+    name = page.select("#fleet i:focus", "element.dataset.name")[0]
+    details = page.select("#worker-details")
+    assert details[0].startswith(name)
+    wait_until(lambda: page.select("#worker-details") != details)
+    assert page.select("#fleet i:focus", "element.dataset.name") == [name]
+
+    page.wait_for_text("#coordinator", "3 of 3")
+    wait_until(lambda: page.select("#worker-chart .series", "element.points.length") >= [4])
+    series_count = len(page.select("#worker-chart .series"))
+    for index in range(3):
+        train.signal_process("coordinator", index, signal.SIGSTOP)
+    page.wait_for_text("#phase", "disconnected")
+    for index in range(3):
+        train.signal_process("coordinator", index, signal.SIGCONT)
+    wait_until(lambda: len(page.select("#worker-chart .series")) > series_count, "a gap")
+
+    train.signal_process("coordinator", 2, signal.SIGSTOP)
+    page.wait_for_text("#coordinator", "2 of 3")
+    page.wait_for_text("#phase", "degraded")
+    train.signal_process("server", 2, signal.SIGKILL)
+    page.wait_for_text("#events li", "server server-2 is lost")
+    for index in range(2):
+        train.signal_process("worker", index, signal.SIGKILL)
+    page.wait_for_text("#worker-details", f"{name}: disconnected")
+    page.wait_for_text("#phase", "waiting")
+
+
+@pytest.mark.skipif(not shutil.which("pk12util"),
+                    reason="requires libnss3-tools; run make install-optional")
+def test_page_works_over_mutual_tls(start_train, tmp_path, monkeypatch):
+    train = start_train(*LONG_JOB, "--tls")
+    url = read_dashboard_url(train)
+    database_directory = tmp_path / ".pki" / "nssdb"
+    database_directory.mkdir(parents=True)
+    database = ["-d", f"sql:{database_directory}"]
+    for command in [
+            ["openssl", "pkcs12", "-export", "-in", "certificate.pem", "-inkey", "key.pem",
+             "-out", tmp_path / "operator.p12", "-passout", "pass:"],
+            ["certutil", *database, "-N", "--empty-password"],
+            ["certutil", *database, "-A", "-n", "spotps", "-t", "C,,", "-i", "ca.pem"],
+            ["pk12util", *database, "-i", tmp_path / "operator.p12", "-W", ""]]:
+        subprocess.run(command, check=True, cwd=tmp_path / "out/cluster/credentials/operator")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    # This replaces the dialog that selects a client certificate.
+    with open_page({"profile.content_settings.exceptions.auto_select_certificate":
+                    {url.rstrip("/") + ",*": {"setting": {"filters": [{}]}}}}) as page:
+        page.browser.get(url)
+        page.wait_for_text("#phase", "running")
+        assert url.startswith("https://") and len(page.select("#servers .server")) == 3
+
+
+def test_metrics_are_served_beside_idle_connections(start_train):
+    url = read_dashboard_url(start_train(*LONG_JOB))
+    with contextlib.ExitStack() as connections:
+        for _ in range(80):
+            connections.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port)))
+        assert "spotps_coordinator_up" in fetch_text(url + "metrics", timeout_seconds=5)
 
 
 def test_every_coordinator_serves_the_metrics_through_a_failover(start_spotps, tmp_path):

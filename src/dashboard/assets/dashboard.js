@@ -6,13 +6,27 @@ const MAX_CLOCK_COUNT = 6;
 const MAX_BLOCKING_UNIT_COUNT = 4;
 const MAX_SMALL_FLEET_SIZE = 120;
 const WORKER_STATES = ["running", "idle", "slow", "stalled", "excluded", "draining"];
+// A chart has a gap where samples are this many times further apart than usual.
+const MAX_SAMPLE_INTERVAL_RATIO = 2.5;
+const OUTCOMES_BY_PHASE = {
+  exported: {label: "succeeded", className: "good", message: "The job succeeded, and its model is exported."},
+  paused: {label: "paused", className: "warning",
+    message: "The job is paused. Its committed work is kept; repeat the command to resume it."},
+  cancelled: {label: "cancelled", className: "", message: "The job was cancelled."},
+  failed: {label: "failed", className: "bad", message: "The job failed."},
+};
+
+let lastStatus = null;
+let selectedWorkerName = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatInteger = new Intl.NumberFormat("en").format;
 const formatCount =
     new Intl.NumberFormat("en", {notation: "compact", maximumSignificantDigits: 3}).format;
-const formatBytes = (byteCount) => `${formatInteger(Math.round(byteCount / 1e6))} MB`;
+const formatBytes = (byteCount) =>
+  byteCount < 1e9 ? `${Math.round(byteCount / 1e6)} MB` : `${(byteCount / 1e9).toFixed(1)} GB`;
 const formatLoss = (loss) => loss.toPrecision(4);
+const formatPercentage = (fraction) => `${Math.round(100 * fraction)}%`;
 
 function formatSeconds(seconds) {
   const total = Math.round(seconds);
@@ -36,9 +50,19 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
-function showNotice(text) {
-  getElement("notice").textContent = text;
-  getElement("notice").hidden = !text;
+function createSegment(className, fraction) {
+  const segment = createElement("i", className);
+  segment.style.width = `${100 * fraction}%`;
+  return segment;
+}
+
+function showList(id, texts) {
+  getElement(id).replaceChildren(...texts.map((text) => createElement("li", "", text)));
+  getElement(id).hidden = texts.length === 0;
+}
+
+function showNotice(text, className = "") {
+  Object.assign(getElement("notice"), {textContent: text, hidden: !text, className});
 }
 
 function showPhase(text, className) {
@@ -46,33 +70,73 @@ function showPhase(text, className) {
   getElement("phase").className = `badge ${className}`;
 }
 
+function renderPhase(status) {
+  const outcome = OUTCOMES_BY_PHASE[status.phase];
+  if (outcome) {
+    const hasReason = ["paused", "failed"].includes(status.phase);
+    showPhase(outcome.label, outcome.className);
+    showNotice(outcome.message + (hasReason ? ` Reason: ${status.failure_reason}` : ""), outcome.className);
+    return;
+  }
+  if (status.phase === "no_job") showPhase("no job", "");
+  else if (status.phase === "sealed") showPhase("exporting", "good");
+  else if (status.health === "healthy") showPhase("running", "good");
+  else showPhase(status.health, "warning");
+  showNotice(status.failure_reason || status.wait_reason);
+}
+
+function renderProblems(status) {
+  const omittedCount = status.excluded_worker_count - status.excluded_workers.length;
+  showList("problems", [
+    status.worker_limit_reason,
+    ...Object.entries(status.coordinator_disk_errors).map(([address, error]) => `coordinator ${address}: ${error}`),
+    ...status.servers.map((server) =>
+      server.exhausted_resource && `server ${server.name} is out of ${server.exhausted_resource}`),
+    ...status.excluded_workers.map((worker) => `worker ${worker.name} is excluded: ${worker.reason}`),
+    omittedCount > 0 && `${omittedCount} more workers are excluded`,
+  ].filter(Boolean));
+}
+
+function renderBottleneck(status) {
+  getElement("diagnosis").hidden = !status.bottleneck;
+  getElement("bottleneck").textContent = status.bottleneck;
+  getElement("advice").textContent = status.advice;
+  const fractions = Object.entries(status.time_fractions);
+  getElement("time-bar").replaceChildren(...fractions.map(([name, fraction]) => createSegment(name, fraction)));
+  getElement("time-legend").replaceChildren("Workers' time:", ...fractions.map(([name, fraction]) =>
+    createElement("span", "", createElement("i", name), `${name} ${formatPercentage(fraction)}`)));
+}
+
 function renderHeader(status) {
   const hasJob = status.phase !== "no_job";
-  const hasStopped = ["failed", "paused", "cancelled"].includes(status.phase);
-  showPhase(status.phase.replace("_", " "), hasStopped ? "bad" : hasJob ? "good" : "");
   getElement("job").textContent = hasJob ?
       `job ${status.job_id} · ${status.model} · staleness bound ${status.staleness_bound}` : "";
   getElement("coordinator").textContent =
-      `coordinator ${status.active_coordinator} · term ${status.term}`;
-  showNotice(status.failure_reason || status.wait_reason);
+      `coordinator ${status.active_coordinator} · term ${status.term} · ` +
+      `${status.live_coordinator_count} of ${status.coordinator_count} live`;
+  getElement("coordinator").className = status.live_coordinator_count < status.coordinator_count ? "bad" : "";
 
   const fraction = status.progress_fraction;
   getElement("percentage").textContent = `${Math.floor(100 * fraction)}%`;
   getElement("progress").value = fraction;
-  const timeLeft = status.seconds_left === null ? "" : ` · ${formatSeconds(status.seconds_left)} left`;
+  const timeLeft = status.phase !== "running" ? "" :
+      status.seconds_left === null ? " · estimating" : ` · ${formatSeconds(status.seconds_left)} left`;
   getElement("position").textContent = status.min_clock < 0 ? "loading the warm-start model" :
       `clock ${formatInteger(status.min_clock)} of ${formatInteger(status.clock_count)}${timeLeft}`;
 }
 
 function renderFigures(status) {
   const {counters, cost, totals} = status;
+  const isFinal = !["no_job", "running"].includes(status.phase);
+  const createRateFigure = (name, recentRate, count) => [`${name} per second`,
+    formatCount(isFinal ? count / (counters.training_seconds || 1) : recentRate),
+    `${formatCount(count)} ${name.toLowerCase()} ${isFinal ? `in ${formatSeconds(counters.training_seconds)}` : "so far"}`];
+  const loss = isFinal ? status.smoothed_loss || status.recent_loss : status.recent_loss;
   const figures = [
     totals.example_count > 0 ?
-        ["Examples per second", formatCount(status.examples_per_second),
-          `${formatCount(totals.example_count)} examples so far`] :
-        ["Units per second", formatCount(status.units_per_second),
-          `${formatCount(status.committed_unit_count)} units so far`],
-    ["Training loss", status.recent_loss ? formatLoss(status.recent_loss) : "–", "of recent units"],
+        createRateFigure("Examples", status.examples_per_second, totals.example_count) :
+        createRateFigure("Units", status.units_per_second, status.committed_unit_count),
+    ["Training loss", loss ? formatLoss(loss) : "–", "of recent units"],
     ["Workers", formatInteger(status.worker_count),
       `${formatInteger(status.partition_count)} partitions`],
     ["Revocations", formatInteger(counters.revocation_count),
@@ -88,6 +152,18 @@ function renderFigures(status) {
   getElement("figures").replaceChildren(...figures.map(([label, value, details]) => createElement(
       "section", "", createElement("small", "", label), createElement("strong", "", value),
       createElement("small", "", details))));
+}
+
+// Returns the runs of points between outages.
+function splitAtGaps(points) {
+  const intervals = points.slice(1).map((point, index) => point.seconds - points[index].seconds);
+  const medianInterval = [...intervals].sort((left, right) => left - right)[(intervals.length - 1) >> 1];
+  const runs = [[points[0]]];
+  intervals.forEach((interval, index) => {
+    if (interval > MAX_SAMPLE_INTERVAL_RATIO * medianInterval) runs.push([]);
+    runs.at(-1).push(points[index + 1]);
+  });
+  return runs;
 }
 
 // points and markerSeconds are in ascending order of time.
@@ -112,12 +188,14 @@ function renderChart(id, points, {formatValue, startsAtZero, markerSeconds = []}
         createShape("text", {"x": getX(seconds), "y": bottom + 16, "text-anchor": anchor},
             formatSeconds(seconds)));
   }
-  const line = points.map((point) => `${getX(point.seconds)},${getY(point.value)}`).join(" ");
-  if (startsAtZero) {
-    const outline = `${getX(points[0].seconds)},${bottom} ${line} ${right},${bottom}`;
-    chart.append(createShape("polygon", {class: "area", points: outline}));
+  for (const run of splitAtGaps(points)) {
+    const line = run.map((point) => `${getX(point.seconds)},${getY(point.value)}`).join(" ");
+    if (startsAtZero) {
+      const outline = `${getX(run[0].seconds)},${bottom} ${line} ${getX(run.at(-1).seconds)},${bottom}`;
+      chart.append(createShape("polygon", {class: "area", points: outline}));
+    }
+    chart.append(createShape("polyline", {class: "series", points: line}));
   }
-  chart.append(createShape("polyline", {class: "series", points: line}));
   for (const x of markerSeconds.map(getX)) {
     chart.append(createShape("line", {class: "revocation", x1: x, x2: x, y1: bottom - 10, y2: bottom}));
   }
@@ -145,25 +223,37 @@ function renderFleet(workers) {
     return createElement("span", "", createElement("i", state), `${count} ${state}`);
   }));
   getElement("fleet").className = workers.length <= MAX_SMALL_FLEET_SIZE ? "small" : "";
-  getElement("fleet").replaceChildren(...workers.map((worker) => {
-    const cell = createElement("i", worker.state);
-    cell.title = `${worker.name}: ${worker.state} · clock ${worker.clock} · ` +
-        `${worker.partition_count} partitions · ${worker.committed_unit_count} units committed · ` +
-        `${worker.unit_seconds.toFixed(3)}s per unit`;
-    return cell;
-  }));
+  // Cells are reused, so that a refresh keeps the keyboard focus.
+  const fleet = getElement("fleet");
+  const unusedCells = new Map([...fleet.children].map((cell) => [cell.dataset.key, cell]));
+  for (const worker of workers) {
+    const key = `${worker.worker_id} ${worker.name}`;
+    const cell = unusedCells.get(key) ?? fleet.appendChild(createElement("i", ""));
+    unusedCells.delete(key);
+    Object.assign(cell.dataset, {key, name: worker.name});
+    Object.assign(cell, {className: worker.state, title: describeWorker(worker), tabIndex: 0});
+  }
+  for (const cell of unusedCells.values()) cell.remove();
+  renderSelectedWorker(workers);
+}
+
+function describeWorker(worker) {
+  return `${worker.name}: ${worker.state} · clock ${worker.clock} · ` +
+      `${worker.partition_count} partitions · ${worker.committed_unit_count} units committed · ` +
+      `${worker.unit_seconds.toFixed(3)}s per unit${worker.failure_reason && ` · ${worker.failure_reason}`}`;
+}
+
+function renderSelectedWorker(workers) {
+  if (selectedWorkerName === null) return;
+  const worker = workers.find(({name}) => name === selectedWorkerName);
+  getElement("worker-details").textContent = worker ? describeWorker(worker) : `${selectedWorkerName}: disconnected`;
 }
 
 function renderClockWindow(status) {
-  const createSegment = (className, unitCount) => {
-    const segment = createElement("i", className);
-    segment.style.width = `${100 * unitCount / status.partition_count}%`;
-    return segment;
-  };
   getElement("clocks").replaceChildren(...status.open_clocks.slice(0, MAX_CLOCK_COUNT).flatMap((clock) => [
     createElement("span", "", formatInteger(clock.clock)),
-    createElement("div", "bar", createSegment("running", clock.committed_unit_count),
-        createSegment("leased", clock.leased_unit_count)),
+    createElement("div", "bar", createSegment("running", clock.committed_unit_count / status.partition_count),
+        createSegment("leased", clock.leased_unit_count / status.partition_count)),
     createElement("small", "", `${clock.committed_unit_count}/${status.partition_count}`),
   ]));
   getElement("blocking-units").replaceChildren(
@@ -188,8 +278,13 @@ function renderServers(status) {
     const isDown = ["lost", "evicted"].includes(server.state);
     const card = createElement("div", `server ${isDown ? "down" : isHealthy ? "" : "degraded"}`,
         createElement("strong", "", server.name), ` ${server.state}`,
+        server.name === status.slowest_server ? " · slowest" : "",
         createElement("small", "", `${server.synced_replica_count}/${server.replica_count} synced · ` +
-            `${formatCount(server.row_count)} rows`));
+            `${formatCount(server.row_count)} rows · share ${formatPercentage(server.share)}`),
+        createElement("small", "", `${(1000 * server.push_latency_seconds).toFixed(1)} ms per push`),
+        createElement("small", "", `free: ${formatBytes(server.free_memory_bytes)} memory, ` +
+            `${formatBytes(server.free_disk_bytes)} disk`),
+        createElement("small", "bad", server.last_error));
     card.title = `${server.address} on ${server.machine} · ${formatBytes(server.table_bytes)} of tables · ` +
         `${formatBytes(server.staged_bytes)} staged · log index ${server.applied_index}`;
     return card;
@@ -207,23 +302,36 @@ async function refreshPage() {
   const main = document.querySelector("main");
   try {
     const [status, history] = await Promise.all(["status.json", "history.json"].map(fetchJson));
+    lastStatus = status;
+    renderPhase(status);
     renderHeader(status);
+    renderProblems(status);
+    renderBottleneck(status);
     renderFigures(status);
     renderCharts(status, history);
     renderFleet(status.workers);
     renderClockWindow(status);
     renderServers(status);
+    showList("events",
+        status.events.map((event) => `${formatSeconds(event.age_seconds)} ago: ${event.description}`).reverse());
     main.className = "";
   } catch (error) {
-    showPhase("disconnected", "bad");
-    showNotice(`The job has ended or its coordinators cannot be reached (${error.message}). ` +
-        "These figures are the last ones received.");
-    main.className = "stale";
+    if (OUTCOMES_BY_PHASE[lastStatus?.phase]) {
+      // `train` stops serving once its job has an outcome.
+      getElement("coordinator").textContent = "no longer connected";
+    } else {
+      showPhase("disconnected", "bad");
+      showNotice(`The coordinators cannot be reached (${error.message}). These figures are the last ones received.`);
+      main.className = "stale";
+    }
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
-getElement("fleet").addEventListener("pointerover", ({target}) => {
-  if (target.title) getElement("worker-details").textContent = target.title;
-});
+for (const eventName of ["pointerover", "focusin"]) {
+  getElement("fleet").addEventListener(eventName, ({target}) => {
+    selectedWorkerName = target.dataset.name ?? selectedWorkerName;
+    renderSelectedWorker(lastStatus?.workers);
+  });
+}
 refreshPage();
