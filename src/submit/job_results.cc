@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "base/file_system.h"
@@ -60,8 +61,10 @@ class ResultWriter {
   std::vector<std::string> list_input_paths() const {
     std::vector<std::string> paths;
     for (const auto& file : workload_.manifest().files()) {
-      paths.push_back(object_store::redact_location(file.location()));
+      paths.push_back(
+          object_store::redact_location((file.has_source() ? file.source() : file).location()));
     }
+    paths.erase(std::ranges::unique(paths).begin(), paths.end());
     return paths;
   }
 
