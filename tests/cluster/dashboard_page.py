@@ -40,9 +40,9 @@ class DashboardPage:
             f"return [...document.querySelectorAll(arguments[0])].map(element => {expression})",
             selector)
 
-    def wait_for_text(self, selector, text, **options):
+    def wait_for_text(self, selector, text, timeout_seconds=60):
         wait_until(lambda: any(text in content for content in self.select(selector)),
-                   f"{selector} contains {text!r}", **options)
+                   f"{selector} contains {text!r}", timeout_seconds)
 
 
 @contextlib.contextmanager

@@ -66,14 +66,13 @@ def test_page_follows_a_run_with_revocations(page, start_train, start_spotps):
 def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotps, tmp_path,
                                                   outcome, message):
     path = tmp_path / "clicks.libsvm"
-    path.write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 5000)
+    rows = "1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 50_000
+    path.write_text(rows * 3 + ("malformed\n" if outcome == "paused" else "") + rows * 2)
     limits = ["--validation", path, "--max-validation-loss", 0.01] if outcome == "failed" else []
-    train = start_train("--data", path, "--workers", 0, "--epochs", 1, "--unit-size", 2000, *limits)
+    train = start_train("--data", path, "--workers", 0, "--epochs", 1, "--max-bad-rows", 0, *limits)
     page.browser.get(read_dashboard_url(train))
     page.wait_for_text("#notice", "waiting for workers")
     assert page.select("#phase") == ["waiting"]
-    if outcome == "paused":
-        path.write_text("x" * (path.stat().st_size - 1) + "\n")
     if outcome == "cancelled":
         run_spotps("cancel", "--coordinators", train.get_coordinators())
     else:
@@ -84,7 +83,7 @@ def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotp
     assert message in page.select("#notice")[0]
     if outcome == "succeeded":
         assert page.select("#percentage") == ["100%"]
-        assert "20K examples in" in page.select("#figures")[0]
+        assert "1M examples in" in page.select("#figures")[0]
 
 
 def test_page_shows_lost_processes_and_an_outage(page, start_train):
