@@ -53,6 +53,10 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     std::function<void()> on_joined;
     // start_next_attempt may now return an attempt.
     std::function<void()> on_granted;
+    // Called synchronously; it must not call the session.
+    std::function<void(PushPhase)> on_push_phase;
+    // Called synchronously. Sets the seconds since the previous call.
+    std::function<void(pb::WorkerUsage&)> take_usage;
     // Called once, after every other callback: the job ended or the drain finished (both OK), or
     // the job or the session failed.
     std::function<void(const Status&)> on_ended;
@@ -60,10 +64,6 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     std::function<void(const Grant&, AttemptEvent)> on_attempt_event;
     // Called synchronously. Returns the CPU time of the process, less the session's own.
     std::function<base::Duration()> get_compute_cpu_time;
-    // Called synchronously; it must not call the session.
-    std::function<void(PushPhase)> on_push_phase;
-    // Called synchronously. Sets the seconds since the previous call.
-    std::function<void(pb::WorkerUsage&)> take_usage;
   };
 
   WorkerSession(WorkerSessionOptions options, base::Executor& executor, net::Transport& transport);

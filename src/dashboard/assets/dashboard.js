@@ -280,8 +280,8 @@ function renderServers(status) {
         createElement("strong", "", server.name), ` ${server.state}`,
         server.name === status.slowest_server ? " · slowest" : "",
         createElement("small", "", `${server.synced_replica_count}/${server.replica_count} synced · ` +
-            `${formatCount(server.row_count)} rows · share ${formatPercentage(server.share)}`),
-        createElement("small", "", `${(1000 * server.push_latency_seconds).toFixed(1)} ms per push`),
+            `${formatCount(server.row_count)} rows`),
+        createElement("small", "", `${(1000 * server.push_latency_seconds).toFixed(1)} ms per push · share ${formatPercentage(server.share)}`),
         createElement("small", "", `free: ${formatBytes(server.free_memory_bytes)} memory, ` +
             `${formatBytes(server.free_disk_bytes)} disk`),
         createElement("small", "bad", server.last_error));
