@@ -3,6 +3,7 @@
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
+#include <ctime>
 
 #include "base/background_threads.h"
 #include "base/directory_lock.h"
@@ -55,6 +56,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;
+  options.measure_cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
   options.coordinator_addresses = arguments.connection.coordinator_addresses;
   ASSIGN_OR_RETURN(
       net::Address address,

@@ -128,7 +128,10 @@ class ServerNode::Implementation final : public net::TransportHandler,
     message.mutable_server_report()->set_received_index(log_.get_last_index());
     if (job_) {
       message.set_job_id(job_->get_job_id());
-      *message.mutable_server_report() = job_->run_maintenance();
+      pb::ServerReport& report = *message.mutable_server_report() = job_->run_maintenance();
+      if (report.has_resources()) {
+        report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
+      }
     }
     // A server that receives nothing cannot follow the log, and lets itself be declared lost.
     if (!link_.has_leader_failed()) link_.send(message);

@@ -120,6 +120,7 @@ def test_report_keeps_the_timeline_and_the_usage(start_train, tmp_path):
     assert report["input_paths"] == [str(path)]
     assert report["bottleneck"] in ("compute", "ramp")
     assert report["slowest_server"] in [server["name"] for server in report["servers"]]
+    assert all(server["cpu_seconds"] > 0 for server in report["servers"])
     curve = report["loss_curve"]
     assert curve[-1]["example_count"] == 20_000 and curve[-1]["loss"] < curve[0]["loss"]
     assert "training ended" in [event["description"] for event in report["events"]]

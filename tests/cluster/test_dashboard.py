@@ -66,13 +66,15 @@ def test_page_follows_a_run_with_revocations(page, start_train, start_spotps):
 def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotps, tmp_path,
                                                   outcome, message):
     path = tmp_path / "clicks.libsvm"
-    rows = "1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 50_000
-    path.write_text(rows * 3 + ("malformed\n" if outcome == "paused" else "") + rows * 2)
+    path.write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 5000)
     limits = ["--validation", path, "--max-validation-loss", 0.01] if outcome == "failed" else []
-    train = start_train("--data", path, "--workers", 0, "--epochs", 1, "--max-bad-rows", 0, *limits)
+    train = start_train("--data", path, "--workers", 0, "--epochs", 1, *limits,
+                        "--outage-timeout-ms", 4000)
     page.browser.get(read_dashboard_url(train))
     page.wait_for_text("#notice", "waiting for workers")
     assert page.select("#phase") == ["waiting"]
+    if outcome == "paused":
+        path.unlink()
     if outcome == "cancelled":
         run_spotps("cancel", "--coordinators", train.get_coordinators())
     else:
@@ -83,7 +85,7 @@ def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotp
     assert message in page.select("#notice")[0]
     if outcome == "succeeded":
         assert page.select("#percentage") == ["100%"]
-        assert "1M examples in" in page.select("#figures")[0]
+        assert "20K examples in" in page.select("#figures")[0]
 
 
 def test_page_shows_lost_processes_and_an_outage(page, start_train):

@@ -18,7 +18,11 @@ Status check_open(const client::UnitState& state) {
 
 template <typename Value>
 Status wait_for_values(const client::PullState& state, std::span<Value> values) {
-  RETURN_IF_ERROR(state.completion->wait(state.runtime->get_interrupt_check()));
+  client::ActivityMeter& meter = state.runtime->get_activity_meter();
+  meter.set_activity(client::Activity::kPull, state.attempt_id);
+  const Status status = state.completion->wait(state.runtime->get_interrupt_check());
+  meter.set_activity(client::Activity::kCompute, state.attempt_id);
+  RETURN_IF_ERROR(status);
   const Result<client::PulledValues>& pulled = state.completion->get_value();
   RETURN_IF_ERROR(pulled.status());
   return state.plan.decode_values(*pulled, values, state.first_read_index);
@@ -56,7 +60,11 @@ std::optional<PushOutcome> PendingPush::poll() const {
 }
 
 Result<PushOutcome> PendingPush::wait() const {
-  RETURN_IF_ERROR(state_->completion->wait(state_->runtime->get_interrupt_check()));
+  client::ActivityMeter& meter = state_->runtime->get_activity_meter();
+  meter.set_activity(client::Activity::kWaiting);
+  const Status status = state_->completion->wait(state_->runtime->get_interrupt_check());
+  meter.remove_thread();
+  RETURN_IF_ERROR(status);
   return state_->completion->get_value();
 }
 

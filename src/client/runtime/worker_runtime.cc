@@ -87,6 +87,7 @@ WorkerRuntime::~WorkerRuntime() {
 
 std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
   const auto completion = std::make_shared<AttemptCompletion>();
+  if (is_blocking) activity_meter_.set_activity(Activity::kWaiting);
   loop_.post([this, completion, is_blocking] {
     if (is_blocking) {
       waiters_.push_back(completion);
@@ -97,6 +98,11 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
     completion->set_value(is_allowed ? open_next_attempt() : nullptr);
   });
   const Status status = is_blocking ? completion->wait(get_interrupt_check()) : completion->wait();
+  if (status.ok() && completion->get_value()) {
+    activity_meter_.set_activity(Activity::kInput, completion->get_value()->grant.attempt_id);
+  } else if (is_blocking) {
+    activity_meter_.remove_thread();
+  }
   if (status.ok()) return completion->get_value();
   loop_.post([this, status] {
     interrupt_status_ = status;
@@ -107,6 +113,7 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
 
 std::shared_ptr<PullCompletion> WorkerRuntime::start_pull(protocol::AttemptId attempt_id,
                                                           std::vector<ShardRead> reads) {
+  activity_meter_.set_activity(Activity::kCompute, attempt_id);
   auto completion = std::make_shared<PullCompletion>();
   loop_.post([this, attempt_id, reads = std::move(reads), completion]() mutable {
     session_->pull(attempt_id, std::move(reads),
@@ -126,10 +133,15 @@ std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId at
   loop_.post([this, attempt_id, push = std::move(push)]() mutable {
     const auto node = open_attempts_.extract(attempt_id);
     if (!emulator_ || node.empty()) return push();
+    activity_meter_.add_emulated_computations(1);
+    auto finish_computation = [this, push = std::move(push)]() mutable {
+      activity_meter_.add_emulated_computations(-1);
+      push();
+    };
     emulator_->add_computation(
         {.on_started =
              std::bind_front(&WorkerSession::deduct_compute_time, session_.get(), attempt_id),
-         .on_finished = std::move(push),
+         .on_finished = std::move(finish_computation),
          .time_factor = compute_unit_time_factor(node.mapped()->grant.unit, compute_time_sigma_)});
   });
   return completion;
@@ -220,6 +232,8 @@ Status WorkerRuntime::start_thread() {
   }
   session_->start({.on_joined = [this] { handle_joined(); },
                    .on_granted = [this] { serve_waiters(); },
+                   .on_push_phase = [this](auto phase) { activity_meter_.set_push_phase(phase); },
+                   .take_usage = std::bind_front(&WorkerRuntime::take_usage, this),
                    .on_ended = std::bind_front(&WorkerRuntime::handle_ended, this),
                    .on_attempt_event = std::bind_front(&WorkerRuntime::handle_attempt_event, this),
                    .get_compute_cpu_time = [this] { return get_compute_cpu_time(); }});
@@ -249,6 +263,9 @@ void WorkerRuntime::handle_joined() {
         loop_, compute_time, speed_directory.empty() ? "" : speed_directory + "/" + options_.name,
         [this] { serve_waiters(); });
   }
+  // The time before the join is not the job's.
+  pb::WorkerUsage discarded_usage;
+  take_usage(discarded_usage);
   trace_.write_event("joined");
   joined_.set_value({});
 }
@@ -269,6 +286,9 @@ void WorkerRuntime::handle_ended(const Status& status) {
 
 void WorkerRuntime::handle_attempt_event(const Grant& grant, AttemptEvent event) {
   trace_.write_attempt_event(grant, event);
+  if (event == AttemptEvent::kPushStarted || event >= AttemptEvent::kSaved) {
+    activity_meter_.remove_attempt(grant.attempt_id);
+  }
   if (event != AttemptEvent::kRevoked && event != AttemptEvent::kReleased) return;
   const auto entry = open_attempts_.find(grant.attempt_id);
   if (entry != open_attempts_.end()) entry->second->is_revoked = true;
@@ -296,6 +316,12 @@ void WorkerRuntime::serve_waiters() {
     waiters_.back()->set_value(std::move(attempt));
     waiters_.pop_back();
   }
+}
+
+void WorkerRuntime::take_usage(pb::WorkerUsage& usage) {
+  activity_meter_.take_seconds(usage);
+  const base::Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  usage.set_cpu_seconds(base::to_seconds(cpu_time - std::exchange(reported_cpu_time_, cpu_time)));
 }
 
 }  // namespace spotps::client

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/job_layout.h"
+#include "client/runtime/activity_meter.h"
 #include "client/runtime/completion.h"
 #include "client/runtime/compute_emulator.h"
 #include "client/runtime/sigterm_watcher.h"
@@ -42,6 +43,7 @@ class WorkerRuntime {
 
   const JobLayout& get_layout() const { return *layout_; }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
+  ActivityMeter& get_activity_meter() { return activity_meter_; }
 
   // Returns nullptr if there is no attempt. An interrupted wait drains the worker.
   std::shared_ptr<OpenAttempt> take_attempt(bool is_blocking);
@@ -77,6 +79,7 @@ class WorkerRuntime {
   void begin_drain();
   std::shared_ptr<OpenAttempt> open_next_attempt();
   void serve_waiters();
+  void take_usage(pb::WorkerUsage& usage);
 
   WorkerOptions options_;
   net::EventLoop loop_;
@@ -89,6 +92,7 @@ class WorkerRuntime {
   std::unique_ptr<const JobLayout> layout_;  // Set before joined_.
   Completion<Status> joined_;
   Completion<Status> ended_;
+  ActivityMeter activity_meter_;
 
   // Used on the network thread only.
   TraceWriter trace_;
@@ -98,6 +102,7 @@ class WorkerRuntime {
   std::deque<std::shared_ptr<AttemptCompletion>> waiters_;
   bool is_draining_ = false;
   Status interrupt_status_;
+  base::Duration reported_cpu_time_{};
 };
 
 }  // namespace spotps::client
