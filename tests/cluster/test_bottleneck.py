@@ -14,6 +14,7 @@ from throttling_proxy import ThrottlingProxy
 
 DETECTION_TIMEOUT_SECONDS = 10
 CAPPED_BYTES_PER_SECOND = 300_000
+INPUT_BYTES_PER_SECOND = 50_000
 
 
 def make_clicks(row_count):
@@ -44,17 +45,26 @@ def job(start_spotps, tmp_path):
             start_command("server", "--listen", f"{host}:{7101 + index}", "--advertise",
                           proxy.address, "--name", f"server-{index}", "--machine", index,
                           "--data-directory", tmp_path / f"server-{index}")
-            start_command("worker")
+        workers = [start_command("worker") for _ in range(2)]
         start_command("submit", "--data", storage.url + "/clicks", "--servers", 2, "--unit-size",
-                      256, "--compute-time-ms", 100, "--no-in-flight-limit",
+                      256, "--compute-time-ms", 100, "--epochs", 2,
                       "--output", tmp_path / "out")
         wait_until(lambda: (get_status(coordinators) or {}).get("committed_unit_count"))
         yield SimpleNamespace(coordinators=coordinators, storage=storage, proxies=proxies,
+                              workers=workers, start_command=start_command,
                               url=read_dashboard_url(coordinator))
 
 
 def delay_input(job):
-    job.storage.select_fault = lambda: time.sleep(0.5)
+    def delay_request(handler):
+        first, last = map(int, handler.headers["Range"].removeprefix("bytes=").split("-"))
+        time.sleep(min((last - first) / INPUT_BYTES_PER_SECOND, 2 * DETECTION_TIMEOUT_SECONDS))
+
+    job.storage.select_request_fault = delay_request
+    # The running workers have read ahead, so the delay would not affect them for a long time.
+    for worker in job.workers:
+        worker.kill()
+        job.start_command("worker")
 
 
 def cap_one_server(job):
