@@ -91,6 +91,7 @@ def main() -> None:
     key_path = prepare_key_file(arguments.directory)
     core_count = limit_cores()
     job = make_job(arguments)
+    assert job.partition_count is not None and job.clock_count is not None
     unit_count = job.partition_count * job.clock_count
     command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(KEYS_PER_UNIT),
                str(arguments.pipeline_depth)]
