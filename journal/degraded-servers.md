@@ -39,6 +39,30 @@ because one interval's commits earn bounded credit; without the bound, a server 
 held a job at 46% to its end. Otherwise it loses a quarter of its share after 5 s, and again only if the
 rate rose. That path has a unit test and no measurement.
 
+## Packet loss from the job's start
+
+With 30% loss at one of four servers from the start, 3 of 16 jobs ended without an eviction, at 31-45
+units/s where their compute time allows 80. A trace of the controller's inputs showed two causes:
+
+- The recent rate already included the fault, and its average started at 0, so little time counted as lost.
+- Loss delays about half of the workers at a time. The majority condition therefore alternated, and the
+  5 s for a partial reduction did not accumulate. Every push would still wait for a smaller share anyway.
+
+The peak rate of one second is no better reference: by an estimate from those traces it gives only 20-30%
+of lost time. What separates loss from saturation is that a queue delays heartbeats without leaving gaps
+between them. So a server is now evicted if it delays over a fifth of the workers for 3 s, and its
+heartbeats or disk writes are overdue for 1% of that time while most machines' are not. This is a trial,
+repeated only if the rate rose. Both kinds of trial now correct the average for its start at 0, whose
+convergence would count as a rise.
+
+| Real processes, 16 jobs at once | Removed | Seconds from the first shard map: median, maximum |
+|---|---|---|
+| Before | 13 of 16 | 8.6, 18.4 |
+| After | 48 of 48 | 4.1, 7.1 |
+
+Limits: loss from the start that spares the heartbeats does not meet this rule, and a healthy but saturated
+server that stalls that often can be evicted once.
+
 ## What the simulation found
 
 It now has link bandwidth, retransmission delays and disk speed (`degraded_machine_test`).

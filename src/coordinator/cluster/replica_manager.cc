@@ -269,7 +269,9 @@ void ReplicaManager::update_shares() {
     const protocol::ServerId server_id = observations.size();
     const base::Duration delay = std::max<base::Duration>(
         server.silence_duration, std::chrono::milliseconds(server.report.sync_stall_ms()));
-    const bool is_late = 2 * reports.worker_counts_by_server[server_id] > reports.busy_worker_count;
+    const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
+    const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
+    const bool is_delaying = 5 * waiting_worker_count > reports.busy_worker_count;
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
@@ -277,7 +279,8 @@ void ReplicaManager::update_shares() {
     const bool is_serving = log_.is_job_running() && server.liveness == Liveness::kLive;
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
-                            .is_blocking = is_serving && (is_late || is_overloaded)});
+                            .is_blocking = is_serving && (is_late || is_overloaded),
+                            .is_delaying = is_serving && is_delaying});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),

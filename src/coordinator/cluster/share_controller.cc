@@ -17,6 +17,8 @@ constexpr double kFirstShare = 0.25;
 constexpr double kToleratedRate = 0.8;
 // The same while replicas are copied, which slows healthy servers.
 constexpr double kToleratedRateWhileCopying = 0.25;
+// Of the time for which a server delays workers.
+constexpr double kToleratedStallFraction = 0.01;
 
 // 1, 4, 16 and 64 times the node timeout.
 base::Duration get_probation(int fault_count) {
@@ -80,8 +82,8 @@ std::vector<ShareController::Reduction> ShareController::update(
     if (server.is_lost || has_failed) server.healthy_duration = kZero;
     if (server.is_lost || !is_holder || server.share == 0) {
       server.lost_job_time = server.bottleneck_duration = kZero;
-    } else if (auto description = reduce_share(
-                   server, observation.is_blocking && interval.has_outliers_only, interval)) {
+      server.delay_duration = server.stall_duration = kZero;
+    } else if (auto description = reduce_share(server, observation, interval)) {
       reductions.push_back({server_id, *std::move(description)});
     }
     if (server.is_lost || observation.is_blocking || !observation.is_punctual)
@@ -110,11 +112,15 @@ ShareController::Interval ShareController::make_interval(
     }
     interval.is_shard_unavailable |= !is_available;
   }
+  const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
+  const auto can_take_replicas = [&](auto is_counted) {
+    return !interval.is_shard_unavailable &&
+           are_enough_machines(count_machines(map, observations, is_counted), machine_count);
+  };
   interval.has_outliers_only =
-      !interval.is_shard_unavailable &&
-      are_enough_machines(
-          count_machines(map, observations, [&](auto id) { return !observations[id].is_blocking; }),
-          count_machines(map, observations, [](auto) { return true; }));
+      can_take_replicas([&](auto id) { return !observations[id].is_blocking; });
+  interval.has_enough_healthy_machines = can_take_replicas(
+      [&](auto id) { return observations[id].is_punctual && !observations[id].is_delaying; });
   return interval;
 }
 
@@ -125,8 +131,26 @@ void ShareController::add_fault(Server& server, int min_fault_count) const {
   if (server.fault_count > 1) server.share = 0;
 }
 
-std::optional<std::string> ShareController::reduce_share(Server& server, bool is_outlier,
+// A queue at a saturated server delays workers too, but leaves no gaps between its heartbeats.
+bool ShareController::detect_intermittent_fault(Server& server,
+                                                const ServerObservation& observation,
+                                                const Interval& interval) {
+  const bool is_comparable = interval.is_fully_synced && interval.has_enough_healthy_machines;
+  const bool is_delaying = is_comparable && observation.is_delaying;
+  server.delay_duration =
+      std::max(kZero, server.delay_duration + (is_delaying ? 1 : -1) * interval.duration);
+  if (is_comparable && !observation.is_punctual) server.stall_duration += interval.duration;
+  if (server.delay_duration == kZero) server.stall_duration = kZero;
+  return is_delaying &&
+         server.delay_duration >= rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval) &&
+         server.stall_duration >=
+             base::scale_duration(server.delay_duration, kToleratedStallFraction);
+}
+
+std::optional<std::string> ShareController::reduce_share(Server& server,
+                                                         const ServerObservation& observation,
                                                          const Interval& interval) {
+  const bool is_outlier = observation.is_blocking && interval.has_outliers_only;
   // Workers notice an intermittent fault only for a part of the time that it costs.
   if (is_outlier) server.blame_end_time = update_time_ + rpc::kWorkerHeartbeatInterval;
   const bool is_blamed = update_time_ < server.blame_end_time;
@@ -149,10 +173,17 @@ std::optional<std::string> ShareController::reduce_share(Server& server, bool is
     add_fault(server, 2);
     return "is evicted: it sends heartbeats, but the job waits for it";
   }
+  // normal_rate_ may include this fault's cost, and a smaller share would not lower that cost.
+  if (detect_intermittent_fault(server, observation, interval) &&
+      rate_before_trial_eviction_ == 0) {
+    rate_before_trial_eviction_ = get_unbiased_rate();
+    add_fault(server, 2);
+    return "is evicted: it stalls intermittently, and workers wait for it";
+  }
   if (server.bottleneck_duration < rpc::kReassignmentDeadline / 2) return std::nullopt;
   server.bottleneck_duration = kZero;
   if (!interval.is_fully_synced || rate_before_trial_ != 0) return std::nullopt;
-  rate_before_trial_ = normal_rate_;
+  rate_before_trial_ = get_unbiased_rate();
   server.share *= 1 - kFirstShare;
   server.healthy_duration = -get_probation(kMaxFaultCount);
   return fmt::format(
@@ -209,7 +240,11 @@ void ShareController::update_normal_rate(const Interval& interval) {
       base::to_seconds(rpc::kReassignmentDeadline) * (is_losing_time() ? 5 : 0.5);
   const double seconds = base::to_seconds(interval.duration);
   normal_rate_ += (interval.unit_count - normal_rate_ * seconds) / (averaging_seconds + seconds);
-  if (normal_rate_ > rate_before_trial_ * (1 + kFirstShare / 2)) rate_before_trial_ = 0;
+  if (normal_rate_ > 0)
+    normal_rate_weight_ += (1 - normal_rate_weight_) * seconds / (averaging_seconds + seconds);
+  for (double* previous_rate : {&rate_before_trial_, &rate_before_trial_eviction_}) {
+    if (get_unbiased_rate() > *previous_rate * (1 + kFirstShare / 2)) *previous_rate = 0;
+  }
 }
 
 }  // namespace spotps::coordinator

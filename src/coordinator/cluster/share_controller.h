@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,8 +16,10 @@ namespace spotps::coordinator {
 struct ServerObservation {
   bool is_lost = false;
   bool is_punctual = true;  // Its heartbeats and its disk writes are not overdue.
-  // Many workers wait for it much longer than for the others, or it has stopped the grants.
+  // Most workers wait for it much longer than for the others, or it has stopped the grants.
   bool is_blocking = false;
+  // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
+  bool is_delaying = false;
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
@@ -26,7 +29,8 @@ struct ServerObservation {
 // recent value, when it has been replaced, and when it fails repeatedly. After a probation that
 // grows with each fault, the share doubles in steps. A server that is the bottleneck for long,
 // without any drop in the rate, loses a quarter of its share, and that is repeated only if it
-// raised the rate. See journal/degraded-servers.md. Performs no I/O.
+// raised the rate. If it delays workers and also stalls, which a queue does not explain, it loses
+// its whole share on the same condition. See journal/degraded-servers.md. Performs no I/O.
 class ShareController {
  public:
   struct Reduction {
@@ -38,7 +42,8 @@ class ShareController {
   ShareController(uint64_t committed_unit_count, double units_per_second, base::TimePoint now)
       : update_time_(now),
         committed_unit_count_(committed_unit_count),
-        normal_rate_(units_per_second) {}
+        normal_rate_(units_per_second),
+        normal_rate_weight_(units_per_second > 0 ? 1 : 0) {}
 
   // Call several times per second, and before every change of the map. observations matches
   // map.servers(). Returns the slow servers whose shares it has reduced.
@@ -72,6 +77,8 @@ class ShareController {
     base::Duration lost_job_time{};     // What its blocking has recently cost the job.
     base::TimePoint blame_end_time;
     base::Duration bottleneck_duration{};
+    base::Duration delay_duration{};  // The time with is_delaying, less the time without.
+    base::Duration stall_duration{};  // The time without is_punctual since delay_duration was 0.
   };
 
   // What one update knows of the whole job.
@@ -82,22 +89,29 @@ class ShareController {
     bool is_fully_synced = true;
     bool is_shard_unavailable = false;  // Both servers of some shard are lost.
     bool has_outliers_only = false;  // Enough machines are not blocking to take over the replicas.
+    bool has_enough_healthy_machines = false;  // The same for punctual ones that delay no workers.
   };
 
   Interval make_interval(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                          uint64_t committed_unit_count, base::TimePoint now);
   void add_fault(Server& server, int min_fault_count) const;
-  std::optional<std::string> reduce_share(Server& server, bool is_outlier,
+  std::optional<std::string> reduce_share(Server& server, const ServerObservation& observation,
                                           const Interval& interval);
+  static bool detect_intermittent_fault(Server& server, const ServerObservation& observation,
+                                        const Interval& interval);
   void restore_share(Server& server, const Interval& interval) const;
   void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
   void update_normal_rate(const Interval& interval);
+  // normal_rate_ without the bias towards its initial value of 0.
+  double get_unbiased_rate() const { return normal_rate_ / std::max(normal_rate_weight_, 1e-9); }
 
   std::vector<Server> servers_;
   base::TimePoint update_time_;
   uint64_t committed_unit_count_;
   double normal_rate_;            // Units per second, while no server costs the job time.
+  double normal_rate_weight_;     // The total weight of the samples in normal_rate_, in [0, 1].
   double rate_before_trial_ = 0;  // Of a partial reduction that has not raised the rate yet.
+  double rate_before_trial_eviction_ = 0;  // The same for an eviction for an intermittent fault.
 };
 
 }  // namespace spotps::coordinator

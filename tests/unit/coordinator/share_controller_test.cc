@@ -92,5 +92,54 @@ TEST_F(ShareControllerTest, TheBottleneckOfASaturatedClusterIsReducedOnlyWhileTh
   EXPECT_EQ(test.count_replicas()[2], 5);
 }
 
+// The controller has never measured the job's rate without the fault.
+class ShareControllerAtJobStartTest : public ShareControllerTest {
+ protected:
+  ShareControllerAtJobStartTest() { controller = ShareController(unit_count, 0, now); }
+
+  // The servers delay a minority of the workers, and one heartbeat per second is overdue.
+  size_t run_with_packet_loss(const std::vector<protocol::ServerId>& server_ids,
+                              base::Duration duration, int units_per_second = kNormalRate) {
+    size_t reduction_count = 0;
+    for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
+      for (const protocol::ServerId server_id : server_ids)
+        servers[server_id] = {.is_punctual = elapsed_time % 1s != 0s, .is_delaying = true};
+      reduction_count += run_for(100ms, units_per_second);
+    }
+    return reduction_count;
+  }
+};
+
+TEST_F(ShareControllerAtJobStartTest, AServerWithPacketLossIsEvictedWithoutADropInTheRate) {
+  EXPECT_EQ(run_with_packet_loss({2}, 2s), 0);
+  EXPECT_EQ(run_with_packet_loss({2}, 1s), 1);
+  EXPECT_TRUE(controller.is_evicted(2));
+}
+
+TEST_F(ShareControllerAtJobStartTest, ATrialEvictionIsRepeatedOnlyIfItRaisedTheRate) {
+  EXPECT_EQ(run_with_packet_loss({2}, 3s), 1);
+  servers[2] = {};
+  EXPECT_EQ(run_with_packet_loss({3}, 5min), 0);
+  EXPECT_EQ(controller.get_share(2), 1);
+  EXPECT_EQ(run_with_packet_loss({3}, 3s, 2 * kNormalRate), 1);
+  EXPECT_TRUE(controller.is_evicted(3));
+}
+
+TEST_F(ShareControllerAtJobStartTest, NoneIsEvictedWhenMostServersHavePacketLoss) {
+  EXPECT_EQ(run_with_packet_loss({0, 1, 2, 3}, 1min), 0);
+}
+
+TEST_F(ShareControllerAtJobStartTest, ASaturatedServerWithRareStallsIsReducedOnceAndNotEvicted) {
+  size_t reduction_count = 0;
+  for (int stall_count = 0; stall_count < 10; ++stall_count) {
+    servers[2] = {.is_blocking = true, .is_delaying = true};
+    reduction_count += run_for(30s);
+    servers[2].is_punctual = false;
+    reduction_count += run_for(100ms);
+  }
+  EXPECT_EQ(reduction_count, 1);
+  EXPECT_EQ(test.count_replicas()[2], 6);
+}
+
 }  // namespace
 }  // namespace spotps::coordinator
