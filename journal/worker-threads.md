@@ -59,7 +59,7 @@ fewer concurrent attempts leave that much idle. `train` keeps its default of 4 w
 
 | Change | Gain by itself |
 |---|---|
-| A network thread for every 4 threads, from 8 on | Sockets and TLS took a fifth of the compute threads' time, so one thread cannot serve many more. 1 x 16 without TLS: 4.84 to 4.75 s, within the noise. 1 x 32 on a loaded machine, 12M rows, one run: training 4.3 to 2.6 s. |
+| A network thread for every 4 threads, from 8 on | Sockets and TLS took a fifth of the compute threads' time, so one thread cannot serve many more. 1 x 16 without TLS: 4.84 to 4.75 s, within the noise. 1 x 32 on a loaded machine, 12M rows, tmpfs, one run: training 4.3 to 2.6 s. |
 | `train` divides the cores among its servers | 4 threads for each instead of 16, in three configurations: training 4.11 to 3.68, 3.71 to 3.53, and, together with the WAL change above, 14.3 to 13.6 s |
 | Vectorized conversion between `lr`'s rows and the local model | 193 to 144 ns per row, in units of 4,096 (`build/worker_stages`, loaded Zen 5) |
 | Prefetching after a row's loss terms instead of before its score | About 7% of `lr`'s pass; nothing for `fm` |
@@ -69,11 +69,26 @@ The last three leave the exported models of sequential jobs identical. Two more 
 their gain was within the noise: summing the squared slopes of four features at once, and prefetching the
 streams of `fm`'s conversion.
 
+## Result
+
+Three alternating runs on 16 idle cores, from start to exit. 0.1.0 has 8 workers for the main jobs, and
+this version its defaults.
+
+| Job | 0.1.0: seconds | CPU seconds | Training loss | Now: seconds | CPU seconds | Training loss |
+|---|---|---|---|---|---|---|
+| `lr` | 3.48, 3.99, 3.81 | 40-42 | 0.4682 | 5.06, 5.38, 5.26 | 55-58 | 0.4677 |
+| `fm` | 16.4, 12.7, 13.7 | 139-152 | 0.4683 | 20.8, 20.8, 18.3 | 188-199 | 0.4669 |
+| 1,000 rows | 0.45, 0.53, 0.46 | | | 0.50, 0.50, 0.55 | | |
+
+In profiles of 12M rows on a loaded machine, the servers took about as much CPU time as 0.1.0's, and the
+workers a quarter more: the sequential pass, wider rows, and sorting and coding row IDs. The search, etcd
+and context switches account for most of the rest.
+
 ## What remains
 
 - The search runs before the cluster starts. An overlap would save up to 0.25 s, but `train` would have to
   undo a started cluster after every planning error.
-- `fm`'s search allocates a new model for each trial; page faults and initialization are about a quarter of it.
+- `fm`'s search allocates a new model for each trial; page faults and initialization are about a third of it.
 - A pulled row is copied three times on its way to the local model, and as often on its way back.
 - The limit on rows in flight counts an attempt from its grant, so reading counts although it adds no delay.
 - The scheduler grants a worker nothing while one of its threads still runs a revoked attempt.
