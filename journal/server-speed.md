@@ -115,7 +115,7 @@ touched memory runs out, so the loop takes huge-page faults of about 7 ms itself
 
 ## What is left
 
-- The event loop waits for the scan of checkpoints, though it is now parallel: [large-table.md](large-table.md).
+- Fork and join has since been replaced: [server-threads.md](server-threads.md).
 - Both replicas apply every slice. A backup that installed changed rows would save the arithmetic but
   not the cache miss, which is most of the cost.
 - Pushing by row handle would save hashing and comparing on one replica only, since the two have
