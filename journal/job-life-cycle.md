@@ -46,9 +46,9 @@ submitter does not work out which files the remaining units read.
 
 At first nothing was listed again. With a fixed `--output` and dated file names, the next night's
 command then looked like deleted input plus late files, and exported last night's model. It is now
-refused if it lists files and none is in the manifest. Refusing any mix of deleted and new files would
-also stop a job whose oldest file expired while a late one arrived. The price: a sliding window that
-keeps some of last night's files, with the same `--output`, still resumes last night's job.
+refused if files are both missing and new. A first version refused only if no stored file was listed,
+which let a sliding window of days through. The price: a job whose oldest file expired while a late one
+arrived is refused too, until the late file is moved away. No work is lost by that.
 
 **A revised spec reconnects the workers.** Swapping a manifest under running readers needs locks on
 the hot path, for an event that happens once in many nights.

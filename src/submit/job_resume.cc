@@ -131,33 +131,40 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
   return spec;
 }
 
-// Fails if the job's own command lists files and none is in the manifest: it then asks for a new
-// job. A location that cannot be listed has no files.
+// Fails if the job's own command lists a new file and lacks one of the manifest's: it then asks for
+// a new job. A location that cannot be listed has no files.
 Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec& spec) {
   if (spec.command_fingerprint() != compute_command_fingerprint(command)) return {};
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   std::set<std::string> stored_locations;
   for (const pb::InputFile& file : workload.manifest().files()) {
+    if (file.byte_count() == 0) continue;
     stored_locations.insert(
         normalize_location((file.has_source() ? file.source() : file).location()));
   }
   if (stored_locations.empty()) return {};
+  std::set<std::string> missing_locations = stored_locations;
   std::string new_location;
   for (const std::string& location : command.job.input.locations) {
     const auto files = data::list_input_files(location);
     if (!files.ok()) continue;
     for (const pb::InputFile& file : *files) {
       if (file.byte_count() == 0) continue;
-      if (stored_locations.contains(normalize_location(file.location()))) return {};
-      if (new_location.empty()) new_location = object_store::redact_location(file.location());
+      const std::string listed_location = normalize_location(file.location());
+      missing_locations.erase(listed_location);
+      if (new_location.empty() && !stored_locations.contains(listed_location)) {
+        new_location = object_store::redact_location(file.location());
+      }
     }
   }
-  if (new_location.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "cannot resume job {}: --data lists none of its files, only new ones such as "
-                    "{}. Move the new files away and repeat the command to get the model of the "
-                    "earlier files, or {} to discard the job",
-                    spec.job_id(), new_location, command.run.discard_instruction);
+  if (new_location.empty() || missing_locations.empty()) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "cannot resume job {}: --data lacks {} of its {} files and has new ones such as "
+      "{}. Move the new files away and repeat the command to get the model of the "
+      "earlier files, or {} to discard the job",
+      spec.job_id(), missing_locations.size(), stored_locations.size(), new_location,
+      command.run.discard_instruction);
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ Result<pb::JobSpec> make_new_spec(const JobCommand& command);
 // URLs. Returns kFailedPrecondition if command asks for another job.
 //
 // If command has the job's own --data, --init-model and --output, files may have been added or be
-// gone, but --data must not list only new files. Other paths must name the same files as the stored
-// manifest.
+// gone, but not both. Other paths must name the same files as the stored manifest.
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec);
 
 // Returns kFailedPrecondition if a file of spec's manifest has changed. A file that cannot be read

@@ -207,12 +207,15 @@ def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
 
 
 @pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
-def test_sealed_job_is_not_exported_for_files_with_new_names(cluster, tmp_path, encode):
+@pytest.mark.parametrize("kept_file_count", [0, 1], ids=["replaced", "sliding_window"])
+def test_sealed_job_is_not_exported_for_files_with_new_names(cluster, tmp_path, encode,
+                                                             kept_file_count):
     text = generate_criteo_text(1000)
     input_directory = tmp_path / "input"
     input_directory.mkdir()
     (input_directory / "empty").touch()
-    (input_directory / "monday").write_bytes(encode(text.encode()))
+    for name in ["monday", *["kept"] * kept_file_count]:
+        (input_directory / name).write_bytes(encode(text.encode()))
     arguments = [*DATA_ARGUMENTS, "--data", input_directory]
     seal_without_submitter(cluster, "out", arguments)
     arguments += ["--output", tmp_path / "out"]
@@ -220,11 +223,12 @@ def test_sealed_job_is_not_exported_for_files_with_new_names(cluster, tmp_path, 
     (input_directory / "tuesday").write_bytes(encode(generate_criteo_text(900).encode()))
     refusal = cluster.run_command("submit", *arguments, check=False)
     assert refusal.returncode == 1 and not (tmp_path / "out" / "model").exists()
-    for expected_text in ["none of its files", f"{input_directory}/tuesday", "spotps cancel"]:
+    for expected_text in [f"lacks 1 of its {1 + kept_file_count} files",
+                          f"{input_directory}/tuesday", "spotps cancel"]:
         assert expected_text in refusal.stderr
     (tmp_path / "monday").rename(input_directory / "monday")
     cluster.run_command("submit", *arguments)
-    assert read_counts(tmp_path / "out") == count_features(text)
+    assert read_counts(tmp_path / "out") == count_features(text * (1 + kept_file_count))
 
 
 def test_rewritten_compressed_file_with_equal_bytes_is_accepted(cluster, tmp_path):
