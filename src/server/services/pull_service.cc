@@ -34,6 +34,11 @@ bool meets_bound(const AppliedPrefix& prefix, const ReadBound& bound) {
 // The replicas that serve pulls, as they were at one moment. A read that is queued later follows
 // the batches of the replica's prefix. Immutable, and may outlive the service.
 struct PullService::ReadView {
+  struct ServiceHandle {
+    PullService* service = nullptr;  // Only for the tasks of loop_runner.
+    TaskRunner loop_runner;
+  };
+
   struct Shard {
     std::shared_ptr<ShardExecutor> executor;
     AppliedPrefix prefix;
@@ -44,8 +49,7 @@ struct PullService::ReadView {
     return entry == shards.end() ? nullptr : &entry->second;
   }
 
-  PullService* service = nullptr;  // Only for the tasks of loop_runner.
-  TaskRunner loop_runner;
+  std::shared_ptr<const ServiceHandle> handle;
   ComputePool compute_pool;
   std::shared_ptr<const table::TableSchema> schema;
   absl::flat_hash_map<protocol::ShardId, Shard> shards;
@@ -83,17 +87,15 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   }
 
   // Answers or refuses the pull, or returns it to the service. Call it on a compute thread.
-  void run(std::shared_ptr<const ReadView> view, base::TimePoint now) {
-    view_ = std::move(view);
-    if (const Status status = decode_payload(); !status.ok()) {
+  void run(const std::shared_ptr<const ReadView>& view, base::TimePoint now) {
+    handle_ = view->handle;
+    if (const Status status = decode_payload(*view); !status.ok()) {
       return send_reply(protocol::make_refusal(reply_, status));
     }
-    check_replicas(now);
+    check_replicas(*view, now);
     if (reply_.pull_reply().outcome() == pb::PullReply::NOT_READY) return send_reply(reply_);
-    if (!lagging_shard_) return start_reads();
-    // A waiting pull must not keep the rows of removed replicas alive.
-    view = std::move(view_);
-    view->loop_runner([service = view->service, self = shared_from_this()] {
+    if (!lagging_shard_) return start_reads(view);
+    handle_->loop_runner([service = handle_->service, self = shared_from_this()] {
       service->start_or_hold_pull(self);
     });
   }
@@ -106,12 +108,12 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   };
 
   // Does nothing the second time.
-  Status decode_payload() {
+  Status decode_payload(const ReadView& view) {
     if (!slices_.empty()) return {};
     ASSIGN_OR_RETURN(slices_, protocol::decode_slices(payload_));
     reads_.reserve(slices_.size());
     for (const protocol::Slice& slice : slices_) {
-      ASSIGN_OR_RETURN(const uint64_t slice_reply_bytes, view_->schema->validate_read(slice));
+      ASSIGN_OR_RETURN(const uint64_t slice_reply_bytes, view.schema->validate_read(slice));
       reads_.push_back({.reply_offset = reply_bytes_});
       reply_bytes_ += slice_reply_bytes;
     }
@@ -122,12 +124,12 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   }
 
   // Sets lagging_shard_, and the outcome and progress of the reply.
-  void check_replicas(base::TimePoint now) {
+  void check_replicas(const ReadView& view, base::TimePoint now) {
     pb::PullReply& reply = *reply_.mutable_pull_reply();
-    AppliedPrefix shortest_prefix = view_->longest_prefix;
+    AppliedPrefix shortest_prefix = view.longest_prefix;
     lagging_shard_.reset();
     for (size_t index = 0; index < slices_.size(); ++index) {
-      const ReadView::Shard* const shard = view_->find_shard(slices_[index].shard);
+      const ReadView::Shard* const shard = view.find_shard(slices_[index].shard);
       if (shard != nullptr && meets_bound(shard->prefix, bound_)) {
         reads_[index].executor = shard->executor.get();
         if (shard->prefix.index < shortest_prefix.index) shortest_prefix = shard->prefix;
@@ -141,22 +143,23 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
     reply.set_progress(shortest_prefix.progress);
   }
 
-  void start_reads() {
+  void start_reads(const std::shared_ptr<const ReadView>& view) {
     values_ = base::Buffer(reply_bytes_);
     const size_t thread_count =
-        view_->compute_pool.count_threads(payload_.size() + reply_bytes_, slices_.size());
+        view->compute_pool.count_threads(payload_.size() + reply_bytes_, slices_.size());
     unfinished_count_ = slices_.size() + 1;
     for (size_t count = 1; count < thread_count; ++count) {
-      view_->compute_pool.submit_task([self = shared_from_this()] { self->queue_reads(); });
+      view->compute_pool.submit_task(
+          [self = shared_from_this(), view] { self->queue_reads(*view); });
     }
-    queue_reads();
+    queue_reads(*view);
     finish_part();
   }
 
-  void queue_reads() {
+  void queue_reads(const ReadView& view) {
     for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
       Read& read = reads_[index];
-      read.status = view_->schema->validate_keys(slices_[index]);
+      read.status = view.schema->validate_keys(slices_[index]);
       read.executor->queue_task([self = shared_from_this(), index](table::ShardRows& rows) {
         self->read_slice(index, rows);
       });
@@ -179,9 +182,9 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   }
 
   void send_reply(const pb::Message& reply, std::vector<base::Buffer> payload_parts = {}) const {
-    view_->loop_runner([service = view_->service, connection = connection_,
-                        header = protocol::encode_message(reply),
-                        payload_parts = std::move(payload_parts)]() mutable {
+    handle_->loop_runner([service = handle_->service, connection = connection_,
+                          header = protocol::encode_message(reply),
+                          payload_parts = std::move(payload_parts)]() mutable {
       service->transport_.send(connection, std::move(header), std::move(payload_parts));
     });
   }
@@ -194,7 +197,8 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   bool shares_log_ = false;  // The worker's session is of the last term of this server's log.
   std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
 
-  std::shared_ptr<const ReadView> view_;
+  // Not the view, whose executors own the queued reads: that would be a reference cycle.
+  std::shared_ptr<const ReadView::ServiceHandle> handle_;
   std::vector<protocol::Slice> slices_;
   std::vector<Read> reads_;  // One for each slice.
   uint64_t reply_bytes_ = 0;
@@ -229,8 +233,8 @@ void PullService::handle_close(net::ConnectionId connection) {
 const std::shared_ptr<const PullService::ReadView>& PullService::get_view() {
   if (view_) return view_;
   const RetainedLog& log = replicas_.get_log();
-  ReadView view{.service = this,
-                .loop_runner = context_.get_loop_runner(),
+  ReadView view{.handle = std::make_shared<ReadView::ServiceHandle>(
+                    ReadView::ServiceHandle{this, context_.get_loop_runner()}),
                 .compute_pool = context_.get_compute_pool(),
                 .schema = replicas_.get_schema(),
                 .longest_prefix = make_prefix(log.get_entry(log.get_base_index()))};
@@ -254,9 +258,7 @@ void PullService::start_or_hold_pull(std::shared_ptr<Pull> pull) {
 
 void PullService::start_pull(std::shared_ptr<Pull> pull) {
   context_.get_compute_pool().submit_task(
-      [pull = std::move(pull), view = get_view(), now = context_.now()]() mutable {
-        pull->run(std::move(view), now);
-      });
+      [pull = std::move(pull), view = get_view(), now = context_.now()] { pull->run(view, now); });
 }
 
 }  // namespace spotps::server
