@@ -60,8 +60,7 @@ Let one disk be old, empty, corrupt or declared lost, and let B be the seed's re
    have received its entries from the first. The original directories never change.
 6. A directory of an interrupted join is inspected too, because its member may have voted.
 
-Three cases lie outside that argument. The seed holds the trials all the same, but after two failures
-drops a partner, and finally uses B, which can lack the last write:
+Three cases lie outside that argument. The seed holds the trials all the same, but they can fail:
 
 | Case | Trial | It fails if |
 |---|---|---|
@@ -69,8 +68,14 @@ drops a partner, and finally uses B, which can lack the last write:
 | Changed addresses | On the old addresses | They cannot be bound |
 | Directories of 0.1.0, which have no registrations | With every log of the seed term | A replacement was in progress and a disk is lost |
 
-Parsing the WAL kept the last write in these failing cases too. That is the price of this change. Servers
-that have seen a lost write fail the job; see [store-rollback.md](store-rollback.md).
+Parsing the WAL kept the last write in these failing cases too. The first version dropped a partner after
+two failures, and finally used B, which can lack the last write. The independent check reached that with
+documented use: `train --tls`, killed and resumed without `--tls`, has https peer URLs and no certificate.
+Such a trial now uses the stored certificates. In every other failing case the seed repeats the trials, and
+omits one only after `spotps recover --accept-data-loss`, or `--lost` with two machines. So the price of
+this change is availability: coordinators that move to new addresses need that command. Closing that case
+would take a transfer of the directories to the seed, and trials in a network namespace. Servers
+that have seen a lost write pause the job; see [store-rollback.md](store-rollback.md).
 
 ## Evidence
 
@@ -81,7 +86,7 @@ that have seen a lost write fail the job; see [store-rollback.md](store-rollback
 | No flush | `WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered` fails in 5 of 5 runs |
 
 The stress test of the earlier entry passed 30 rounds, and 8 rounds of 5,000 units, on each of 3.4.23 and
-3.5.16. No test builds a deposed leader's longer log, and the argument has had no independent review.
+3.5.16. No test builds a deposed leader's longer log.
 
 From the start of three killed coordinators to an active one takes 1.9 to 2.3 s, against 1.0 to 1.4 s
 before (six runs each, on a loaded machine). After SIGSTOP of a standby coordinator and its member, which

@@ -132,7 +132,8 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
       .restart_delay = std::chrono::milliseconds(arguments.etcd_restart_delay_ms)};
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
-    options.security.credentials_directory = arguments.data_directory + "/etcd-credentials";
+    options.security.credentials_directory =
+        arguments.data_directory + etcd::kEtcdCredentialsDirectory;
     RETURN_IF_ERROR(net::issue_etcd_credentials(arguments.connection.credentials_directory,
                                                 {net::parse_address(options.address)->host},
                                                 options.security.credentials_directory));

@@ -13,6 +13,7 @@ namespace spotps::etcd {
 // Below the coordinator's data directory. The PID file is replaced each time etcd starts.
 constexpr const char* kEtcdPidFile = "/etcd.pid";
 constexpr const char* kEtcdLogFile = "/etcd.log";
+constexpr const char* kEtcdCredentialsDirectory = "/etcd-credentials";
 
 // The etcd member of one coordinator. The addresses are the coordinators' own (see MemberPort).
 struct MemberOptions {

@@ -300,17 +300,37 @@ Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
     spdlog::info("no coordinator has an etcd log: creating the cluster");
     return SeedContents();
   }
+  const bool accepts_data_loss = service_->is_data_loss_accepted();
   const RecoveryPlan plan =
-      plan_recovery(reports, seed, make_peer_urls(options_), failed_plan_count_);
-  auto entries = export_freshest_log(make_recovery_context(), reports, plan);
-  if (!entries.ok()) {
-    if (entries.status().code() == ErrorCode::kFailedPrecondition) ++failed_plan_count_;
-    spdlog::warn("cannot recover the etcd log: {}", entries.status().message());
-    return entries.status();
+      plan_recovery(reports, seed, make_peer_urls(options_), failed_plan_count_, accepts_data_loss);
+  auto entries = plan.may_lose_writes && !accepts_data_loss
+                     ? Status(ErrorCode::kFailedPrecondition,
+                              "no other coordinator can take part in a trial election")
+                     : export_freshest_log(make_recovery_context(), reports, plan);
+  if (!entries.ok()) return handle_failed_plan(plan, entries.status());
+  if (plan.may_lose_writes) {
+    spdlog::warn("the last acknowledged etcd writes may be lost, as `spotps recover` has accepted");
   }
   spdlog::info("restarting etcd from the freshest of {} logs, with {} keys, in seed term {}",
                plan.uses_empty_log ? 1 : plan.partners.size() + 1, entries->size(), term);
   return SeedContents{log_.summary.records().cluster_id(), term, *std::move(entries)};
+}
+
+// Returns error.
+Status MemberSupervisor::handle_failed_plan(const RecoveryPlan& plan, const Status& error) {
+  spdlog::warn("cannot recover the etcd log: {}", error.message());
+  if (error.code() != ErrorCode::kFailedPrecondition || plan.needs_whole_log) return error;
+  if (plan.may_drop_partners) {
+    ++failed_plan_count_;
+    return error;
+  }
+  spdlog::error(
+      "etcd stays stopped, because a restart without a trial election can lose the last "
+      "acknowledged commits. Start the coordinators at their previous addresses (this member's "
+      "peer URL was {}), or run `spotps recover --accept-data-loss`",
+      log_.summary.peer_url());
+  RETURN_IF_ERROR(sleep_for(kWarningInterval, stop_token_));
+  return error;
 }
 
 Status MemberSupervisor::propose_as_seed(const MemberReports& reports, uint64_t term) const {

@@ -58,6 +58,7 @@ class MemberSupervisor {
 
   Result<MemberReports> collect_inspected_reports(pb::MemberReport& own_report);
   Result<SeedContents> prepare_seed(pb::MemberReport& own_report);
+  Status handle_failed_plan(const RecoveryPlan& plan, const Status& error);
   Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
   Status start_seed(const SeedContents& contents);
   bool is_superseded_seed(EtcdClient& client) const;

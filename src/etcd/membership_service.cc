@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr base::Duration kRequestTimeout = 2s;
 // A declaration applies to one outage, and must not authorize the recovery of a later one.
-constexpr base::Duration kLostAddressesLifetime = 60s;
+constexpr base::Duration kDeclarationLifetime = 60s;
 
 struct ReplyHandler final : net::TransportHandler {
   explicit ReplyHandler(net::EventLoop& loop, Status timeout_error)
@@ -54,7 +54,14 @@ Result<std::unique_ptr<MembershipService>> MembershipService::start(
 void MembershipService::publish_report(pb::MemberReport report) {
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
-  if (report_.has_leader()) lost_addresses_.clear();
+  if (!report_.has_leader()) return;
+  lost_addresses_.clear();
+  data_loss_acceptance_expiry_ = {};
+}
+
+bool MembershipService::is_data_loss_accepted() const {
+  const std::lock_guard lock(mutex_);
+  return std::chrono::steady_clock::now() < data_loss_acceptance_expiry_;
 }
 
 std::set<std::string> MembershipService::get_lost_addresses() const {
@@ -131,7 +138,10 @@ void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole
     const std::lock_guard lock(mutex_);
     if (!request.lost_addresses().empty()) {
       lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
-      lost_addresses_expiry_ = std::chrono::steady_clock::now() + kLostAddressesLifetime;
+      lost_addresses_expiry_ = std::chrono::steady_clock::now() + kDeclarationLifetime;
+    }
+    if (request.accepts_data_loss()) {
+      data_loss_acceptance_expiry_ = std::chrono::steady_clock::now() + kDeclarationLifetime;
     }
     if (request.has_trial()) handle_trial_request(request.trial());
     pb::MemberReport reply = report_;

@@ -19,11 +19,12 @@ class MembershipService final : private net::TransportHandler {
                                                           const MemberOptions& options,
                                                           pb::MemberReport initial_report);
 
-  // Thread-safe. A report with a leader clears the lost addresses.
+  // Thread-safe. A report with a leader clears the declaration of `spotps recover`.
   void publish_report(pb::MemberReport report);
 
-  // Thread-safe. Returns the coordinators that `spotps recover` has declared lost.
+  // Thread-safe. These return what `spotps recover` has declared.
   std::set<std::string> get_lost_addresses() const;
+  bool is_data_loss_accepted() const;
 
   // Thread-safe. raise_seed_term is durable, and returns kUnavailable unless term is higher.
   uint64_t get_seed_term() const;
@@ -55,6 +56,7 @@ class MembershipService final : private net::TransportHandler {
   uint64_t seed_term_ = 0;
   std::set<std::string> lost_addresses_;
   base::TimePoint lost_addresses_expiry_;
+  base::TimePoint data_loss_acceptance_expiry_;
 };
 
 // Sends request to the MembershipService of a coordinator, and blocks for the reply.

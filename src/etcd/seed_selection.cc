@@ -60,7 +60,8 @@ uint64_t compute_seed_term(const MemberReports& reports) {
 }
 
 RecoveryPlan plan_recovery(const MemberReports& reports, const std::string& seed,
-                           const std::vector<std::string>& peer_urls, int failure_count) {
+                           const std::vector<std::string>& peer_urls, int failure_count,
+                           bool accepts_data_loss) {
   const pb::MembershipRecords& records = reports.at(seed).log().records();
   RecoveryPlan plan;
   if (!is_voter_log(reports.at(seed).log(), records)) return plan;
@@ -81,8 +82,16 @@ RecoveryPlan plan_recovery(const MemberReports& reports, const std::string& seed
       (are_all_registered || !records.is_initialized())) {
     plan = {.partners = {other_peers[0]}, .uses_empty_log = true};
   }
-  const size_t dropped_count = failure_count / kFailuresPerDroppedPartner;
+  // Writes are flushed unless every voter is registered, under the current or an earlier address.
+  // A single member stores its commit index together with each entry.
+  const bool are_writes_flushed =
+      peer_urls.size() == 1 ||
+      (records.is_initialized() && records.voter_ids().size() < peer_urls.size());
+  plan.may_drop_partners = are_writes_flushed || accepts_data_loss;
+  const size_t dropped_count =
+      plan.may_drop_partners ? failure_count / kFailuresPerDroppedPartner : 0;
   plan.partners.resize(plan.partners.size() - std::min(dropped_count, plan.partners.size()));
+  plan.may_lose_writes = !are_writes_flushed && (dropped_count > 0 || plan.partners.empty());
   return plan;
 }
 

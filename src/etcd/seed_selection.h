@@ -29,12 +29,16 @@ struct RecoveryPlan {
   std::vector<std::string> partners;
   bool uses_empty_log = false;  // The only partner has no log of the seed's cluster.
   // Acknowledged writes may lie above every stored commit index, and the trials are certain to have
-  // a quorum. Otherwise the seed may give up on them.
+  // a quorum.
   bool needs_whole_log = false;
+  bool may_drop_partners = false;
+  bool may_lose_writes = false;  // It omits a trial that could find an acknowledged write.
 };
 
-// peer_urls are the current ones of all coordinators. failure_count counts the seed's failed plans.
+// peer_urls are the current ones of all coordinators. failure_count counts the seed's failed plans
+// with may_drop_partners. A plan with may_lose_writes must not run unless accepts_data_loss is set.
 RecoveryPlan plan_recovery(const MemberReports& reports, const std::string& seed,
-                           const std::vector<std::string>& peer_urls, int failure_count);
+                           const std::vector<std::string>& peer_urls, int failure_count,
+                           bool accepts_data_loss);
 
 }  // namespace spotps::etcd

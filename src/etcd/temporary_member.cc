@@ -35,10 +35,16 @@ TemporaryMember::StartResult TemporaryMember::start_standalone_copy(const Member
 TemporaryMember::StartResult TemporaryMember::start_voting_copy(const MemberOptions& options,
                                                                 const std::string& directory,
                                                                 const std::string& peer_url) {
-  ProcessOptions process_options = make_process_options(options, {}, {});
+  MemberOptions copy_options = options;
+  // TLS has been turned off, but the logs name https URLs. The last certificates are still stored.
+  if (peer_url.starts_with("https:") && options.security.credentials_directory.empty()) {
+    copy_options.security.credentials_directory =
+        options.coordinator_directory + kEtcdCredentialsDirectory;
+  }
+  ProcessOptions process_options = make_process_options(copy_options, {}, {});
   // The coordinator's address has changed, but the other logs name the old one.
   if (peer_url != process_options.peer_url) process_options.peer_listen_url = peer_url;
-  return start(options, directory, std::move(process_options));
+  return start(copy_options, directory, std::move(process_options));
 }
 
 TemporaryMember::StartResult TemporaryMember::start_empty_voter(const MemberOptions& options) {

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -110,6 +111,47 @@ def test_last_write_survives_a_change_of_all_addresses(group, start_spotps, tmp_
     moved_group.acknowledged_count = group.acknowledged_count
     moved_group.start(0, 1, 2)
     moved_group.check_keys()
+
+
+def test_failed_trial_elections_wait_for_the_operator(group, start_spotps, tmp_path):
+    """The addresses change, and the old peer ports cannot be bound."""
+    group.kill(0, 1, 2)
+    moved_group = CoordinatorGroup(start_spotps, tmp_path)
+
+    def count_log_lines(text):
+        return sum(process.read_log().count(text) for process in moved_group.processes)
+
+    def bind_peer_port(address):
+        host, port = offset_address(address, ETCD_PEER_PORT_OFFSET).split(":")
+        with contextlib.suppress(OSError):  # The killed member's last thread may still hold it.
+            return socket.create_server((host, int(port)))
+
+    with contextlib.ExitStack() as listeners:
+        for address in group.addresses:
+            listeners.enter_context(wait_until(lambda: bind_peer_port(address)))
+        moved_group.start(0, 1, 2)
+        wait_until(lambda: count_log_lines("spotps recover --accept-data-loss") >= 2)
+        assert count_log_lines("restarting etcd from") == 0
+        result = run_spotps("recover", "--coordinators", moved_group.address_list,
+                            "--accept-data-loss")
+    assert "commits may be lost" in result.stderr
+    assert count_log_lines("writes may be lost") == 1
+    moved_group.wait_for_voters()
+    assert wait_until(lambda: moved_group.run_etcdctl(0, "get", "test/0"))["count"] == 1
+
+
+def test_all_logs_are_compared_after_tls_is_turned_off(start_spotps, tmp_path):
+    run_spotps("init", "--output", tmp_path / "credentials")
+    arguments = ["--credentials", tmp_path / "credentials" / "coordinator"]
+    group = CoordinatorGroup(start_spotps, tmp_path)
+    group.start(0, 1, 2, arguments=arguments)
+    wait_until(lambda: all(
+        run_spotps("ready", "--coordinators", group.address_list, "--etcd-member", address,
+                   *arguments, check=False).returncode == 0 for address in group.addresses))
+    group.kill(0, 1, 2)
+    group.start(0, 1, 2)
+    group.wait_for_voters()
+    assert any("the freshest of 3 logs" in process.read_log() for process in group.processes)
 
 
 @pytest.mark.parametrize("erased_indexes", [[], [0], [1]])

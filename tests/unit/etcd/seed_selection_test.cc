@@ -89,11 +89,49 @@ TEST(PlanRecoveryTest, GivesUpOnlyOnTrialsThatMayLackAQuorum) {
       (*a.mutable_log()->mutable_records()->mutable_voter_ids())[std::string(1, voter)] =
           static_cast<uint8_t>(voter);
     }
-    const RecoveryPlan plan = plan_recovery({{"a", a}, {"b", test_case.b}, {"c", test_case.c}}, "a",
-                                            {"a", "b", "c"}, test_case.failure_count);
+    const RecoveryPlan plan =
+        plan_recovery({{"a", a}, {"b", test_case.b}, {"c", test_case.c}}, "a", {"a", "b", "c"},
+                      test_case.failure_count, /*accepts_data_loss=*/true);
     EXPECT_EQ(plan.partners, test_case.expected_plan.partners);
     EXPECT_EQ(plan.uses_empty_log, test_case.expected_plan.uses_empty_log);
     EXPECT_EQ(plan.needs_whole_log, test_case.expected_plan.needs_whole_log);
+  }
+}
+
+TEST(PlanRecoveryTest, OmitsANecessaryTrialOnlyIfDataLossIsAccepted) {
+  const struct {
+    const char* name;
+    std::string registered_urls;  // Of the members 0, 1 and 2.
+    size_t log_count;
+    size_t expected_partner_count;  // After many failures, without the acceptance.
+    bool is_trial_necessary;
+  } test_cases[] = {
+      {"two empty disks", "abc", 1, 1, true},
+      {"changed addresses", "xyz", 3, 2, true},
+      {"changed addresses and two empty disks", "xyz", 1, 0, true},
+      {"no records", "", 3, 2, true},
+      {"replacement in progress", "ab", 3, 0, false},
+  };
+  const std::vector<std::string> peer_urls = {"a", "b", "c"};
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    MemberReports reports;
+    for (size_t index = 0; index < peer_urls.size(); ++index) {
+      pb::MemberReport report = make_log_report(1, 9);
+      report.mutable_log()->set_member_id(index);
+      reports[peer_urls[index]] = index < test_case.log_count ? report : make_empty_report();
+    }
+    pb::MembershipRecords& records = *reports["a"].mutable_log()->mutable_records();
+    for (size_t index = 0; index < test_case.registered_urls.size(); ++index) {
+      records.set_is_initialized(true);
+      (*records.mutable_voter_ids())[test_case.registered_urls.substr(index, 1)] = index;
+    }
+    const RecoveryPlan plan = plan_recovery(reports, "a", peer_urls, 99, false);
+    EXPECT_EQ(plan.partners.size(), test_case.expected_partner_count);
+    EXPECT_EQ(plan.may_lose_writes, test_case.is_trial_necessary && plan.partners.empty());
+    const RecoveryPlan accepted_plan = plan_recovery(reports, "a", peer_urls, 99, true);
+    EXPECT_TRUE(accepted_plan.partners.empty());
+    EXPECT_EQ(accepted_plan.may_lose_writes, test_case.is_trial_necessary);
   }
 }
 
