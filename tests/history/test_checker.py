@@ -7,7 +7,9 @@ import pytest
 
 from history import workload
 from history.checker import check_history
+from history.outcomes import check_refused_pushes
 from history.records import Attempt, History, Read, Recorder, Rows, load_process_events
+from history.runs import check_push_order, load_trace
 from spotps.faults.records import AppliedFault
 
 PARTITION_COUNT = 2
@@ -189,3 +191,33 @@ def test_records_are_read_back_up_to_a_truncated_last_line(tmp_path):
     (attempt,) = history.attempts
     assert (attempt.partition, attempt.clock, attempt.outcome) == (1, 2, "unknown")
     assert np.array_equal(attempt.updates[workload.FLOAT_TABLE].values, rows.values)
+
+
+def test_push_that_is_saved_during_a_pause_is_reported():
+    history = make_history()
+    assert list(check_refused_pushes(history, 3.25, 4.25)) == []
+    assert [item.kind for item in check_refused_pushes(history, 3.25, 4.5)] == \
+        ["commit_in_stopped_job"]
+
+
+def test_push_before_the_last_push_of_a_required_clock_is_reported():
+    history = make_history(staleness_bound=1)
+    assert list(check_push_order(history)) == []
+    history.attempts[4].push_time = 1
+    assert [item.kind for item in check_push_order(history)] == ["stale_read"]
+
+
+def test_run_is_loaded_from_a_trace_and_must_commit_all_its_units(tmp_path):
+    path = tmp_path / "worker-0.12.tsv"
+    path.write_text("1\t0\tjoined\t0\t0\t0\n" + "".join(
+        f"{time}\t0\t{event}\t7\t{partition}\t0\n"
+        for time, event in enumerate(["granted", "push_started", "committed"], start=2)
+        for partition in range(3)))
+    history = History(3, 1, 0, commits=[(partition, 0, 7) for partition in range(3)])
+    load_trace(path, history, 2, 9)
+    assert history.attempts == []
+    load_trace(path, history, 0, 9)
+    assert check_history(history, has_values=False) == []
+    history.commits[2] = (2, 0, 8)
+    assert {item.kind for item in check_history(history, has_values=False)} == \
+        {"lost_acknowledgement", "commit_without_push"}

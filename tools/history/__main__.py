@@ -13,11 +13,14 @@ from functools import partial
 from pathlib import Path
 
 from .checker import check_history, summarize_history
+from .job_sequence import JobSequence
 from .recording import Interruption, Recording, RunSpec
 
+# These have no scenario file: they run consecutive jobs on separately started nodes.
+SEQUENCE_SCENARIOS = ("lifecycle", "runs")
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
-             "degraded", "overlaps_with_quorum")
+             "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS)
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -77,14 +80,19 @@ def check_run(spec: RunSpec, binary: Path, parent_directory: Path) -> bool:
     """Prints the run's result and returns whether it passed."""
     start_time = time.monotonic()
     directory = parent_directory / spec.get_name()
-    recording = Recording(spec, binary, directory)
-    has_finished = recording.run_job()
-    violations = recording.violations
-    if has_finished:
-        violations += check_history(recording.history, spec.scenario != "overlaps")
+    if spec.scenario in SEQUENCE_SCENARIOS:
+        sequence = JobSequence(spec, binary, directory)
+        sequence.run_and_check_jobs()
+        violations, notes = sequence.violations, sequence.notes
+    else:
+        recording = Recording(spec, binary, directory)
+        has_finished = recording.run_job()
+        violations = recording.violations
+        if has_finished:
+            violations += check_history(recording.history, spec.scenario != "overlaps")
+        notes = [summarize_history(recording.history), *recording.notes]
     lines = [f"{'FAIL' if violations else 'ok'} {spec.get_name()} in "
-             f"{time.monotonic() - start_time:.0f} s: " +
-             "; ".join([summarize_history(recording.history), *recording.notes])]
+             f"{time.monotonic() - start_time:.0f} s: " + "; ".join(notes)]
     for kind, count in Counter(violation.kind for violation in violations).items():
         descriptions = [item.description for item in violations if item.kind == kind]
         lines += [f"  {kind} (1 of {count}): {description}"

@@ -8,9 +8,12 @@ from .timing import check_timing, measure_clock_stalls, measure_reassignments
 from .values import check_values
 
 
-def check_history(history: History, expects_progress: bool = True) -> list[Violation]:
+def check_history(history: History, expects_progress: bool = True,
+                  has_values: bool = True) -> list[Violation]:
     """expects_progress is False if several machines failed at once, which may stop the job."""
-    checks = [check_commit_counts, check_outcomes, check_values]
+    checks = [check_commit_counts, check_outcomes]
+    if has_values:
+        checks.append(check_values)
     if expects_progress:
         checks.append(check_timing)
     return [violation for check in checks for violation in check(history)]

@@ -10,6 +10,12 @@ from pathlib import Path
 from spotps.faults.cluster import LocalCluster, get_host, read_parent_pid
 
 
+def parse_replica_comparison(output: str) -> tuple[int, int]:
+    """Returns the numbers of shards whose digests match and differ."""
+    match = re.search(r"(\d+) shards? match(?:es)?, (\d+) differ", output)
+    return (int(match[1]), int(match[2])) if match else (0, 0)
+
+
 class ObservedCluster(LocalCluster):
     """A cluster that the fault tool runs, possibly in a network namespace."""
 
@@ -32,11 +38,9 @@ class ObservedCluster(LocalCluster):
                     if process.host == get_host(address))
 
     def compare_replicas(self) -> tuple[int, int]:
-        """Returns the numbers of shards whose digests match and differ."""
         result = subprocess.run(self.make_command("status", "--compare-replicas"),
                                 capture_output=True, text=True)
-        match = re.search(r"(\d+) shards? match(?:es)?, (\d+) differ", result.stdout)
-        return (int(match[1]), int(match[2])) if match else (0, 0)
+        return parse_replica_comparison(result.stdout)
 
     def kill_machine(self, index: int) -> None:
         self.send_signal([process for process in self.list_processes("machine")

@@ -24,6 +24,15 @@ TIMEOUT_SECONDS = 400
 POLL_SECONDS = 0.002
 STATUS_POLL_SECONDS = 0.25
 COMPARISON_INTERVAL_SECONDS = 5
+JOB_OPTIONS = ["--model=custom", *workload.TABLE_OPTIONS, f"--partitions={PARTITION_COUNT}",
+               f"--workers={WORKER_COUNT}", f"--shards={workload.SHARD_COUNT}",
+               f"--compute-time-ms={COMPUTE_TIME_MS}"]
+
+
+def make_environment(binary: Path) -> dict[str, str]:
+    import_paths = [binary.parent / "python", Path(__file__).resolve().parents[1]]
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths)),
+            "OPENBLAS_NUM_THREADS": "1"}
 
 
 @dataclass(frozen=True)
@@ -95,11 +104,9 @@ class Recording:
         worker_command = shlex.join(["exec", sys.executable, "-m", "history.worker",
                                      str(self._history_directory), str(self._finish_path),
                                      str(spec.large_update_probability)])
-        return [str(self._binary), "train", "--model=custom", *workload.TABLE_OPTIONS,
-                f"--partitions={PARTITION_COUNT}", f"--clocks={spec.clock_count}",
-                f"--staleness={spec.staleness_bound}", f"--workers={WORKER_COUNT}",
-                f"--servers={SERVER_COUNT}", f"--shards={workload.SHARD_COUNT}",
-                f"--compute-time-ms={COMPUTE_TIME_MS}", f"--worker-command={worker_command}",
+        return [str(self._binary), "train", *JOB_OPTIONS, f"--clocks={spec.clock_count}",
+                f"--staleness={spec.staleness_bound}", f"--servers={SERVER_COUNT}",
+                f"--worker-command={worker_command}",
                 f"--output={self.output_directory}", *(["--tls"] if spec.uses_tls else []),
                 *([f"--init-model={spec.initial_model}"] if spec.initial_model else []),
                 *([f"--checkpoint-interval-ms={spec.checkpoint_interval_ms}"]
@@ -113,9 +120,7 @@ class Recording:
         command = [sys.executable, "-m", "spotps.faults", "--records",
                    str(self._directory / f"faults-{start_count}"), str(scenario_path), "--",
                    *self._make_train_command()]
-        import_paths = [self._binary.parent / "python", Path(__file__).resolve().parents[1]]
-        environment = {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths)),
-                       "OPENBLAS_NUM_THREADS": "1"}
+        environment = make_environment(self._binary)
         if self._spec.server_disk_bytes:
             environment |= {"LD_PRELOAD": str(self._binary.parent / "libdisk_faults.so"),
                             "JOB_DISK_BYTES": str(self._spec.server_disk_bytes)}
@@ -187,7 +192,7 @@ class Recording:
 
     def _load_history(self) -> None:
         history = self.history
-        for path in sorted(self._history_directory.iterdir()):
+        for path in sorted(self._history_directory.glob("*/*.jsonl")):
             records.load_process_events(path, history)
         for path in sorted(self._directory.glob("faults-*/faults.json")):
             history.faults += records.read_faults(path)

@@ -38,6 +38,10 @@ class Attempt:
     end_time: float = math.inf
     outcome: str = "unknown"
     updates: dict[str, Rows] = field(default_factory=dict)
+    run_length: int = 1
+
+    def list_units(self) -> list[tuple[int, int]]:
+        return [(self.partition + offset, self.clock) for offset in range(self.run_length)]
 
 
 @dataclass

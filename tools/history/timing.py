@@ -29,7 +29,7 @@ def get_commit_times(history: History) -> dict[tuple[int, int], float]:
     winners = list_winners(history)[::-1]
     times = np.minimum.accumulate(
         [winner.end_time if winner.outcome == "saved" else math.inf for winner in winners])
-    return {(winner.partition, winner.clock): time for winner, time in zip(winners, times)}
+    return {unit: time for winner, time in zip(winners, times) for unit in winner.list_units()}
 
 
 def compute_uptime_seconds(history: History, start_time: float, end_time: float) -> float:
@@ -49,15 +49,17 @@ def measure_reassignments(history: History) -> Iterator[Delay]:
     commit_times = get_commit_times(history)
     start_times: dict[tuple[int, int], list[float]] = {}
     for attempt in history.attempts:
-        start_times.setdefault((attempt.partition, attempt.clock), []).append(attempt.start_time)
+        for unit in attempt.list_units():
+            start_times.setdefault(unit, []).append(attempt.start_time)
     for fault, attempt in itertools.product(history.faults, history.attempts):
         # The workload itself holds a unit of the last clock.
         if attempt.clock == history.clock_count - 1 or not is_affected(attempt, fault):
             continue
-        unit = (attempt.partition, attempt.clock)
         stall_time = max(fault.start_time, attempt.start_time)
-        recovery_time = min([commit_times.get(unit, math.inf),
-                             *(time for time in start_times[unit] if time > attempt.start_time)])
+        recovery_time = max(
+            min([commit_times.get(unit, math.inf),
+                 *(time for time in start_times[unit] if time > attempt.start_time)])
+            for unit in attempt.list_units())
         if recovery_time > stall_time:
             yield Delay("slow_reassignment",
                         f"{describe_attempt(attempt)}, after {fault.kind} at {stall_time:.3f},",

@@ -2,6 +2,7 @@
 
 Usage: python3 -m history.worker HISTORY_DIRECTORY FINISH_FILE LARGE_UPDATE_PROBABILITY
 The job's last unit is held until FINISH_FILE exists, so that idle replicas can be compared.
+While a file called "pause" exists beside it, units fail permanently, which pauses the job.
 """
 
 import os
@@ -19,6 +20,8 @@ from .records import Recorder, Rows
 
 PIPELINED_PUSH_PROBABILITY = 0.5
 SPARSE_UPDATE_PROBABILITY = 0.1
+# The client sends a subsequence of the pulled keys as row IDs, and other keys as they are.
+PULLED_KEYS_PROBABILITY = 0.7
 RELEASE_PROBABILITY = 0.01
 # A slow unit makes other workers reach the staleness bound, and provokes backup attempts.
 SLOW_UNIT_PROBABILITY = 0.005
@@ -49,11 +52,18 @@ class RecordingWorker:
         generator = np.random.default_rng(unit.attempt_id)
         self._recorder.write_event("start", unit.attempt_id, partition=unit.partition,
                                    clock=unit.clock)
+        if self._finish_path.with_name(workload.PAUSE_FILE_NAME).exists():
+            unit.fail("the history check pauses the job", is_permanent=True)
+            self._recorder.write_event("released", unit.attempt_id)
+            return
         is_sparse = generator.random() < SPARSE_UPDATE_PROBABILITY
         # The second table is pulled after an update, which must stay invisible.
         for table in generator.permutation(list(workload.CHECKED_TABLES)).tolist():
-            self._pull_rows(unit, table, workload.draw_read_keys(generator))
-            rows = Rows(*workload.draw_update(generator, table, is_sparse))
+            keys = workload.draw_read_keys(generator, unit.clock)
+            self._pull_rows(unit, table, keys)
+            if generator.random() >= PULLED_KEYS_PROBABILITY:
+                keys = workload.draw_read_keys(generator, unit.clock)
+            rows = Rows(*workload.draw_update(generator, table, keys, is_sparse))
             self._recorder.write_rows("update", unit.attempt_id, table, rows)
             unit.update(table, rows.keys, rows.values)
         if not is_sparse:
@@ -94,8 +104,10 @@ class RecordingWorker:
 
 def main() -> None:
     history_directory, finish_path = map(Path, sys.argv[1:3])
-    recorder = Recorder(history_directory, os.environ["SPOTPS_WORKER_NAME"])
     with spotps.Worker() as worker:
+        job_directory = history_directory / str(worker.job.job_id)
+        job_directory.mkdir(parents=True, exist_ok=True)
+        recorder = Recorder(job_directory, os.environ["SPOTPS_WORKER_NAME"])
         RecordingWorker(worker, recorder, finish_path, float(sys.argv[3])).run_units()
 
 

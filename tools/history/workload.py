@@ -23,8 +23,14 @@ TABLE_OPTIONS = [f"--table={INTEGER_TABLE}:int64:{CHECKED_DIMENSION}:add",
                  f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
                  "--no-in-flight-limit"]
 SHARD_COUNT = 48
+PAUSE_FILE_NAME = "pause"
 SKEWED_KEY_COUNT = 2000
 SKEWED_KEYS_PER_UNIT = 30
+# Each clock shifts a window of keys, so rows are inserted, and get IDs, throughout a job.
+FIRST_RECENT_KEY = 1 << 20
+RECENT_KEY_COUNT = 200
+RECENT_KEYS_PER_UNIT = 8
+NEW_KEYS_PER_CLOCK = 40
 BULK_KEY_COUNT = 200_000
 BULK_KEYS_PER_UNIT = 1500
 # Each of four servers gets 2.6 MiB of a large update, and a shard's checkpoint has several records.
@@ -56,16 +62,20 @@ def draw_skewed_keys(generator: np.random.Generator, key_count: int, draw_count:
     return np.asarray(key_count ** generator.random(draw_count) - 1, dtype=np.uint64)
 
 
-def draw_read_keys(generator: np.random.Generator) -> Array:
+def draw_read_keys(generator: np.random.Generator, clock: int) -> Array:
     skewed_keys = draw_skewed_keys(generator, SKEWED_KEY_COUNT, SKEWED_KEYS_PER_UNIT)
-    return generator.permutation(np.append(COMMON_KEYS, skewed_keys))
+    first_key = FIRST_RECENT_KEY + clock * NEW_KEYS_PER_CLOCK
+    recent_keys = generator.integers(first_key, first_key + RECENT_KEY_COUNT, RECENT_KEYS_PER_UNIT,
+                                     dtype=np.uint64)
+    return generator.permutation(np.concatenate([COMMON_KEYS, skewed_keys, recent_keys]))
 
 
-def draw_update(generator: np.random.Generator, table: str, is_sparse: bool) -> tuple[Array, Array]:
-    """Returns distinct keys and their values. A sparse update has 0 to 3 keys."""
-    keys = generator.permutation(np.unique(draw_read_keys(generator)))
+def draw_update(generator: np.random.Generator, table: str, keys: Array,
+                is_sparse: bool) -> tuple[Array, Array]:
+    """Returns the distinct keys, in order, and their values. A sparse update has 0 to 3 keys."""
+    keys = keys[np.sort(np.unique(keys, return_index=True)[1])]
     if is_sparse:
-        keys = keys[:generator.integers(4)]
+        keys = keys[np.sort(generator.choice(len(keys), generator.integers(4), replace=False))]
     shape = (len(keys), CHECKED_DIMENSION)
     values = np.asarray(generator.integers(-2**63, 2**63, shape) if table == INTEGER_TABLE
                         else generator.standard_normal(shape), CHECKED_TABLES[table])
