@@ -278,7 +278,7 @@ bool SimulatedCluster::is_exit_expected(const Host& host, const Status& error) c
   const uint64_t job_id =
       host.worker->get_job_id() != 0 ? host.worker->get_job_id() : host.welcomed_job_id;
   if (error.message().starts_with("the job is paused")) {
-    return submitter.pause_count > 0 || submitter.accepts_any_pause;
+    return submitter.pause_count > 0 || submitter.accepts_pause(error.message());
   }
   return submitter.cancelled_job_ids.contains(job_id) || (job_id != 0 && job_id != spec.job_id());
 }

@@ -41,14 +41,18 @@ void SimulatedOperator::repeat_submission(const pb::JobSpec& spec) {
   }
 }
 
+bool SimulatedOperator::accepts_pause(const std::string& reason) const {
+  return accepts_any_pause ||
+         (accepts_full_disk && reason.find("out of disk space") != std::string::npos);
+}
+
 std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {
   do {
     auto job = get_job();
     if (!job || job->phase() == pb::PHASE_SEALED) return job;
-    const bool is_paused = job->phase() == pb::PHASE_PAUSED &&
-                           (accepts_any_pause || job->failure_reason() == kPauseReason ||
-                            (accepts_full_disk &&
-                             job->failure_reason().find("out of disk space") != std::string::npos));
+    const bool is_paused =
+        job->phase() == pb::PHASE_PAUSED &&
+        (job->failure_reason() == kPauseReason || accepts_pause(job->failure_reason()));
     if (job->phase() != pb::PHASE_RUNNING && !is_paused) {
       simulator_.report_violation("the job stopped early: " + job->failure_reason());
     } else if (cancel_probability > 0 && simulator_.draw_boolean(cancel_probability)) {

@@ -26,6 +26,9 @@ class SimulatedOperator final : private net::TransportHandler {
   bool finish_job();
   bool drain_server(const std::string& name);
 
+  // Returns whether the job may pause for reason without the operator's request.
+  bool accepts_pause(const std::string& reason) const;
+
   SimulatedBucket bucket;
   base::TimePoint deadline;
   // The probabilities that wait_for_seal pauses or cancels the job at each poll.
