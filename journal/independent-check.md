@@ -292,3 +292,45 @@ none of them reproduced:
 4d60e8c addresses 13 and 14, without tests of their own: the mark lasts one tick, and a worker on which the unit
 has failed does not take a marked backup. 15 stays, since a pause exempts every other backup too. The author of that
 change then ran the unchanged history check once: 37 of 37 runs passed, as did 120,000 simulation seeds.
+
+## The check after runs, row IDs, consecutive jobs and trial elections
+
+The old workload shuffled its update's keys, so few were a subsequence of the pull, and few were sent as
+row IDs. Now 70% of the updates use the pulled keys, and every clock inserts new rows. A build that applies
+row ID 30 to row 29 fails with `wrong_model` and `uncommitted_read`.
+
+The scenarios `lifecycle` and `runs` each run three jobs on separately started nodes, while workers are
+killed, paused and drained, and one machine at a time is killed, paused or loses its disk.
+
+| Promise, besides P1 to P5 | How it is exercised | Kind of violation |
+|---|---|---|
+| A run is applied once and whole | Built-in workers with two threads; 7 to 21 units per attempt | `lost_acknowledgement`, `committed_rejection`, `wrong_model` |
+| Checkpoints with key files restore the row IDs | Every process is killed once key files exist | `wrong_model`, `replica_digest`, `missing_coverage` |
+| A paused job commits nothing, keeps its work, and is resumed by the same command | Two pauses, the second with a kill of every process | `commit_in_stopped_job`, `lost_acknowledgement`, `exit_status` |
+| A cancelled job commits nothing more, has no model, and leaves nothing in the next job | A worker and a server are paused across the cancel | `commit_in_stopped_job`, `model_presence`, `wrong_model` |
+| A repeated command completes an export to S3 | A mock fails 15% of the requests; a server and the submitter are killed during the upload | `exit_status`, `wrong_model` |
+| Nodes stay up between jobs, and servers delete ended jobs' files | Three jobs | `node_exit`, `unfinished` |
+
+Not covered: the values that a run reads, since only built-in workers get runs and their traces have only
+times; a pause of a job with runs; cuts and old disks in these two scenarios; a real S3 server.
+
+| Check at 7dc3d4a, all at once, at a load average of up to about 60 | Result |
+|---|---|
+| `tools/check-history --jobs 8`, once | All 49 runs passed, with 4,792 faults, 401,005 reads, 265,722 acknowledgements and 2,327 rejections. Outside `overlaps`, the slowest reassignment took 6.5 s and the longest clock stall 7.6 s, both in `degraded`; in it, 17.1 and 20.3 s. |
+| Simulation seeds 1 to 48,000 | **4 failed**: finding 17 |
+| `tools/check_mutations.py` | 24 of 26 were caught within 3,000 seeds. With the default limit, the other two were caught at seeds 4,602 and 5,046, beyond the 1,000 of `make test`. |
+
+| | Finding | State |
+|---|---|---|
+| 16 | After `train --tls` was killed and resumed without `--tls`, every trial election failed, and etcd restarted from a state that can lack the last acknowledged write. That job finished; no loss was shown. | Fixed; see [etcd-public-interfaces.md](etcd-public-interfaces.md) |
+| 17 | Seeds 36949, 42961, 44021 and 47075 have 10 to 12 KB of rows on disks of 4 to 16 KiB, so the job rightly pauses. The simulated operator accepted that pause, but the workers' documented exit counted as a violation. | The test was wrong. Both now use one predicate, and all 48,000 seeds pass. That change has had no independent review. |
+
+A reading of row IDs, key files, commits of runs and the deletion of ended jobs' files found no defect. The
+threads of servers and workers were run, but not read.
+
+| Changed test | Change | As strict? |
+|---|---|---|
+| `test_plan_does_not_depend_on_the_worker_count` | Its one worker has one thread | The assertions are the same, but the run length with default threads is no longer tested. Four workers with 32 threads each, on 96 partitions, had a mean of 1.1. |
+| `GradientTest` | Replaced by `LocalPassTest` | The comparison with numerical derivatives remains, for one row. |
+| `PlanTableTest`, and cases of `PlanJobTest` | Replaced by `SearchTest`, or removed with their mechanisms | Compared by name only. Those on extreme values and on repeated neighbouring rows have no evident successor. |
+| `test_divergence_on_unscaled_values_names_the_remedy` | Replaced by `test_values_of_any_scale_are_fitted` | Yes: SGD must now fit such values, and another test still requires the divergence error. |
