@@ -31,6 +31,7 @@ class ByteSource {
   virtual Status read_at(uint64_t offset, std::span<char> bytes) = 0;
 
   // Starts to fetch ranges that will be read soon. Does not block.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes ownership.
   virtual void prefetch_ranges(std::vector<PrefetchRange> /*ranges*/) {}
 
   // The byte count at which the fixed cost of a read is amortized.

@@ -64,7 +64,7 @@ class ResultWriter {
       paths.push_back(
           object_store::redact_location((file.has_source() ? file.source() : file).location()));
     }
-    paths.erase(std::ranges::unique(paths).begin(), paths.end());
+    paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
     return paths;
   }
 
@@ -175,7 +175,7 @@ class ResultWriter {
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, RunMeasurements measurements) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  return ResultWriter(options, client, job, *output).write_results(measurements);
+  return ResultWriter(options, client, job, *output).write_results(std::move(measurements));
 }
 
 Status finish_job(client::OperatorClient& client, uint64_t job_id,
