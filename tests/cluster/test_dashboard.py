@@ -142,7 +142,9 @@ def test_page_works_over_mutual_tls(start_train, tmp_path, monkeypatch):
                     {url.rstrip("/") + ",*": {"setting": {"filters": [{}]}}}}) as page:
         page.browser.get(url)
         page.wait_for_text("#phase", "running")
-        assert url.startswith("https://") and len(page.select("#servers .server")) == 3
+        assert url.startswith("https://")
+        # A job is running before its servers have registered.
+        wait_until(lambda: len(page.select("#servers .server")) == 3, "the page lists 3 servers")
 
 
 def test_metrics_are_served_beside_idle_connections(start_train):
