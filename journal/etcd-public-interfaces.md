@@ -123,3 +123,9 @@ queries the others' peer ports before it serves its own, so they wait for each o
 
 A linearizable read that is in flight while the temporary member leaves can be lost, and etcd repeats it
 only after 500 ms. One of three traced starts stalled for that long, so probes now read locally first.
+
+## New addresses with TLS
+
+Once the fallback needed the operator's consent, the test of a fleet with new addresses hung. Its trials had
+always failed: each copy listened on its old address with a certificate for the new one. The silent fallback
+had hidden that, and the only sign was that the test took 90 s. A copy now gets a certificate for its old host.

@@ -19,8 +19,6 @@ namespace {
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 constexpr uint64_t kWalSegmentBytes = 64'000'000;
 
-std::string strip_scheme(const std::string& url) { return url.substr(url.rfind('/') + 1); }
-
 // etcd matches other members by peer URL, so their names need only be distinct.
 std::string make_member_name(const MemberOptions& options, const std::string& peer_url) {
   return peer_url == make_peer_url(options, options.address) ? options.address
@@ -96,6 +94,8 @@ base::Environment make_etcd_environment() {
 std::string make_url(const MemberOptions& options, const std::string& address) {
   return (options.security.credentials_directory.empty() ? "http://" : "https://") + address;
 }
+
+std::string strip_scheme(const std::string& url) { return url.substr(url.rfind('/') + 1); }
 
 std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address) {
   return make_url(options, derive_address(coordinator_address, MemberPort::kEtcdPeer));

@@ -6,6 +6,8 @@
 #include "base/file_system.h"
 #include "etcd/member_directories.h"
 #include "etcd/polling.h"
+#include "net/address.h"
+#include "net/certificates.h"
 
 namespace spotps::etcd {
 namespace {
@@ -43,7 +45,17 @@ TemporaryMember::StartResult TemporaryMember::start_voting_copy(const MemberOpti
   }
   ProcessOptions process_options = make_process_options(copy_options, {}, {});
   // The coordinator's address has changed, but the other logs name the old one.
-  if (peer_url != process_options.peer_url) process_options.peer_listen_url = peer_url;
+  if (peer_url != process_options.peer_url) {
+    process_options.peer_listen_url = peer_url;
+    if (!options.coordinator_credentials_directory.empty()) {
+      // The other copies verify the old host against this one's certificate.
+      ASSIGN_OR_RETURN(const net::Address old_address, net::parse_address(strip_scheme(peer_url)));
+      copy_options.security.credentials_directory += "-temporary";
+      RETURN_IF_ERROR(net::issue_etcd_credentials(options.coordinator_credentials_directory,
+                                                  {old_address.host},
+                                                  copy_options.security.credentials_directory));
+    }
+  }
   return start(copy_options, directory, std::move(process_options));
 }
 
