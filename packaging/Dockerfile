@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f packaging/Dockerfile -t spotps:0.2.0 .
+# From the repository's root: docker build -f packaging/Dockerfile -t spotps:0.3.0 .
 FROM debian:12-slim AS build
 RUN apt-get update && apt-get install -y --no-install-recommends make
 COPY . /source
