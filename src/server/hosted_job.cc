@@ -72,6 +72,7 @@ void HostedJob::handle_close(net::ConnectionId connection) {
 
 pb::ServerReport HostedJob::run_maintenance() {
   log_.advance_base(replicas_.get_lowest_applied_index());
+  replicas_.start_sweeps();
   storage_.run_maintenance();
   pulls_.check_all_pulls();
   snapshots_.release_idle_sessions();

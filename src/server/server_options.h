@@ -8,11 +8,14 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "base/file_system.h"
 #include "net/connection_limits.h"
 #include "rpc/timing.h"
 #include "server/upload_directory.h"
 
 namespace spotps::server {
+
+class RetainedLog;
 
 // A pull that has waited this long is answered NOT_READY, and a deferred request is dropped.
 constexpr base::Duration kRequestTimeout = 3 * rpc::kReassignmentDeadline;
@@ -66,14 +69,18 @@ struct ServerOptions {
   uint32_t max_transfer_count = 4;
   // Checkpoints that one server writes or loads at once.
   uint32_t max_checkpoint_count = 4;
-  // Row tables grow by splitting segments of this size: a power of two in [1 KiB, 2 MiB].
+  // Row tables consist of pages of this size: a power of two in [1 KiB, 2 MiB].
   uint64_t table_segment_bytes = uint64_t{256} << 10;
-  // A replica yields to pulls after applying slices of this total size.
-  uint64_t apply_quantum_bytes = uint64_t{256} << 10;
+  // A replica that no pull reads defers slices up to this total size, and applies them together.
+  uint64_t apply_quantum_bytes = uint64_t{1} << 20;
   ComputePool compute_pool = ComputePool();
 
   // Called with true when a job starts, and with false before its memory is freed.
   std::function<void(bool)> set_heap_retention = [](bool) {};
+  // Replaces the files that an earlier release left in a job's directory, before anything else
+  // opens them. It is called on a background thread. Without it, the server refuses such files.
+  std::function<Status(base::FileSystem&, const std::string& job_directory, const RetainedLog&)>
+      convert_job_files;
   // Without it, the server uploads no shards.
   std::function<decltype(server::open_upload_directory)> open_upload_directory;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 #include <new>
 
 #include "base/errors.h"
@@ -45,14 +44,12 @@ size_t MemoryPool::get_total_bytes() const {
 }
 
 MemoryPool::Allocation MemoryPool::allocate_bytes(size_t size) {
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   Allocation memory(size == extent_bytes_
                         ? take_extent()
                         : static_cast<std::byte*>(::operator new(size, kAlignment)),
                     {this, size});
   used_bytes_ += size;
-  lock.unlock();
-  std::memset(memory.get(), 0, size);
   return memory;
 }
 

@@ -30,7 +30,8 @@ class MemoryPool {
   // The unused extents are included.
   size_t get_total_bytes() const;
 
-  // Returns zeroed memory, aligned to a cache line. Any size but an extent's comes from the heap.
+  // Returns uninitialized memory, aligned to a cache line. Any size but an extent's comes from the
+  // heap.
   Allocation allocate_bytes(size_t size);
 
   // Returns how many calls of add_slab would restore the reserve.

@@ -1,38 +1,132 @@
 #include "table/row_table.h"
 
-#include "table/table_snapshot.h"
+#include <absl/container/fixed_array.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/prefetch.h"
+#include "table/part_format.h"
 
 namespace spotps::table {
+namespace {
 
-using protocol::RowId;
+constexpr size_t kHashBytes = OrderedHashMap::kHashBytes;
+constexpr size_t kMaxRecordBytes = kHashBytes + OrderedHashMap::kMaxPayloadBytes;
 
-RowTable::RowTable(const RowKernel& kernel, MemoryPool& pool, uint64_t salt)
-    : kernel_(kernel), rows_(pool, kernel.get_layout().row_bytes), index_(rows_, pool, salt) {}
-
-void RowTable::find_rows(std::span<const uint64_t> keys, RowId* row_ids,
-                         const std::byte** rows) const {
-  const protocol::RowLayout& layout = kernel_.get_layout();
-  index_.find_keys(keys, layout.pull_dimension * layout.value_bytes, row_ids, rows);
+// The hardware prefetches the rest of a longer row.
+void prefetch_row(const std::byte* row, size_t row_bytes) {
+  const size_t last_offset = std::min(row_bytes, 4 * base::kCacheLineBytes) - 1;
+  for (size_t offset = 0; offset < last_offset; offset += base::kCacheLineBytes) {
+    base::prefetch_line(row + offset);
+  }
+  base::prefetch_line(row + last_offset);
 }
 
-void RowTable::find_or_insert_rows(std::span<const uint64_t> keys, RowId* row_ids) {
-  const RowId first_new_row_id = rows_.get_row_count();
-  index_.find_or_insert_keys(keys, row_ids);
-  for (RowId row_id = first_new_row_id; row_id < rows_.get_row_count(); ++row_id) {
-    std::byte* const packed_row = rows_.get_view().get_packed_row(row_id);
-    const uint64_t key = RowArray::load_key(packed_row);
-    if (kernel_.has_zero_initial_row(key)) continue;
-    kernel_.initialize_row(key, packed_row + RowArray::kKeyBytes);
+// A branch on absent rows would be unpredictable.
+const std::byte* replace_null(const std::byte* pointer, const void* replacement) {
+  return std::bit_cast<const std::byte*>(
+      std::bit_cast<uintptr_t>(pointer) |
+      (std::bit_cast<uintptr_t>(replacement) & -uintptr_t{pointer == nullptr}));
+}
+
+}  // namespace
+
+RowTable::RowTable(MemoryPool& pool, size_t row_bytes, uint64_t salt)
+    : pool_(pool),
+      row_bytes_(row_bytes),
+      map_(pool, has_wide_rows() ? sizeof(std::byte*) : row_bytes, salt) {}
+
+void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) {
+  map_.find_payloads(hashes, rows);
+  if (!has_wide_rows()) return;
+  static constexpr std::array<std::byte, 4 * base::kCacheLineBytes> kZeros = {};
+  const size_t row_bytes = row_bytes_;
+  for (std::byte*& row : std::span(rows, hashes.size())) {
+    row = load_unaligned<std::byte*>(replace_null(row, &kZeros));
+    prefetch_row(replace_null(row, &kZeros), row_bytes);
   }
 }
 
-void RowTable::get_writable_rows(std::span<const RowId> row_ids, std::byte** rows) {
-  const RowArray::View view = rows_.get_view();
-  for (size_t index = 0; index < row_ids.size(); ++index) {
-    rows[index] = view.get_packed_row(row_ids[index]) + RowArray::kKeyBytes;
-    RowArray::prefetch_row(rows[index], view.packed_row_bytes - RowArray::kKeyBytes);
+// New rows are modified first and inserted afterwards, because an insertion moves other rows.
+void RowTable::modify_rows(std::span<const uint64_t> hashes,
+                           absl::FunctionRef<void(const RowBatch&)> modify_batch) {
+  const size_t record_bytes = map_.get_record_bytes();
+  constexpr size_t kRecordWordCount = kMaxRecordBytes / sizeof(uint64_t);
+  absl::FixedArray<uint64_t, kMaxBatchSize * kRecordWordCount> record_words(hashes.size() *
+                                                                            kRecordWordCount);
+  auto* const new_records = reinterpret_cast<std::byte*>(record_words.data());
+  std::byte* next_record = new_records;
+  std::byte* last_new_row = nullptr;
+  std::array<std::byte*, kMaxBatchSize> rows;
+  std::array<uint16_t, kMaxBatchSize> indexes;
+  for (size_t first_index = 0; first_index < hashes.size(); first_index += kMaxBatchSize) {
+    const std::span<const uint64_t> batch =
+        hashes.subspan(first_index, std::min(kMaxBatchSize, hashes.size() - first_index));
+    find_rows(batch, rows.data());
+    size_t absent_count = 0;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      indexes[absent_count] = index;
+      absent_count += size_t{rows[index] == nullptr};
+    }
+    size_t new_count = 0;
+    for (const size_t index : std::span(indexes).first(absent_count)) {
+      if (last_new_row == nullptr || hashes[first_index + index - 1] != batch[index]) {
+        last_new_row = create_row(batch[index], next_record);
+        next_record += record_bytes;
+        indexes[new_count++] = index;
+        if (hashes.size() <= kMaxBatchSize) map_.prefetch_insertion(batch[index]);
+      }
+      rows[index] = last_new_row;
+    }
+    modify_batch({first_index, batch, {rows.data(), batch.size()}, {indexes.data(), new_count}});
   }
-  for (TableSnapshot* snapshot : snapshots_) snapshot->preserve_rows(row_ids, rows);
+  map_.insert_records({new_records, next_record});
+}
+
+inline std::byte* RowTable::create_row(uint64_t hash, std::byte* record) {
+  std::memcpy(record, &hash, kHashBytes);
+  std::memset(record + kHashBytes, 0, OrderedHashMap::kMaxPayloadBytes);
+  if (!has_wide_rows()) return record + kHashBytes;
+  if (unused_arena_.size() < row_bytes_) extend_arena();
+  std::byte* const row = unused_arena_.data();
+  unused_arena_ = unused_arena_.subspan(row_bytes_);
+  std::memset(row, 0, row_bytes_);
+  std::memcpy(record + kHashBytes, &row, sizeof(row));
+  return row;
+}
+
+// Blocks double up to an extent. A row that could leave an eighth of one unused has its own block.
+void RowTable::extend_arena() {
+  const size_t extent_bytes = pool_.get_extent_bytes();
+  const size_t block_bytes = row_bytes_ > extent_bytes / 8
+                                 ? row_bytes_
+                                 : std::clamp<size_t>(arena_bytes_, row_bytes_, extent_bytes);
+  unused_arena_ = {arena_blocks_.emplace_back(pool_.allocate_bytes(block_bytes)).get(), block_bytes};
+  arena_bytes_ += block_bytes;
+}
+
+std::span<std::byte> RowTable::copy_rows(uint64_t min_hash, uint64_t max_hash,
+                                         std::span<std::byte> output) const {
+  const size_t packed_row_bytes = get_packed_row_bytes();
+  if (!has_wide_rows()) {
+    return output.first(map_.copy_records(min_hash, max_hash, output) * packed_row_bytes);
+  }
+  struct WideRecord {
+    uint64_t hash;
+    const std::byte* row;
+  };
+  constexpr size_t kPrefetchDistance = 32;
+  std::vector<WideRecord> records(output.size() / packed_row_bytes);
+  records.resize(map_.copy_records(min_hash, max_hash, std::as_writable_bytes(std::span(records))));
+  for (size_t index = 0; index < records.size(); ++index) {
+    prefetch_row(records[std::min(index + kPrefetchDistance, records.size() - 1)].row, row_bytes_);
+    std::memcpy(&output[index * packed_row_bytes], &records[index].hash, kHashBytes);
+    std::memcpy(&output[index * packed_row_bytes + kHashBytes], records[index].row, row_bytes_);
+  }
+  return output.first(records.size() * packed_row_bytes);
 }
 
 }  // namespace spotps::table

@@ -1,49 +1,66 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "table/key_index.h"
-#include "table/row_kernel.h"
+#include "table/ordered_hash_map.h"
 
 namespace spotps::table {
 
-class TableSnapshot;
+// The writable rows of consecutive hashes.
+struct RowBatch {
+  size_t first_index = 0;  // Among the hashes of the call.
+  std::span<const uint64_t> hashes;
+  std::span<std::byte* const> rows;
+  // The index of the first occurrence of each hash that had no row. That row is zeroed.
+  std::span<const uint16_t> new_indexes;
+};
 
-// One shard's rows of one table, numbered from 0 in the order of their insertion. Not thread-safe,
-// but const calls can run concurrently. Pointers to rows last until the next insertion.
+// Rows of one size, by the hashes of their keys. A narrow row is beside its hash. A wide row is in
+// an append-only arena, because empty slots and moves would cost more than a pointer. Not
+// thread-safe.
 class RowTable {
  public:
-  // The limit on the keys or row IDs of one call.
-  static constexpr size_t kMaxBatchSize = KeyIndex::kMaxBatchSize;
+  static constexpr size_t kMaxBatchSize = OrderedHashMap::kMaxBatchSize;
 
-  // salt randomizes the key index; results do not depend on it.
-  RowTable(const RowKernel& kernel, MemoryPool& pool, uint64_t salt);
-  RowTable(const RowTable&) = delete;
-  RowTable& operator=(const RowTable&) = delete;
+  // row_bytes is a positive multiple of 4. Results do not depend on salt.
+  RowTable(MemoryPool& pool, size_t row_bytes, uint64_t salt);
 
-  const RowKernel& get_kernel() const { return kernel_; }
-  uint64_t get_row_count() const { return rows_.get_row_count(); }
-  uint64_t get_memory_bytes() const { return rows_.get_memory_bytes() + index_.get_memory_bytes(); }
+  size_t get_row_bytes() const { return row_bytes_; }
+  // Of a hash or key that is followed by its row.
+  size_t get_packed_row_bytes() const { return OrderedHashMap::kHashBytes + row_bytes_; }
+  uint64_t get_row_count() const { return map_.get_record_count(); }
+  uint64_t get_memory_bytes() const { return map_.get_memory_bytes() + arena_bytes_; }
 
-  // Stores the ID of keys[i] in row_ids[i] and its row in rows[i], or kNoRowId and nullptr.
-  void find_rows(std::span<const uint64_t> keys, protocol::RowId* row_ids,
-                 const std::byte** rows) const;
+  // Stores the row of hashes[i], or nullptr, in rows[i], and prefetches it. Pointers last until
+  // modify_rows. Requires at most kMaxBatchSize hashes.
+  void find_rows(std::span<const uint64_t> hashes, std::byte** rows);
 
-  // Stores the ID of keys[i] in row_ids[i]. Inserts and initializes absent rows, in order.
-  void find_or_insert_rows(std::span<const uint64_t> keys, protocol::RowId* row_ids);
+  // Passes the rows of hashes, which ascend and may repeat, to modify_batch in batches of up to
+  // kMaxBatchSize, and inserts those that are absent.
+  void modify_rows(std::span<const uint64_t> hashes,
+                   absl::FunctionRef<void(const RowBatch&)> modify_batch);
 
-  // Stores the row of row_ids[i], which must exist, in rows[i].
-  void get_writable_rows(std::span<const protocol::RowId> row_ids, std::byte** rows);
+  // Copies the lowest packed (hash, row) pairs in [min_hash, max_hash] that fit output, and returns
+  // them. May overwrite the rest of output.
+  std::span<std::byte> copy_rows(uint64_t min_hash, uint64_t max_hash,
+                                 std::span<std::byte> output) const;
 
  private:
-  friend class TableSnapshot;
+  bool has_wide_rows() const { return row_bytes_ > OrderedHashMap::kMaxPayloadBytes; }
+  // Writes the map's record for a new row, and returns that row.
+  std::byte* create_row(uint64_t hash, std::byte* record);
+  void extend_arena();
 
-  const RowKernel& kernel_;
-  RowArray rows_;
-  KeyIndex index_;
-  std::vector<TableSnapshot*> snapshots_;
+  MemoryPool& pool_;
+  const size_t row_bytes_;
+  OrderedHashMap map_;
+  std::vector<MemoryPool::Allocation> arena_blocks_;
+  std::span<std::byte> unused_arena_;
+  uint64_t arena_bytes_ = 0;
 };
 
 }  // namespace spotps::table

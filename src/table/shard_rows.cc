@@ -3,76 +3,35 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <numeric>
 
-#include "base/prefetch.h"
+#include "table/part_format.h"
+#include "table/sweep.h"
 
 namespace spotps::table {
 namespace {
 
 using protocol::Operation;
-using protocol::RowId;
 
-template <typename Value>
-using BatchArray = std::array<Value, RowTable::kMaxBatchSize>;
-
-size_t get_packed_row_bytes(const RowTable& table) {
-  return RowArray::kKeyBytes + table.get_kernel().get_layout().row_bytes;
-}
-
-// Packed (key, row) pairs, with the interface of Block that modify_rows needs.
-struct PackedRows {
-  const std::byte* bytes;
-  size_t stride;
-  size_t key_count;
-  Operation operation = Operation::kAssign;
-
-  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer,
-                                        uint64_t /*previous_key*/) const {
-    const std::span<uint64_t> keys = buffer.first(std::min(buffer.size(), key_count - first_index));
-    for (size_t index = 0; index < keys.size(); ++index) {
-      keys[index] = RowArray::load_key(bytes + (first_index + index) * stride);
-    }
-    return keys;
-  }
-};
-
-// The writable rows of consecutive keys of a block.
-struct RowBatch {
-  size_t first_index;  // In the block.
-  std::span<std::byte* const> rows;
-  const RowId* row_ids;
-};
-
-// Calls process_batch(first_index, keys) for consecutive batches of the keys of source.
-template <typename Source, typename ProcessBatch>
-void for_each_batch(const Source& source, ProcessBatch process_batch) {
-  BatchArray<uint64_t> buffer;
-  uint64_t previous_key = 0;
-  for (size_t first_index = 0; first_index < source.key_count; first_index += buffer.size()) {
-    const std::span<const uint64_t> keys = source.unpack_keys(first_index, buffer, previous_key);
-    previous_key = keys.back();
-    process_batch(first_index, keys);
+void copy_row(const std::byte* source, size_t row_bytes, std::byte* row) {
+  if (row_bytes == sizeof(uint64_t)) {
+    std::memcpy(row, source, sizeof(uint64_t));  // Inlined, unlike the general copy.
+  } else {
+    std::memcpy(row, source, row_bytes);
   }
 }
 
-// A slice was received a while ago, and is too short for the hardware prefetcher to get going.
-void prefetch_slice(const protocol::Slice& slice) {
-  base::prefetch_bytes(slice.bytes.span(), /*max_bytes=*/8192);
-}
-
-// Stores the leading values that are below row_count in row_ids, and returns their number.
-size_t take_valid_row_ids(std::span<const uint64_t> values, uint64_t row_count, RowId* row_ids) {
-  size_t count = 0;
-  for (; count < values.size() && values[count] < row_count; ++count) {
-    row_ids[count] = values[count];
-  }
-  return count;
-}
-
-// Overwrites the row of key i with the row_bytes at values + i * stride.
-void assign_rows(const RowBatch& batch, const std::byte* values, size_t stride, size_t row_bytes) {
-  for (size_t index = 0; index < batch.rows.size(); ++index) {
-    std::memcpy(batch.rows[index], values + (batch.first_index + index) * stride, row_bytes);
+void assign_rows(const protocol::Block& block, size_t first_index,
+                 const protocol::RowLayout& layout, const RowBatch& batch) {
+  const std::byte* source = block.values + first_index * layout.row_bytes;
+  auto new_index = batch.new_indexes.begin();
+  for (size_t index = 0; index < batch.rows.size(); ++index, source += layout.row_bytes) {
+    const bool is_new = new_index != batch.new_indexes.end() && *new_index == index;
+    if (is_new) ++new_index;
+    // A row that keeps its values takes the metadata, so that it does not expire.
+    const size_t offset =
+        is_new || block.operation == Operation::kAssign ? 0 : layout.metadata_offset;
+    copy_row(source + offset, layout.row_bytes - offset, batch.rows[index] + offset);
   }
 }
 
@@ -81,131 +40,106 @@ void assign_rows(const RowBatch& batch, const std::byte* values, size_t stride, 
 ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt)
     : schema_(schema), pool_(std::move(pool)) {
   for (uint32_t table = 0; table < schema.get_table_count(); ++table) {
-    tables_.emplace_back(schema.get_kernel(table), *pool_, salt);
+    tables_.emplace_back(*pool_, schema.get_kernel(table).get_layout().row_bytes, salt);
+    has_windowed_table_ |= schema.find_window_optimizer(table) != nullptr;
   }
 }
 
-void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output,
-                           bool reports_row_ids) const {
-  prefetch_slice(slice);
-  BatchArray<RowId> row_ids;
-  BatchArray<const std::byte*> rows;
-  for (const protocol::Block& block : slice.blocks) {
-    const RowTable& table = tables_[block.table];
-    const size_t pull_bytes = table.get_kernel().get_layout().pull_bytes;
-    for_each_batch(block, [&](size_t first_index, auto keys) {
-      table.find_rows(keys, row_ids.data(), rows.data());
-      table.get_kernel().read_rows(keys, {rows.data(), keys.size()},
-                                   output + first_index * pull_bytes);
-      if (block.operation != Operation::kReadWithRowIds) return;
-      if (!reports_row_ids || !schema_.has_row_ids()) row_ids.fill(protocol::kNoRowId);
-      std::memcpy(output + block.key_count * pull_bytes + first_index * sizeof(RowId),
-                  row_ids.data(), keys.size() * sizeof(RowId));
-    });
-    output += block.key_count * protocol::get_reply_bytes(block.operation, pull_bytes);
-  }
-}
-
-// Calls modify_batch(RowBatch) for the rows of source, and inserts those that are absent.
-template <typename Source, typename ModifyBatch>
-void ShardRows::modify_rows(uint32_t table, const Source& source, ModifyBatch modify_batch) {
-  RowTable& target = tables_[table];
-  BatchArray<RowId> row_ids;
-  const auto modify_row_ids = [&](size_t first_index, size_t count) {
-    BatchArray<std::byte*> rows;
-    target.get_writable_rows({row_ids.data(), count}, rows.data());
-    modify_batch(RowBatch{first_index, {rows.data(), count}, row_ids.data()});
-    if (schema_.find_window_optimizer(table) == nullptr) return;
-    for (size_t index = 0; index < count; ++index) window_rows_.emplace(table, row_ids[index]);
-  };
-  for_each_batch(source, [&](size_t first_index, std::span<const uint64_t> keys) {
-    if (source.operation != Operation::kUpdateByRowId) {
-      target.find_or_insert_rows(keys, row_ids.data());
-      return modify_row_ids(first_index, keys.size());
-    }
-    // The row count is a function of the log, so every replica skips the same IDs.
-    for (size_t offset = 0; offset < keys.size();) {
-      const size_t count =
-          take_valid_row_ids(keys.subspan(offset), target.get_row_count(), row_ids.data());
-      modify_row_ids(first_index + offset, count);
-      offset += count + 1;
-    }
-  });
+void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) {
+  Sweep sweep(*this);
+  sweep.add_read(slice, output);
+  sweep.finish();
 }
 
 void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fraction) {
-  prefetch_slice(slice);
-  for (const protocol::Block& block : slice.blocks) apply_block(block, staleness_fraction);
+  Sweep sweep(*this);
+  sweep.add_update(slice, staleness_fraction);
+  sweep.finish();
 }
 
-void ShardRows::apply_block(const protocol::Block& block, float staleness_fraction) {
+void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
+                          std::span<const uint64_t> hashes, std::byte* block_reply) {
+  std::array<std::byte*, RowTable::kMaxBatchSize> rows;
+  tables_[block.table].find_rows(hashes, rows.data());
+  schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
+}
+
+void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
+                            absl::FunctionRef<void(const RowBatch&)> modify_batch) {
+  Table& target = tables_[table];
+  target.modify_rows(hashes, [&](const RowBatch& batch) {
+    for (TableSnapshot* snapshot : target.snapshots) snapshot->preserve_rows(batch);
+    modify_batch(batch);
+  });
+  if (schema_.find_window_optimizer(table) == nullptr) return;
+  target.window_hashes.insert(hashes.begin(), hashes.end());
+}
+
+void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
+                           std::span<const uint64_t> hashes, float staleness_fraction) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
-  const WindowOptimizer* const window_optimizer = schema_.find_window_optimizer(block.table);
-  uint64_t next_new_row_id = tables_[block.table].get_row_count();
-  modify_rows(block.table, block, [&](const RowBatch& batch) {
-    const auto get_values = [&](size_t index) {
-      return block.values + (batch.first_index + index) * block.row_bytes;
-    };
-    if (block.operation == Operation::kAssign) {
-      assign_rows(batch, block.values, block.row_bytes, block.row_bytes);
-    } else if (block.operation == Operation::kAssignIfAbsent) {
-      for (size_t index = 0; index < batch.rows.size(); ++index) {
-        const bool is_new = batch.row_ids[index] == next_new_row_id;
-        if (is_new) ++next_new_row_id;
-        // An existing row takes only the metadata, so that it does not expire.
-        const size_t offset = is_new ? 0 : kernel.get_layout().metadata_offset;
-        std::memcpy(batch.rows[index] + offset, get_values(index) + offset,
-                    block.row_bytes - offset);
-      }
-    } else if (window_optimizer != nullptr) {
-      for (size_t index = 0; index < batch.rows.size(); ++index) {
-        window_optimizer->add_gradient(batch.rows[index], get_values(index));
-      }
-    } else {
-      kernel.apply_updates(batch.rows, get_values(0), staleness_fraction);
+  modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+    if (protocol::is_assignment(block.operation)) {
+      return assign_rows(block, first_index + batch.first_index, kernel.get_layout(), batch);
     }
+    for (const size_t index : batch.new_indexes) {
+      const uint64_t key = protocol::restore_key(batch.hashes[index]);
+      if (!kernel.has_zero_initial_row(key)) kernel.initialize_row(key, batch.rows[index]);
+    }
+    schema_.apply_updates(block, first_index + batch.first_index, batch.rows, staleness_fraction);
   });
 }
 
 void ShardRows::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
-  for (const auto& [table, row_id] : window_rows_) {
-    std::byte* row = nullptr;
-    tables_[table].get_writable_rows({&row_id, 1}, &row);
-    schema_.find_window_optimizer(table)->take_step(row, previous_min_clock, min_clock);
+  for (uint32_t table = 0; table < tables_.size(); ++table) {
+    absl::btree_set<uint64_t>& hashes = tables_[table].window_hashes;
+    modify_rows(table, std::vector(hashes.begin(), hashes.end()), [&](const RowBatch& batch) {
+      for (std::byte* const row : batch.rows) {
+        schema_.find_window_optimizer(table)->take_step(row, previous_min_clock, min_clock);
+      }
+    });
+    hashes.clear();
   }
-  window_rows_.clear();
 }
 
 Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows) {
   if (packed_rows.empty()) return {};
-  if (table >= tables_.size() || packed_rows.size() % get_packed_row_bytes(tables_[table]) != 0) {
+  if (table >= tables_.size() || packed_rows.size() % tables_[table].get_packed_row_bytes() != 0) {
     return make_error(ErrorCode::kDataLoss, "{} bytes are not whole rows of table {}",
                       packed_rows.size(), table);
   }
-  const size_t stride = get_packed_row_bytes(tables_[table]);
-  const PackedRows source{packed_rows.data(), stride, packed_rows.size() / stride};
-  modify_rows(table, source, [&](const RowBatch& batch) {
-    assign_rows(batch, packed_rows.data() + RowArray::kKeyBytes, stride,
-                stride - RowArray::kKeyBytes);
+  const size_t stride = tables_[table].get_packed_row_bytes();
+  const auto get_hash = [&](size_t index) {
+    return protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));
+  };
+  std::vector<size_t> order(packed_rows.size() / stride);
+  std::iota(order.begin(), order.end(), 0);
+  if (!std::ranges::is_sorted(order, {}, get_hash)) std::ranges::stable_sort(order, {}, get_hash);
+  std::vector<uint64_t> hashes(order.size());
+  std::ranges::transform(order, hashes.begin(), get_hash);
+  modify_rows(table, hashes, [&](const RowBatch& batch) {
+    for (size_t index = 0; index < batch.rows.size(); ++index) {
+      copy_row(&packed_rows[order[batch.first_index + index] * stride + kKeyBytes],
+               stride - kKeyBytes, batch.rows[index]);
+    }
   });
   return {};
 }
 
-std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
-                                                   std::span<const uint64_t> keys) const {
-  const RowTable& source = tables_[table];
-  const size_t row_bytes = source.get_kernel().get_layout().row_bytes;
+std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) {
+  RowTable& source = tables_[table];
   std::vector<std::byte> packed_rows;
-  BatchArray<RowId> row_ids;
-  BatchArray<const std::byte*> rows;
+  std::array<uint64_t, RowTable::kMaxBatchSize> hashes;
+  std::array<std::byte*, RowTable::kMaxBatchSize> rows;
   while (!keys.empty()) {
     const size_t key_count = std::min(keys.size(), rows.size());
-    source.find_rows(keys.first(key_count), row_ids.data(), rows.data());
+    std::ranges::transform(keys.first(key_count), hashes.begin(), protocol::hash_key);
+    source.find_rows({hashes.data(), key_count}, rows.data());
     for (size_t index = 0; index < key_count; ++index) {
       if (rows[index] == nullptr) continue;
       const auto key_bytes = std::as_bytes(keys.subspan(index, 1));
       packed_rows.insert(packed_rows.end(), key_bytes.begin(), key_bytes.end());
-      packed_rows.insert(packed_rows.end(), rows[index], rows[index] + row_bytes);
+      packed_rows.insert(packed_rows.end(), rows[index], rows[index] + source.get_row_bytes());
     }
     keys = keys.subspan(key_count);
   }
@@ -227,8 +161,9 @@ uint64_t ShardRows::count_rows() const {
 
 uint64_t ShardRows::get_packed_bytes() const {
   uint64_t bytes = 0;
-  for (const RowTable& table : tables_)
-    bytes += table.get_row_count() * get_packed_row_bytes(table);
+  for (const RowTable& table : tables_) {
+    bytes += table.get_row_count() * table.get_packed_row_bytes();
+  }
   return bytes;
 }
 
@@ -239,43 +174,45 @@ uint64_t ShardRows::get_memory_bytes() const {
 }
 
 ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes)
-    : rows_(std::move(rows)), row_counts_(rows_->get_row_counts()) {
-  for (RowTable& table : rows_->tables_) unfinished_tables_.emplace_back(table, chunk_bytes);
+    : rows_(std::move(rows)), chunk_bytes_(chunk_bytes), row_counts_(rows_->get_row_counts()) {
+  for (ShardRows::Table& table : rows_->tables_) {
+    table.snapshots.push_back(&unfinished_tables_.emplace_back(table, *rows_->pool_));
+  }
   drop_finished_tables();
+}
+
+ShardSnapshot::~ShardSnapshot() {
+  while (!unfinished_tables_.empty()) drop_next_table();
 }
 
 ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
   Chunk chunk;
   if (!unfinished_tables_.empty()) {
-    chunk.table = row_counts_.size() - unfinished_tables_.size();
-    chunk.packed_row_bytes = get_packed_row_bytes(rows_->tables_[chunk.table]);
-    TableSnapshot& table = unfinished_tables_.front();
-    chunk.first_row_id = table.get_next_row_id();
-    chunk.packed_rows = table.read_chunk();
-    chunk.has_final_keys =
-        rows_->schema_.has_row_ids() &&
-        table.get_next_row_id() - chunk.first_row_id == table.get_chunk_row_count();
+    chunk.table = get_next_table();
+    chunk.packed_row_bytes = rows_->tables_[chunk.table].get_packed_row_bytes();
+    chunk.packed_rows = unfinished_tables_.front().read_chunk(chunk_bytes_);
     drop_finished_tables();
   }
   chunk.is_last = unfinished_tables_.empty();
   return chunk;
 }
 
-uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) const {
-  const size_t stride = chunk.packed_row_bytes;
+uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) {
   uint64_t digest = 0;
-  for (size_t index = 0; index * stride < chunk.packed_rows.size(); ++index) {
-    const uint64_t row_id = rows_->schema_.has_row_ids() ? chunk.first_row_id + index : 0;
-    digest += base::hash_bytes(chunk.packed_rows.span().subspan(index * stride, stride),
-                               row_id << 32 | chunk.table);
+  for (size_t offset = 0; offset < chunk.packed_rows.size(); offset += chunk.packed_row_bytes) {
+    digest += base::hash_bytes(chunk.packed_rows.span().subspan(offset, chunk.packed_row_bytes),
+                               chunk.table);
   }
   return digest;
 }
 
+void ShardSnapshot::drop_next_table() {
+  std::erase(rows_->tables_[get_next_table()].snapshots, &unfinished_tables_.front());
+  unfinished_tables_.pop_front();
+}
+
 void ShardSnapshot::drop_finished_tables() {
-  while (!unfinished_tables_.empty() && unfinished_tables_.front().is_finished()) {
-    unfinished_tables_.pop_front();
-  }
+  while (!unfinished_tables_.empty() && unfinished_tables_.front().is_finished()) drop_next_table();
 }
 
 }  // namespace spotps::table

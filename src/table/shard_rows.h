@@ -17,21 +17,29 @@ class ShardRows {
  public:
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
 
-  // Writes the reply to a validated pull; without reports_row_ids, every ID in it is kNoRowId.
-  // Calls can run concurrently with each other.
-  void read_slice(const protocol::Slice& slice, std::byte* output, bool reports_row_ids) const;
+  const TableSchema& get_schema() const { return schema_; }
 
-  // Applies a validated update.
+  // Each is a Sweep of one validated slice.
+  void read_slice(const protocol::Slice& slice, std::byte* output);
   void apply_slice(const protocol::Slice& slice, float staleness_fraction);
+
+  // Both take the hashes of a validated block's keys from first_index on; a read takes at most
+  // RowTable::kMaxBatchSize.
+  void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
+                 std::byte* block_reply);
+  void write_rows(const protocol::Block& block, size_t first_index,
+                  std::span<const uint64_t> hashes, float staleness_fraction);
 
   // Takes the step of the windowed optimizers for a log batch that advances min_clock.
   void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
+  bool has_windowed_table() const { return has_windowed_table_; }
 
-  // Inserts the next chunk of a snapshot. Returns kDataLoss if table or the size is invalid.
+  // Assigns packed (key, row) pairs, which is fastest in order of hash. Returns kDataLoss if table
+  // or the size is invalid.
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
   // Returns the packed (key, row) pairs of those keys that have a row.
-  std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) const;
+  std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys);
 
   std::vector<uint64_t> get_row_counts() const;
   uint64_t count_rows() const;
@@ -41,15 +49,21 @@ class ShardRows {
  private:
   friend class ShardSnapshot;
 
-  template <typename Source, typename ModifyBatch>
-  void modify_rows(uint32_t table, const Source& source, ModifyBatch modify_batch);
-  void apply_block(const protocol::Block& block, float staleness_fraction);
+  struct Table : RowTable {
+    using RowTable::RowTable;
+
+    std::vector<TableSnapshot*> snapshots;
+    // The hash of every row that may have a gradient in the open window.
+    absl::btree_set<uint64_t> window_hashes;
+  };
+
+  void modify_rows(uint32_t table, std::span<const uint64_t> hashes,
+                   absl::FunctionRef<void(const RowBatch&)> modify_batch);
 
   const TableSchema& schema_;
   std::shared_ptr<MemoryPool> pool_;
-  std::deque<RowTable> tables_;
-  // The (table, row ID) of every row that may have a gradient in the open window.
-  absl::btree_set<std::pair<uint32_t, protocol::RowId>> window_rows_;
+  std::deque<Table> tables_;
+  bool has_windowed_table_ = false;
 };
 
 // The rows of a shard as they were at construction. It stays valid while they change.
@@ -60,26 +74,30 @@ class ShardSnapshot {
     base::Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
     bool is_last = false;
     size_t packed_row_bytes = 0;
-    protocol::RowId first_row_id = 0;
-    // Every later snapshot of the shard, on any replica, has a chunk with the same keys.
-    bool has_final_keys = false;
   };
 
   ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes);
+  ShardSnapshot(const ShardSnapshot&) = delete;
+  ShardSnapshot& operator=(const ShardSnapshot&) = delete;
+  ~ShardSnapshot();
 
   const std::vector<uint64_t>& get_row_counts() const { return row_counts_; }
 
-  // Chunks come in order of table and row ID. Requires that no earlier chunk was the last.
+  // Rows come in order of table and hash, but chunk sizes vary. Requires that no earlier chunk was
+  // the last.
   Chunk read_chunk();
 
-  // Returns the sum of the hashes of a chunk's rows, with their IDs if the job has row IDs.
-  uint64_t compute_digest(const Chunk& chunk) const;
+  // Returns the sum of the checksums of a chunk's rows.
+  static uint64_t compute_digest(const Chunk& chunk);
 
  private:
+  uint32_t get_next_table() const { return row_counts_.size() - unfinished_tables_.size(); }
+  void drop_next_table();
   void drop_finished_tables();
 
-  std::shared_ptr<ShardRows> rows_;
-  std::vector<uint64_t> row_counts_;
+  const std::shared_ptr<ShardRows> rows_;
+  const size_t chunk_bytes_;
+  const std::vector<uint64_t> row_counts_;
   std::deque<TableSnapshot> unfinished_tables_;
 };
 

@@ -1,72 +1,79 @@
 #include "table/table_snapshot.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
-#include <utility>
+
+#include "protocol/key_hash.h"
+#include "table/part_format.h"
 
 namespace spotps::table {
-namespace {
 
-void copy_words(void* target, const void* source, size_t word_count) {
-  if (word_count == 2) {
-    std::memcpy(target, source, 2 * sizeof(uint32_t));  // Inlined, unlike the general copy.
-  } else {
-    std::memcpy(target, source, word_count * sizeof(uint32_t));
-  }
-}
-
-}  // namespace
-
-TableSnapshot::TableSnapshot(RowTable& table, size_t chunk_bytes)
+TableSnapshot::TableSnapshot(const RowTable& table, MemoryPool& pool)
     : table_(table),
-      row_word_count_(table.get_kernel().get_layout().row_bytes / sizeof(uint32_t)),
-      chunk_row_count_(std::max<size_t>(1, chunk_bytes / table.rows_.get_packed_row_bytes())),
-      row_count_(table.get_row_count()),
-      saved_row_bits_(row_count_ / 64 + 1),
-      saved_rows_(row_count_ / chunk_row_count_ + 1) {
-  table_.snapshots_.push_back(this);
+      unread_row_count_(table.get_row_count()),
+      saved_rows_(pool, table.get_row_bytes() + sizeof(uint32_t), /*salt=*/0) {}
+
+void TableSnapshot::preserve_rows(const RowBatch& batch) {
+  const size_t row_bytes = table_.get_row_bytes();
+  std::array<bool, RowTable::kMaxBatchSize> is_new = {};
+  for (const size_t index : batch.new_indexes) is_new[index] = true;
+  const size_t read_count =
+      std::ranges::lower_bound(batch.hashes, next_hash_) - batch.hashes.begin();
+  saved_rows_.modify_rows(batch.hashes.subspan(read_count), [&](const RowBatch& saved) {
+    for (const size_t index : saved.new_indexes) {
+      if (is_new[read_count + index]) continue;
+      std::memcpy(saved.rows[index], batch.rows[read_count + index], row_bytes);
+      saved.rows[index][row_bytes] = std::byte{1};
+    }
+  });
 }
 
-TableSnapshot::~TableSnapshot() { std::erase(table_.snapshots_, this); }
-
-base::Buffer TableSnapshot::read_chunk() {
-  const size_t packed_row_bytes = table_.rows_.get_packed_row_bytes();
-  const uint32_t row_count = std::min(chunk_row_count_, row_count_ - next_row_id_);
-  base::Buffer chunk(row_count * packed_row_bytes);
-  table_.rows_.copy_packed_rows(next_row_id_, chunk.span());
-  const std::vector<uint32_t> words = std::move(saved_rows_[next_row_id_ / chunk_row_count_]);
-  for (size_t index = 0; index < words.size(); index += 1 + row_word_count_) {
-    std::byte* const packed_row = chunk.data() + (words[index] - next_row_id_) * packed_row_bytes;
-    copy_words(packed_row + RowArray::kKeyBytes, &words[index + 1], row_word_count_);
+base::Buffer TableSnapshot::read_chunk(size_t max_bytes) {
+  const size_t stride = table_.get_packed_row_bytes();
+  const base::Buffer chunk(std::clamp<size_t>(max_bytes / stride, 1, table_.get_row_count()) *
+                           stride);
+  std::span<std::byte> packed_rows;
+  while (packed_rows.empty()) {
+    packed_rows = table_.copy_rows(next_hash_, UINT64_MAX, chunk.span());
+    const auto last_hash = load_unaligned<uint64_t>(packed_rows.last(stride).data());
+    packed_rows = restore_rows(packed_rows, last_hash);
+    next_hash_ = last_hash + 1;
   }
-  next_row_id_ += row_count;
-  return chunk;
+  for (size_t offset = 0; offset < packed_rows.size(); offset += stride) {
+    const uint64_t key = protocol::restore_key(load_unaligned<uint64_t>(&packed_rows[offset]));
+    std::memcpy(&packed_rows[offset], &key, sizeof(key));
+  }
+  unread_row_count_ -= packed_rows.size() / stride;
+  return chunk.slice(0, packed_rows.size());
 }
 
-void TableSnapshot::preserve_rows(std::span<const protocol::RowId> row_ids,
-                                  std::byte* const* rows) {
-  // The two selections have no branch, because they would be unpredictable.
-  std::array<uint16_t, RowTable::kMaxBatchSize> indexes;
-  size_t unread_count = 0;
-  for (size_t index = 0; index < row_ids.size(); ++index) {
-    indexes[unread_count] = index;
-    unread_count += size_t{row_ids[index] - next_row_id_ < row_count_ - next_row_id_};
+std::span<std::byte> TableSnapshot::restore_rows(std::span<std::byte> packed_rows,
+                                                 uint64_t max_hash) const {
+  const size_t stride = table_.get_packed_row_bytes();
+  const size_t saved_stride = saved_rows_.get_packed_row_bytes();
+  // Rows are never removed, so packed_rows has every saved hash in its range.
+  const base::Buffer buffer(
+      std::min<size_t>(packed_rows.size() / stride, saved_rows_.get_row_count()) * saved_stride);
+  std::byte* row = packed_rows.data();
+  std::byte* kept_end = row;
+  const std::byte* unmoved_begin = row;
+  const auto keep_rows_before = [&](const std::byte* end) {
+    if (kept_end != unmoved_begin) std::memmove(kept_end, unmoved_begin, end - unmoved_begin);
+    kept_end += end - unmoved_begin;
+  };
+  for (auto saved = saved_rows_.copy_rows(next_hash_, max_hash, buffer.span()); !saved.empty();
+       saved = saved.subspan(saved_stride), row += stride) {
+    while (load_unaligned<uint64_t>(row) != load_unaligned<uint64_t>(saved.data())) row += stride;
+    if (saved[stride] != std::byte{0}) {
+      std::memcpy(row, saved.data(), stride);
+    } else {
+      keep_rows_before(row);
+      unmoved_begin = row + stride;
+    }
   }
-  size_t unsaved_count = 0;
-  for (const uint16_t index : std::span(indexes).first(unread_count)) {
-    uint64_t& bits = saved_row_bits_[row_ids[index] / 64];
-    const uint64_t bit = uint64_t{1} << (row_ids[index] % 64);
-    indexes[unsaved_count] = index;
-    unsaved_count += size_t{(bits & bit) == 0};
-    bits |= bit;
-  }
-  for (const uint16_t index : std::span(indexes).first(unsaved_count)) {
-    std::vector<uint32_t>& words = saved_rows_[row_ids[index] / chunk_row_count_];
-    const size_t offset = words.size();
-    words.resize(offset + 1 + row_word_count_);
-    words[offset] = row_ids[index];
-    copy_words(&words[offset + 1], rows[index], row_word_count_);
-  }
+  keep_rows_before(packed_rows.data() + packed_rows.size());
+  return {packed_rows.data(), kept_end};
 }
 
 }  // namespace spotps::table

@@ -41,15 +41,15 @@ ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
   }
 }
 
-void ApplyRound::apply_to_rows(protocol::ShardId shard, table::ShardRows& rows) const {
+void ApplyRound::add_to_sweep(size_t shard, table::Sweep& sweep) {
   protocol::Clock previous_min_clock = start_min_clock_;
   for (const Batch& batch : batches_) {
     for (const Commit& commit : batch.commits) {
-      rows.apply_slice(*find_slice(commit.stages, shard), commit.staleness_fraction);
+      sweep.add_update(*find_slice(commit.stages, shard), commit.staleness_fraction);
     }
     // Pulls wait for min_clock, so closing a window whenever it advances meets the staleness bound.
     if (batch.min_clock > previous_min_clock) {
-      rows.close_window(previous_min_clock, batch.min_clock);
+      sweep.close_window(previous_min_clock, batch.min_clock);
     }
     previous_min_clock = batch.min_clock;
   }

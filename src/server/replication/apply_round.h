@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "server/replication/retained_log.h"
+#include "server/replication/shard_executor.h"
 #include "server/replication/staged_updates.h"
-#include "table/shard_rows.h"
 
 namespace spotps::server {
 
@@ -17,7 +17,7 @@ bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
 
 // Consecutive log batches with the stages that they commit. The event loop builds it once for all
 // replicas that are at the same log index, and each of them then applies it on a compute thread.
-class ApplyRound {
+class ApplyRound final : public SweepTask {
  public:
   // Takes the batches after applied_index that all of shards can apply, until they have about
   // quantum_bytes of slices for each shard.
@@ -34,7 +34,7 @@ class ApplyRound {
   }
 
   // Thread-safe.
-  void apply_to_rows(protocol::ShardId shard, table::ShardRows& rows) const;
+  void add_to_sweep(size_t shard, table::Sweep& sweep) override;
 
  private:
   struct Commit {

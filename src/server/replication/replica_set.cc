@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "protocol/shard_map.h"
 
@@ -9,7 +10,11 @@ namespace spotps::server {
 namespace {
 
 // Bounds the work that is queued ahead of a pull.
-constexpr size_t kMaxRunningRoundCount = 4;
+constexpr size_t kMaxRunningSweepCount = 3;
+// Slices of this fraction of a table's size already share most of its page translations.
+constexpr uint64_t kTableBytesPerDeferredByte = 32;
+// Less is not worth the wake-up of a thread.
+constexpr uint64_t kMinDeferredBytes = uint64_t{32} << 10;
 
 // Compute tasks can use rows after their job has ended.
 struct RowsWithSchema {
@@ -21,12 +26,21 @@ struct RowsWithSchema {
   table::ShardRows rows;
 };
 
-struct RunningRound : ApplyRound {
-  using ApplyRound::ApplyRound;
-
-  std::atomic<size_t> unfinished_replica_count = 0;
-  base::Task on_finished;  // Called on a compute thread.
+struct RunningSweeps {
+  std::vector<std::shared_ptr<ShardExecutor>> executors;
+  std::atomic<size_t> next_index = 0;
+  TaskRunner compute_runner;
 };
+
+// Each replica is a compute task of its own, so that pulls run in between.
+void submit_next_sweep(const std::shared_ptr<RunningSweeps>& sweeps) {
+  const size_t index = sweeps->next_index++;
+  if (index >= sweeps->executors.size()) return;
+  sweeps->compute_runner([sweeps, index] {
+    sweeps->executors[index]->run_queued_tasks();
+    submit_next_sweep(sweeps);
+  });
+}
 
 }  // namespace
 
@@ -173,8 +187,9 @@ void ReplicaSet::prune_all_stages() {
 }
 
 void ReplicaSet::apply_batches() {
-  for (bool can_advance = true; can_advance && running_round_count_ < kMaxRunningRoundCount;) {
+  for (bool can_advance = true; can_advance && running_sweep_count_ < kMaxRunningSweepCount;) {
     can_advance = start_rounds();
+    if (deferred_bytes_ >= max_deferred_bytes_) start_sweeps();
   }
   has_stalled_current_replica_ = std::ranges::any_of(replicas_, [](const auto& entry) {
     return entry.second->is_current() && entry.second->is_stalled();
@@ -189,12 +204,12 @@ bool ReplicaSet::start_rounds() {
   for (const auto& [shard, replica] : replicas_) {
     if (replica->has_next_batch()) groups[replica->get_applied_index()].push_back(replica.get());
   }
-  const size_t previous_round_count = running_round_count_;
+  const uint64_t previous_deferred_bytes = deferred_bytes_;
   for (auto& [applied_index, group] : groups) {
     const std::vector<protocol::ShardId> shards = remove_stalled_replicas(group);
     if (!group.empty()) start_round(group, shards);
   }
-  return running_round_count_ > previous_round_count;
+  return deferred_bytes_ > previous_deferred_bytes;
 }
 
 std::vector<protocol::ShardId> ReplicaSet::remove_stalled_replicas(
@@ -216,36 +231,37 @@ std::vector<protocol::ShardId> ReplicaSet::remove_stalled_replicas(
 void ReplicaSet::start_round(const std::vector<Replica*>& group,
                              std::span<const protocol::ShardId> shards) {
   const protocol::LogIndex applied_index = group.front()->get_applied_index();
-  const auto round = std::make_shared<RunningRound>(log_, staged_, applied_index, shards,
+  const auto round = std::make_shared<ApplyRound>(log_, staged_, applied_index, shards,
                                                     context_.get_options().apply_quantum_bytes);
-  round->unfinished_replica_count = group.size();
-  round->on_finished = [this, loop_runner = context_.get_loop_runner()] {
-    loop_runner([this] { finish_round(); });
-  };
-  ++running_round_count_;
-  for (Replica* const replica : group) replica->record_round(*round);
+  deferred_bytes_ += round->get_shard_bytes();
+  for (Replica* const replica : group) {
+    replica->record_round(*round);
+    replica->get_executor()->queue_task(round, replica->get_shard());
+  }
   // The round keeps the stages alive, so that a compute thread frees them.
   prune_applied_stages(applied_index + 1, round->get_end_position().index);
+}
 
-  const auto executors = std::make_shared<std::vector<std::shared_ptr<ShardExecutor>>>();
-  for (const Replica* const replica : group) {
-    ShardExecutor& executor = *executors->emplace_back(replica->get_executor());
-    executor.queue_task([round, &executor, shard = replica->get_shard()](table::ShardRows& rows) {
-      round->apply_to_rows(shard, rows);
-      executor.update_sizes();
-      if (--round->unfinished_replica_count == 0) round->on_finished();
-    });
-  }
+void ReplicaSet::start_sweeps() {
+  if (std::exchange(deferred_bytes_, 0) == 0 || replicas_.empty()) return;
+  ++running_sweep_count_;
   const ComputePool& pool = context_.get_compute_pool();
-  const size_t thread_count =
-      pool.count_threads(round->get_shard_bytes() * group.size(), group.size());
-  for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
-    pool.submit_task([executors, first_index = thread_index * group.size() / thread_count] {
-      for (size_t count = 0; count < executors->size(); ++count) {
-        (*executors)[(first_index + count) % executors->size()]->run_queued_tasks();
-      }
-    });
+  const auto sweeps = std::make_shared<RunningSweeps>();
+  sweeps->compute_runner = pool.submit_task;
+  const auto unfinished_count = std::make_shared<std::atomic<size_t>>(replicas_.size());
+  for (const auto& [shard, replica] : replicas_) {
+    sweeps->executors.push_back(replica->get_executor());
+    replica->get_executor()->queue_task(
+        [this, unfinished_count, loop_runner = context_.get_loop_runner()](table::ShardRows&) {
+          if (--*unfinished_count == 0) loop_runner([this] { finish_sweeps(); });
+        });
   }
+  // Half of the threads stay free for pulls, unless the previous sweeps are still running.
+  for (size_t count = 0; 2 * count < pool.thread_count; ++count) submit_next_sweep(sweeps);
+  const uint64_t table_bytes = pool_->get_used_bytes() / replicas_.size();
+  max_deferred_bytes_ =
+      std::min(std::max(table_bytes / kTableBytesPerDeferredByte, kMinDeferredBytes),
+               context_.get_options().apply_quantum_bytes);
 }
 
 void ReplicaSet::prune_applied_stages(protocol::LogIndex first_index,
@@ -267,8 +283,8 @@ void ReplicaSet::prune_applied_stages(protocol::LogIndex first_index,
   }
 }
 
-void ReplicaSet::finish_round() {
-  if (running_round_count_-- >= kMaxRunningRoundCount) return apply_batches();
+void ReplicaSet::finish_sweeps() {
+  if (running_sweep_count_-- >= kMaxRunningSweepCount) return apply_batches();
   memory_.replenish_pool();
 }
 

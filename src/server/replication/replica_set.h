@@ -65,7 +65,11 @@ class ReplicaSet {
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
 
   // Queues the received batches on the replicas' executors. It queues a backlog piece by piece.
+  // They wait there for the next read of the rows, or until they are worth a sweep of their own.
   void apply_batches();
+
+  // Has compute threads apply the queued batches. Call it periodically.
+  void start_sweeps();
 
   // Returns the index up to which no replica needs the log.
   protocol::LogIndex get_lowest_applied_index() const;
@@ -86,7 +90,7 @@ class ReplicaSet {
   std::vector<protocol::ShardId> remove_stalled_replicas(std::vector<Replica*>& group) const;
   void start_round(const std::vector<Replica*>& group, std::span<const protocol::ShardId> shards);
   void prune_applied_stages(protocol::LogIndex first_index, protocol::LogIndex last_index);
-  void finish_round();
+  void finish_sweeps();
 
   NodeContext& context_;
   const RetainedLog& log_;
@@ -99,7 +103,9 @@ class ReplicaSet {
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;
   bool has_stalled_current_replica_ = false;
-  size_t running_round_count_ = 0;
+  uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
+  uint64_t max_deferred_bytes_ = 0;
+  size_t running_sweep_count_ = 0;  // Calls of start_sweeps that have not finished.
 };
 
 }  // namespace spotps::server

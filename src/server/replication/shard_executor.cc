@@ -11,31 +11,47 @@ constexpr int kMaxPassCount = 3;
 }  // namespace
 
 ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner)
-    : rows_(std::move(rows)), compute_runner_(std::move(compute_runner)) {
-  update_sizes();
-}
+    : rows_(std::move(rows)),
+      compute_runner_(std::move(compute_runner)),
+      sweep_(*rows_),
+      sizes_(measure_sizes()) {}
 
-void ShardExecutor::queue_task(RowTask task) {
+void ShardExecutor::queue_entry(Entry entry) {
   const std::scoped_lock lock(mutex_);
-  queued_tasks_.push_back(std::move(task));
+  queued_entries_.push_back(std::move(entry));
 }
 
 void ShardExecutor::run_queued_tasks() {
   std::unique_lock lock(mutex_);
   if (is_running_) return;
-  for (int pass_count = 0; !queued_tasks_.empty(); ++pass_count) {
+  for (int pass_count = 0; !queued_entries_.empty(); ++pass_count) {
     if (pass_count == kMaxPassCount) {
       lock.unlock();
       return schedule_queued_tasks();
     }
     is_running_ = true;
-    running_tasks_.swap(queued_tasks_);
+    running_entries_.swap(queued_entries_);
     lock.unlock();
-    for (RowTask& task : running_tasks_) task(*rows_);
-    running_tasks_.clear();
+    run_entries();
+    const Sizes sizes = measure_sizes();
     lock.lock();
+    sizes_ = sizes;
     is_running_ = false;
   }
+}
+
+void ShardExecutor::run_entries() {
+  const auto end = running_entries_.end();
+  for (auto next = running_entries_.begin(); next != end;) {
+    const auto first = next;
+    for (; next != end && next->sweep_task; ++next) {
+      next->sweep_task->add_to_sweep(next->part_index, sweep_);
+    }
+    sweep_.finish();
+    for (const Entry& entry : std::span(first, next)) entry.sweep_task->finish_part();
+    for (; next != end && next->row_task; ++next) next->row_task(*rows_);
+  }
+  running_entries_.clear();
 }
 
 void ShardExecutor::post_task(RowTask task) {
@@ -47,10 +63,8 @@ void ShardExecutor::schedule_queued_tasks() {
   compute_runner_([self = shared_from_this()] { self->run_queued_tasks(); });
 }
 
-void ShardExecutor::update_sizes() {
-  const Sizes sizes{rows_->count_rows(), rows_->get_memory_bytes(), rows_->get_packed_bytes()};
-  const std::scoped_lock lock(mutex_);
-  sizes_ = sizes;
+ShardExecutor::Sizes ShardExecutor::measure_sizes() const {
+  return {rows_->count_rows(), rows_->get_memory_bytes(), rows_->get_packed_bytes()};
 }
 
 ShardExecutor::Sizes ShardExecutor::get_sizes() const {

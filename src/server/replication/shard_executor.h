@@ -6,9 +6,19 @@
 #include <vector>
 
 #include "server/node_context.h"
-#include "table/shard_rows.h"
+#include "table/sweep.h"
 
 namespace spotps::server {
+
+// Slices for several shards, each of which shares a sweep with its neighbors in that shard's queue.
+class SweepTask {
+ public:
+  virtual ~SweepTask() = default;
+
+  virtual void add_to_sweep(size_t part_index, table::Sweep& sweep) = 0;
+  // Called after the sweep of each part.
+  virtual void finish_part() {}
+};
 
 // Gives tasks exclusive access to a replica's rows, in the order in which they were queued. It has
 // no thread of its own, and no thread waits for it: a compute thread that finds it idle runs the
@@ -26,7 +36,10 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner);
 
   // task runs during a later call of run_queued_tasks.
-  void queue_task(RowTask task);
+  void queue_task(RowTask task) { queue_entry({.row_task = std::move(task)}); }
+  void queue_task(std::shared_ptr<SweepTask> task, size_t part_index) {
+    queue_entry({std::move(task), part_index});
+  }
 
   // Call it on a compute thread. Returns at once if another thread is running the tasks.
   void run_queued_tasks();
@@ -34,21 +47,30 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   // Queues task and has a compute thread run it.
   void post_task(RowTask task);
 
-  // Call it from a task that may have inserted rows.
-  void update_sizes();
   Sizes get_sizes() const;
 
  private:
   friend class ShardScan;
 
+  struct Entry {
+    std::shared_ptr<SweepTask> sweep_task;  // Null if row_task is set.
+    size_t part_index = 0;
+    RowTask row_task;
+  };
+
+  void queue_entry(Entry entry);
+  void run_entries();
   void schedule_queued_tasks();
+  Sizes measure_sizes() const;
 
   const std::shared_ptr<table::ShardRows> rows_;
   const TaskRunner compute_runner_;
-  std::vector<RowTask> running_tasks_;  // Belongs to the thread that set is_running_.
+  // Both belong to the thread that set is_running_.
+  table::Sweep sweep_;
+  std::vector<Entry> running_entries_;
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a task.
-  std::vector<RowTask> queued_tasks_;
+  std::vector<Entry> queued_entries_;
   bool is_running_ = false;
   Sizes sizes_;
 };

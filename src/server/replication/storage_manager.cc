@@ -20,6 +20,26 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       start_time_(context.now()) {}
 
 void StorageManager::start_recovery() {
+  const auto status = std::make_shared<Status>();
+  context_.run_in_background(
+      [this, status] {
+        *status = check_format_versions(context_.get_file_system(), job_directory_);
+        return status->code() == ErrorCode::kFailedPrecondition ? Status() : *status;
+      },
+      [this, status] { status->ok() ? open_files() : convert_files(*status); });
+}
+
+void StorageManager::convert_files(Status version_error) {
+  const auto& convert = context_.get_options().convert_job_files;
+  if (!convert) return context_.stop_with_error(std::move(version_error));
+  context_.run_in_background(
+      [this, &convert, log = replicas_.get_log()] {
+        return convert(context_.get_file_system(), job_directory_, log);
+      },
+      [this] { open_files(); });
+}
+
+void StorageManager::open_files() {
   wal_.start_recovery(std::bind_front(&StorageManager::recover_entry, this), [this] {
     is_wal_recovered_ = true;
     start_operations();

@@ -41,6 +41,8 @@ class StorageManager {
     RecordWriter writer;
   };
 
+  void convert_files(Status version_error);
+  void open_files();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
   void measure_capacity();
   WalLimits update_wal_limits(uint64_t undecided_wal_bytes);

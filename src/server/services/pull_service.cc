@@ -58,7 +58,7 @@ struct PullService::ReadView {
 };
 
 // One thread uses a pull at a time, until its reads start.
-class PullService::Pull : public std::enable_shared_from_this<Pull> {
+class PullService::Pull final : public SweepTask, public std::enable_shared_from_this<Pull> {
  public:
   Pull(const Request& request, const protocol::JobState& state)
       : connection_(request.connection),
@@ -70,8 +70,6 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
     bound_.required_min_clock = protocol::get_required_min_clock(
         header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec));
     bound_.required_index = header.min_log_index();
-    // After a rollback of etcd, this server may have numbered its rows by another log.
-    shares_log_ = header.term_nonce() == state.get_term().nonce();
   }
 
   net::ConnectionId get_connection() const { return connection_; }
@@ -160,21 +158,17 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
     for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
       Read& read = reads_[index];
       read.status = view.schema->validate_keys(slices_[index]);
-      read.executor->queue_task([self = shared_from_this(), index](table::ShardRows& rows) {
-        self->read_slice(index, rows);
-      });
+      read.executor->queue_task(shared_from_this(), index);
       read.executor->run_queued_tasks();
     }
   }
 
-  void read_slice(size_t index, const table::ShardRows& rows) {
+  void add_to_sweep(size_t index, table::Sweep& sweep) override {
     const Read& read = reads_[index];
-    if (read.status.ok())
-      rows.read_slice(slices_[index], values_.data() + read.reply_offset, shares_log_);
-    finish_part();
+    if (read.status.ok()) sweep.add_read(slices_[index], values_.data() + read.reply_offset);
   }
 
-  void finish_part() {
+  void finish_part() override {
     if (--unfinished_count_ > 0) return;
     const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
     if (invalid_read == reads_.end()) return send_reply(reply_, {std::move(values_)});
@@ -194,7 +188,6 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   const base::Buffer payload_;
   const base::TimePoint deadline_;
   ReadBound bound_;
-  bool shares_log_ = false;  // The worker's session is of the last term of this server's log.
   std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
 
   // Not the view, whose executors own the queued reads: that would be a reference cycle.

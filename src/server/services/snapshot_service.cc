@@ -134,8 +134,8 @@ void SnapshotService::continue_query(std::list<DigestQuery>::iterator query) {
         if (chunk.is_last) query->unfinished_scans.pop_front();
         continue_query(query);
       },
-      [digest](const table::ShardSnapshot& snapshot, const ShardScan::Chunk& chunk) {
-        *digest = snapshot.compute_digest(chunk);
+      [digest](const table::ShardSnapshot&, const ShardScan::Chunk& chunk) {
+        *digest = table::ShardSnapshot::compute_digest(chunk);
       });
 }
 

@@ -2,19 +2,17 @@
 
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "server/storage/key_file.h"
+#include "server/storage/record_file.h"
 #include "table/shard_rows.h"
 
 namespace spotps::server {
 
-// The checkpoint files of one job, one for each shard. A chunk with final keys stores only its
-// rows, and refers to the shard's key file. A replaced file is kept for the next checkpoint to
-// overwrite, which is faster than freeing and allocating blocks. Blocking, and thread-safe across
-// shards.
+// The checkpoint files of one job, one for each shard. A replaced file is kept for the next
+// checkpoint to overwrite, which is faster than freeing and allocating blocks. Blocking, and
+// thread-safe across shards.
 class CheckpointDirectory {
  public:
   CheckpointDirectory(base::FileSystem& file_system, std::string path, uint64_t job_id);
@@ -44,10 +42,6 @@ class CheckpointDirectory {
     Generation generation = 0;  // Of the finished checkpoint; 0 if there is none.
     Generation unfinished_generation = 0;
     std::string unfinished_path;  // Empty if there is none.
-    // The key file of the loaded or written checkpoints, and the generation that created it.
-    std::unique_ptr<KeyFile> key_file;
-    Generation key_generation = 0;
-    std::set<Generation> stored_key_generations;  // Of all its key files.
   };
 
   ShardFiles& get_shard_files(protocol::ShardId shard);
@@ -56,13 +50,7 @@ class CheckpointDirectory {
   uint64_t get_file_id(protocol::ShardId shard, Generation generation) const {
     return base::mix64(base::mix64(~job_id_) + shard) + generation;
   }
-  std::string get_key_path(protocol::ShardId shard, Generation generation) const;
-  // Returns the shard's key file; if it has none yet, that of generation.
-  KeyFile& open_key_file(protocol::ShardId shard, Generation generation);
-  Status append_chunk(protocol::ShardId shard, const table::ShardSnapshot::Chunk& chunk,
-                      RecordWriter& writer);
   Status replace_checkpoint(protocol::ShardId shard);
-  Status remove_unused_key_files(protocol::ShardId shard);
 
   base::FileSystem& file_system_;
   const std::string path_;

@@ -10,8 +10,8 @@ namespace spotps::server {
 namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
-constexpr uint32_t kFormatVersion = 3;
-constexpr uint32_t kMinFormatVersion = 2;  // A subset: it has no row IDs and no key files.
+constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFirstReleasedFormatVersion = 2;
 constexpr size_t kScanBytes = size_t{1} << 20;
 // A chunk is hashed while its copy has left it in the L2 cache.
 constexpr size_t kCopyChunkBytes = size_t{128} << 10;
@@ -39,6 +39,11 @@ std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64
   return is_valid ? header : std::nullopt;
 }
 
+Status make_version_error(const std::string& path, uint32_t format_version) {
+  return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}", path,
+                    format_version, kFormatVersion);
+}
+
 size_t get_record_bytes(size_t payload_bytes) {
   return base::round_up(sizeof(RecordHeader) + payload_bytes, base::kPageBytes);
 }
@@ -50,11 +55,11 @@ std::span<std::byte> reserve_bytes(base::AlignedBuffer& buffer, size_t size) {
 
 }  // namespace
 
-void RecordWriter::start_file(std::unique_ptr<base::File> file, uint64_t file_id, uint64_t offset) {
+void RecordWriter::start_file(std::unique_ptr<base::File> file, uint64_t file_id) {
   file_ = std::move(file);
   file_->bypass_page_cache();
   file_id_ = file_id;
-  offset_ = offset;
+  offset_ = 0;
 }
 
 Status RecordWriter::append_record(std::span<const base::Buffer> parts) {
@@ -120,9 +125,8 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
   if (!header) return std::nullopt;
-  if (header->format_version < kMinFormatVersion || header->format_version > kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {} to {}",
-                      path_, header->format_version, kMinFormatVersion, kFormatVersion);
+  if (header->format_version != kFormatVersion) {
+    return make_version_error(path_, header->format_version);
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);
@@ -157,6 +161,25 @@ Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_syste
   RETURN_IF_ERROR(file_system.create_directories(path));
   RETURN_IF_ERROR(file_system.sync_directory(path));
   return file_system.list_directory(path);
+}
+
+Status check_format_versions(base::FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
+    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    RecordHeader header;
+    if (size < sizeof(header)) continue;
+    RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
+    // Any other value is left to RecordReader, which can tell it from a torn write.
+    if (header.magic == kMagic && header.format_version >= kFirstReleasedFormatVersion &&
+        header.format_version < kFormatVersion) {
+      return make_version_error(path, header.format_version);
+    }
+  }
+  return {};
 }
 
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

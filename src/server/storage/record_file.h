@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,8 +20,8 @@ namespace spotps::server {
 // Blocking; not thread-safe.
 class RecordWriter {
  public:
-  // Subsequent records go to file, from offset on.
-  void start_file(std::unique_ptr<base::File> file, uint64_t file_id, uint64_t offset = 0);
+  // Subsequent records go to file, from its start.
+  void start_file(std::unique_ptr<base::File> file, uint64_t file_id);
 
   // Writes one record whose payload is the concatenation of parts.
   Status append_record(std::span<const base::Buffer> parts);
@@ -57,8 +56,6 @@ class RecordReader {
   // valid record at get_offset().
   Result<std::optional<std::span<const std::byte>>> read_record();
 
-  void seek_record(uint64_t offset) { offset_ = std::min(offset, size_); }
-
   // Returns whether a valid record header exists beyond get_offset().
   Result<bool> has_later_record();
 
@@ -84,6 +81,10 @@ Status make_corruption_error(const std::string& path, uint64_t offset, std::stri
 // entries durable, because the previous process may have died between a change and its sync.
 Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,
                                                     const std::string& path);
+
+// Returns kFailedPrecondition, naming file and version, if directory has a file of an earlier
+// release. Creates the directory if needed.
+Status check_format_versions(base::FileSystem& file_system, const std::string& directory);
 
 // Returns the number in a name of the form <prefix><decimal digits><suffix>.
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

@@ -20,7 +20,6 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t jo
 void WriteAheadLog::start_recovery(EntryCallback on_entry, base::Task on_finished) {
   on_recovered_entry_ = std::move(on_entry);
   on_recovery_finished_ = std::move(on_finished);
-  open_start_time_ = context_.now();
   context_.run_in_background(
       [this]() -> Status {
         ASSIGN_OR_RETURN(unrecovered_segments_, directory_.open_directory());

@@ -26,7 +26,7 @@ class WriteAheadLog {
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
 
   // Passes each entry of earlier incarnations to on_entry, and then calls on_finished. Entries can
-  // be appended meanwhile.
+  // be appended before and meanwhile.
   void start_recovery(EntryCallback on_entry, base::Task on_finished);
 
   // Runs validate on the writer's thread, whose copy then finds the payload in the cache. Calls
@@ -92,7 +92,8 @@ class WriteAheadLog {
   uint64_t waiting_bytes_ = 0;  // In queue_.
   uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
   std::vector<Stream> streams_;
-  std::optional<base::TimePoint> open_start_time_;  // Set until the directory is open.
+  // Set until the directory is open.
+  std::optional<base::TimePoint> open_start_time_ = context_.now();
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;
   std::vector<SegmentNumber> released_segments_;
   size_t max_spare_count_ = SIZE_MAX;

@@ -1,0 +1,365 @@
+#include "table/ordered_hash_map.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <memory>
+
+#include "base/errors.h"
+#include "base/hash.h"
+#include "base/prefetch.h"
+
+namespace spotps::table {
+namespace {
+
+// It is above every stored hash, so a search ends at an empty slot. A page's last slot is empty.
+constexpr uint64_t kEmptyHash = UINT64_MAX;
+// Home slots are multiples of this. Four records of logistic regression fill a cache line.
+constexpr size_t kBucketSlotCount = 4;
+// Under 1% of the lookups go beyond this many buckets.
+constexpr int kPrefetchedBucketCount = 3;
+constexpr size_t kMaxLoadPercent = 80;
+constexpr size_t kMaxInitialLoadPercent = 70;
+// A group is split when it has twice as many.
+constexpr size_t kMinGroupPageCount = 3;
+// Uniform hashes never fill this many consecutive slots.
+constexpr size_t kMaxProbeSlotCount = 1024;
+// Merging this many records into a group is faster than shifting a page for each of them.
+constexpr size_t kMinMergedRecordCount = 32;
+
+template <size_t kPayloadBytes>
+struct [[gnu::packed, gnu::may_alias]] PackedRecord {
+  uint64_t hash;
+  std::byte payload[kPayloadBytes];
+};
+
+// Calls visit with a record of record_bytes, so that every copy has a constant size.
+template <typename Visitor>
+auto visit_record_type(size_t record_bytes, Visitor visit) {
+  switch (record_bytes - OrderedHashMap::kHashBytes) {
+    case 4:
+      return visit(PackedRecord<4>());
+    case 8:
+      return visit(PackedRecord<8>());
+    case 12:
+      return visit(PackedRecord<12>());
+    default:
+      return visit(PackedRecord<OrderedHashMap::kMaxPayloadBytes>());
+  }
+}
+
+// Returns condition as 0 or 1. GCC would otherwise turn its uses into an unpredictable branch.
+size_t convert_without_branch(bool condition) {
+  size_t value = condition;
+  asm("" : "+r"(value));
+  return value;
+}
+
+uint64_t multiply_high(uint64_t left, uint64_t right) {
+  return static_cast<uint64_t>(__uint128_t{left} * right >> 64);
+}
+
+// Returns how many of a bucket's slots, except the last, are below hash. A bucket fills in order.
+template <typename Record>
+size_t count_lower_slots(const Record* bucket, uint64_t hash) {
+  return size_t{bucket[0].hash < hash} + (bucket[1].hash < hash) + (bucket[2].hash < hash);
+}
+
+template <typename Record>
+void prefetch_bucket(const Record* bucket) {
+  base::prefetch_line(bucket);
+  if (sizeof(Record) * kBucketSlotCount != base::kCacheLineBytes) {
+    base::prefetch_line(bucket[kBucketSlotCount - 1].payload);
+  }
+}
+
+// Returns nullptr unless slot has hash.
+template <typename Record>
+std::byte* get_matching_payload(Record* slot, uint64_t hash) {
+  return std::bit_cast<std::byte*>(std::bit_cast<uintptr_t>(&slot->payload) &
+                                   -uintptr_t{slot->hash == hash});
+}
+
+// Returns the first slot in [slot, end) whose hash is at least hash. Requires that slot is at or
+// after the home slot, which makes that condition monotone.
+template <typename Record>
+Record* find_lower_bound(Record* slot, Record* end, uint64_t hash) {
+  constexpr int kLinearSlotCount = 32;
+  for (int count = 0; count < kLinearSlotCount; ++count, ++slot) {
+    if (slot->hash >= hash) return slot;
+  }
+  return std::partition_point(slot, end, [=](const Record& record) { return record.hash < hash; });
+}
+
+// Returns the end of the output, and may overwrite the record there.
+template <typename Record>
+Record* copy_occupied_slots(const Record* slots, size_t slot_count, Record* output) {
+  for (const Record& slot : std::span(slots, slot_count)) {
+    const bool is_occupied = slot.hash != kEmptyHash;
+    *output = slot;
+    output += is_occupied;
+  }
+  return output;
+}
+
+template <typename Record>
+size_t count_records_up_to(std::span<const Record> records, uint64_t max_hash) {
+  const auto is_included = [=](const Record& record) { return record.hash <= max_hash; };
+  return std::ranges::partition_point(records, is_included) - records.begin();
+}
+
+}  // namespace
+
+OrderedHashMap::OrderedHashMap(MemoryPool& pool, size_t payload_bytes, uint64_t salt)
+    : pool_(pool), record_bytes_(kHashBytes + payload_bytes), salt_(salt) {
+  SPOTPS_CHECK(payload_bytes > 0 && payload_bytes <= kMaxPayloadBytes && payload_bytes % 4 == 0);
+}
+
+inline size_t OrderedHashMap::PageView::get_home_slot(uint64_t hash) const {
+  return multiply_high(hash - min_hash, scale) * kBucketSlotCount;
+}
+
+inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) const {
+  size_t index = multiply_high(hash, range_count_);
+  index += convert_without_branch(hash > directory_[index].max_hash);
+  if (hash >= directory_[index].min_hash) [[likely]] {
+    return directory_[index];
+  }
+  return pages_.lower_bound(hash)->second.view;
+}
+
+void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte** payloads) {
+  if (pages_.empty()) {
+    std::fill_n(payloads, hashes.size(), nullptr);
+    return;
+  }
+  visit_record_type(record_bytes_, [&]<typename Record>(Record) {
+    find_typed_payloads<Record>(hashes, payloads);
+  });
+}
+
+// Each pass has no unpredictable branch, and reads what the pass before it has prefetched.
+template <typename Record>
+void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
+                                         std::byte** __restrict payloads) {
+  std::array<Record*, kMaxBatchSize> buckets;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const PageView& view = find_page(hashes[index]);
+    buckets[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hashes[index]);
+    prefetch_bucket(buckets[index]);
+  }
+  for (int pass = 1; pass < kPrefetchedBucketCount; ++pass) {
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      Record*& bucket = buckets[index];
+      bucket += kBucketSlotCount * convert_without_branch(bucket[3].hash < hashes[index]);
+      prefetch_bucket(bucket);
+    }
+  }
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const uint64_t hash = hashes[index];
+    Record* slot = buckets[index];
+    if (slot[3].hash < hash) [[unlikely]] {
+      auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
+      slot = find_lower_bound(slot + kBucketSlotCount, end, hash);
+    } else {
+      slot += count_lower_slots(slot, hash);
+    }
+    payloads[index] = get_matching_payload(slot, hash);
+    if (hash == kEmptyHash) [[unlikely]] {
+      payloads[index] = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
+    }
+  }
+}
+
+void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
+  if (pages_.empty()) return;
+  const PageView& view = find_page(hash);
+  base::prefetch_line(view.page);
+  const size_t offset = view.get_home_slot(hash) * record_bytes_;
+  base::prefetch_bytes({view.slots + offset, page_bytes_ - offset}, 4 * base::kCacheLineBytes);
+}
+
+void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
+  if (bytes.empty()) return;
+  visit_record_type(record_bytes_, [&]<typename Record>(Record) {
+    std::span records(reinterpret_cast<const Record*>(bytes.data()), bytes.size() / sizeof(Record));
+    if (pages_.empty()) {
+      build_groups<Record>({}, 0, UINT64_MAX);
+    }
+    record_count_ += records.size();
+    if (records.back().hash == kEmptyHash) {
+      has_last_hash_ = true;
+      std::memcpy(last_hash_record_.data(), &records.back(), sizeof(Record));
+      records = records.first(records.size() - 1);
+    }
+    while (!records.empty()) {
+      records = records.subspan(insert_first_record(records) ? 1 : rebuild_group(records));
+    }
+  });
+}
+
+// Returns false, and changes nothing, if the record's group should be rebuilt.
+template <typename Record>
+bool OrderedHashMap::insert_first_record(std::span<const Record> records) {
+  const uint64_t hash = records[0].hash;
+  const PageView& view = find_page(hash);
+  if (view.page->record_count >= page_slot_count_ * kMaxLoadPercent / 100) return false;
+  Record* const home = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
+  Record* slot = home;
+  while (slot[3].hash != kEmptyHash) slot += kBucketSlotCount;
+  slot += count_lower_slots(slot, kEmptyHash);
+  const bool is_last_slot = slot == reinterpret_cast<Record*>(view.slots) + page_slot_count_ - 1;
+  const bool is_clustered = static_cast<size_t>(slot - home) > kMaxProbeSlotCount &&
+                            count_records_up_to(records, view.max_hash) >= kMinMergedRecordCount;
+  if (is_last_slot || is_clustered) return false;
+  for (; slot > home && slot[-1].hash > hash; --slot) *slot = slot[-1];
+  *slot = records[0];
+  ++view.page->record_count;
+  return true;
+}
+
+// Rebuilds the group of added_records[0] with those that belong to it, and returns their number.
+template <typename Record>
+size_t OrderedHashMap::rebuild_group(std::span<const Record> added_records) {
+  auto first = pages_.lower_bound(uint64_t{added_records[0].hash});
+  while (!first->second.starts_group) --first;
+  const auto end = std::find_if(std::next(first), pages_.end(),
+                                [](const auto& entry) { return entry.second.starts_group; });
+  const uint64_t min_hash = first->second.view.min_hash;
+  const uint64_t max_hash = std::prev(end)->first;
+  added_records = added_records.first(count_records_up_to(added_records, max_hash));
+
+  size_t count = added_records.size();
+  for (auto entry = first; entry != end; ++entry) count += entry->second.record_count;
+  const auto records = std::make_unique_for_overwrite<Record[]>(count + 1);
+  Record* stored = &records[added_records.size()];
+  Record* output = stored;
+  for (auto entry = first; entry != end; ++entry) {
+    output = copy_occupied_slots(reinterpret_cast<const Record*>(entry->second.view.slots),
+                                 page_slot_count_, output);
+  }
+  // The last page's empty slot has been copied to records[count], and ends the inner loop.
+  output = records.get();
+  for (const Record& added : added_records) {
+    while (stored->hash < added.hash) *output++ = *stored++;
+    *output++ = added;
+  }
+  pages_.erase(first, end);
+  build_groups<Record>({records.get(), count}, min_hash, max_hash);
+  return added_records.size();
+}
+
+// Adds the pages of [min_hash, max_hash], which has records.
+template <typename Record>
+void OrderedHashMap::build_groups(std::span<const Record> records, uint64_t min_hash,
+                                  uint64_t max_hash) {
+  const auto get_max_initial_count = [&] {
+    return page_slot_count_ * kMaxInitialLoadPercent / 100;
+  };
+  while (page_bytes_ < pool_.get_extent_bytes() && records.size() >= get_max_initial_count()) {
+    constexpr size_t kBucketBytes = kBucketSlotCount * sizeof(Record);
+    page_bytes_ = std::clamp(2 * page_bytes_, kBucketBytes, pool_.get_extent_bytes());
+    page_slot_count_ = page_bytes_ / kBucketBytes * kBucketSlotCount;
+  }
+  uint64_t next_hash = min_hash;
+  for (size_t page_count = records.size() / get_max_initial_count() + 1; page_count > 0;) {
+    size_t group_page_count = page_count;
+    size_t group_record_count = records.size();
+    if (page_count >= 2 * kMinGroupPageCount) {
+      // Equal groups would all grow at the same time. This one gets 92% to 108% of its share.
+      group_page_count = kMinGroupPageCount;
+      const size_t percent = 92 + base::mix64(salt_ + records[0].hash + record_count_) % 17;
+      group_record_count = records.size() * group_page_count / page_count * percent / 100;
+    }
+    for (size_t index = 0; index < group_page_count; ++index) {
+      const size_t count = group_record_count / (group_page_count - index);
+      const uint64_t last_hash = --page_count == 0 ? max_hash : records[count].hash - 1;
+      build_page(records.first(count), next_hash, last_hash).starts_group = index == 0;
+      records = records.subspan(count);
+      group_record_count -= count;
+      next_hash = last_hash + 1;
+    }
+    // Rounding and smaller shares must not add up in the last group.
+    if (page_count > kMinGroupPageCount) {
+      page_count = std::max(page_count, records.size() / get_max_initial_count() + 1);
+    }
+  }
+  update_directory(min_hash, max_hash);
+}
+
+template <typename Record>
+OrderedHashMap::Page& OrderedHashMap::build_page(std::span<const Record> records, uint64_t min_hash,
+                                                 uint64_t max_hash) {
+  Page& page = pages_[max_hash];
+  page.record_count = records.size();
+  page.memory = pool_.allocate_bytes(page_bytes_);
+  // The last slots are no record's home, and take the overflow of the buckets before them.
+  const size_t overflow_slot_count = std::min<size_t>(page_slot_count_ / 8, 32);
+  const size_t usable_slot_count = page_slot_count_ - 1 - overflow_slot_count / 2;
+  const __uint128_t bucket_count = (page_slot_count_ - overflow_slot_count) / kBucketSlotCount;
+  const __uint128_t scale = (bucket_count << 64) / (__uint128_t{max_hash - min_hash} + 1);
+  PageView view{min_hash, max_hash, static_cast<uint64_t>(std::min<__uint128_t>(scale, UINT64_MAX)),
+                page.memory.get(), &page};
+  const auto write_records = [&] {
+    std::memset(view.slots, 0xff, page_bytes_);
+    size_t slot = 0;
+    for (const Record& record : records) {
+      slot = std::max(slot, view.get_home_slot(record.hash));
+      if (slot >= usable_slot_count) return false;
+      reinterpret_cast<Record*>(view.slots)[slot++] = record;
+    }
+    return true;
+  };
+  // Records that cluster at the end of the range need earlier home slots. Scale 0 always fits.
+  SPOTPS_CHECK(records.size() <= usable_slot_count);
+  while (!write_records()) view.scale = view.scale / 4 * 3;
+  page.view = view;
+  return page;
+}
+
+void OrderedHashMap::update_directory(uint64_t min_hash, uint64_t max_hash) {
+  // An entry's range should be narrower than a page's, so that it overlaps at most two pages.
+  if (2 * directory_.size() < 3 * pages_.size()) {
+    directory_.resize(2 * pages_.size());
+    range_count_ = directory_.size() - 1;
+    min_hash = 0;
+    max_hash = UINT64_MAX;
+  }
+  size_t index = min_hash == 0 ? 0 : multiply_high(min_hash - 1, range_count_) + 1;
+  const auto end = pages_.upper_bound(max_hash);
+  for (auto entry = pages_.lower_bound(min_hash); entry != end; ++entry) {
+    const size_t last_index = multiply_high(entry->first, range_count_);
+    for (; index <= last_index; ++index) directory_[index] = entry->second.view;
+  }
+  directory_.back() = pages_.rbegin()->second.view;
+}
+
+size_t OrderedHashMap::copy_records(uint64_t min_hash, uint64_t max_hash,
+                                    std::span<std::byte> output) const {
+  return visit_record_type(record_bytes_, [&]<typename Record>(Record) {
+    auto* const records = reinterpret_cast<Record*>(output.data());
+    const size_t max_count = output.size() / sizeof(Record);
+    size_t count = 0;
+    for (auto entry = pages_.lower_bound(min_hash);
+         count < max_count && entry != pages_.end() && entry->second.view.min_hash <= max_hash;
+         ++entry) {
+      const PageView& view = entry->second.view;
+      const auto* slot = reinterpret_cast<const Record*>(view.slots);
+      const Record* const end = slot + page_slot_count_;
+      if (min_hash > view.min_hash) {
+        slot = find_lower_bound(slot + view.get_home_slot(min_hash), end, min_hash);
+      }
+      while (slot < end && count < max_count) {
+        const size_t slot_count = std::min<size_t>(end - slot, max_count - count);
+        count = copy_occupied_slots(slot, slot_count, records + count) - records;
+        slot += slot_count;
+      }
+    }
+    if (has_last_hash_ && count < max_count) {
+      std::memcpy(&records[count++], last_hash_record_.data(), sizeof(Record));
+    }
+    return count_records_up_to<Record>({records, count}, max_hash);
+  });
+}
+
+}  // namespace spotps::table

@@ -1,0 +1,83 @@
+#include "table/sweep.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/prefetch.h"
+
+namespace spotps::table {
+namespace {
+
+// The keys of an average block in one step. Fewer would not hide the latency of memory.
+constexpr uint64_t kStepKeyCount = 192;
+// Consecutive hashes fill several pages of the table with one call.
+constexpr size_t kAssignmentBatchSize = size_t{1} << 16;
+
+}  // namespace
+
+void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
+  for (const protocol::Block& block : slice.blocks) {
+    operations_.push_back({&block, block.make_decoder(), output});
+    key_count_ += block.key_count;
+    output += block.key_count * rows_.get_schema().get_reply_bytes(block);
+  }
+}
+
+void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction) {
+  for (const protocol::Block& block : slice.blocks) {
+    if (protocol::is_assignment(block.operation)) {
+      assign_rows(block);
+    } else {
+      operations_.push_back({&block, block.make_decoder(), nullptr, staleness_fraction});
+      key_count_ += block.key_count;
+    }
+  }
+}
+
+void Sweep::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
+  if (!rows_.has_windowed_table()) return;
+  finish();
+  rows_.close_window(previous_min_clock, min_clock);
+}
+
+void Sweep::finish() {
+  const uint64_t step_count =
+      operations_.size() <= 1 ? 1 : key_count_ / operations_.size() / kStepKeyCount + 1;
+  for (uint64_t step = 1; step <= step_count; ++step) {
+    const uint64_t max_hash = step == step_count ? UINT64_MAX : UINT64_MAX / step_count * step;
+    for (BlockOperation& operation : operations_) advance_operation(operation, max_hash);
+  }
+  operations_.clear();
+  key_count_ = 0;
+}
+
+void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
+  const protocol::Block& block = *operation.block;
+  std::array<uint64_t, RowTable::kMaxBatchSize> buffer;
+  for (size_t count = buffer.size(); count == buffer.size();) {
+    const size_t first_index = operation.decoder.get_index();
+    const std::span<const uint64_t> hashes = operation.decoder.decode_hashes(buffer, max_hash);
+    count = hashes.size();
+    if (hashes.empty()) return;
+    if (protocol::is_read(block.operation)) {
+      rows_.read_rows(block, first_index, hashes, operation.reply);
+    } else {
+      // The values were received a while ago, and are too short for the hardware prefetcher.
+      base::prefetch_bytes(
+          block.get_values().subspan(first_index * block.row_bytes, count * block.row_bytes),
+          /*max_bytes=*/2048);
+      rows_.write_rows(block, first_index, hashes, operation.staleness_fraction);
+    }
+  }
+}
+
+void Sweep::assign_rows(const protocol::Block& block) {
+  finish();
+  std::vector<uint64_t> buffer(std::min<size_t>(block.key_count, kAssignmentBatchSize));
+  for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {
+    const size_t first_index = decoder.get_index();
+    rows_.write_rows(block, first_index, decoder.decode_hashes(buffer), /*staleness_fraction=*/0);
+  }
+}
+
+}  // namespace spotps::table

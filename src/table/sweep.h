@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "table/shard_rows.h"
+
+namespace spotps::table {
+
+// Takes several validated slices through a shard's rows together, one range of hashes at a time,
+// so that they share cache and TLB misses. Every key sees its operations in the order in which they
+// were added, so results do not depend on how slices are grouped into sweeps.
+//
+// Slices and outputs must stay valid, and the rows must not be used otherwise, until finish.
+class Sweep {
+ public:
+  explicit Sweep(ShardRows& rows) : rows_(rows) {}
+
+  void add_read(const protocol::Slice& slice, std::byte* output);
+  void add_update(const protocol::Slice& slice, float staleness_fraction);
+  void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
+
+  // Completes the added operations. More may be added afterwards.
+  void finish();
+
+ private:
+  struct BlockOperation {
+    const protocol::Block* block = nullptr;
+    protocol::HashDecoder decoder;
+    std::byte* reply = nullptr;
+    float staleness_fraction = 0;
+  };
+
+  void assign_rows(const protocol::Block& block);
+  void advance_operation(BlockOperation& operation, uint64_t max_hash);
+
+  ShardRows& rows_;
+  std::vector<BlockOperation> operations_;
+  uint64_t key_count_ = 0;
+};
+
+}  // namespace spotps::table
