@@ -33,22 +33,18 @@ double measure_microseconds(Function function) {
 void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
   pb::JobSpec spec;
   spec.set_shard_count(shard_count);
-  spec.set_has_row_ids(true);
   *spec.add_tables() = *protocol::parse_table_spec(fmt::format("t:float32:{}:add", dimension));
   const client::JobLayout layout(spec);
   std::mt19937_64 generator(1);
   std::vector<std::vector<uint64_t>> keys(kKeySetCount, std::vector<uint64_t>(key_count));
-  std::vector<client::PullPlan> plans;
+  std::vector<std::shared_ptr<client::PullPlan>> plans;
   std::vector<client::PulledValues> replies(kKeySetCount);
   for (size_t set = 0; set < kKeySetCount; ++set) {
     std::ranges::generate(keys[set], std::ref(generator));
-    for (const client::ShardRead& read :
-         plans.emplace_back(*client::PullPlan::create(layout, 0, keys[set])).encode_reads()) {
-      // As row IDs, these words make a tenth of the keys new.
-      std::vector<uint32_t> words(read.value_bytes / sizeof(uint32_t));
-      for (uint32_t& word : words)
-        word = generator() % 10 == 0 ? protocol::kNoRowId : generator() % 3'000'000;
-      replies[set].values.push_back(base::Buffer::copy_from(std::as_bytes(std::span(words))));
+    plans.push_back(
+        std::make_shared<client::PullPlan>(*client::PullPlan::create(layout, 0, keys[set])));
+    for (const client::ShardRead& read : plans[set]->encode_reads()) {
+      std::ranges::fill(replies[set].values.emplace_back(read.value_bytes).span(), std::byte{0});
     }
   }
   std::vector<float> values(key_count * dimension);
@@ -56,19 +52,18 @@ void measure_unit(size_t key_count, uint32_t dimension, uint32_t shard_count) {
     SPOTPS_CHECK(!client::PullPlan::create(layout, 0, keys[set])->encode_reads().empty());
   };
   const auto decode_pull = [&](size_t set) {
-    SPOTPS_CHECK(plans[set].decode_values(replies[set], std::span(values)).ok());
+    SPOTPS_CHECK(plans[set]->decode_values(replies[set], std::span(values)).ok());
   };
   const auto encode_pulled_update = [&](size_t set) {
     client::UpdateBatch batch(layout);
-    SPOTPS_CHECK(
-        batch.add_pulled_updates<float>(plans[set], values, {plans[set], replies[set]}).ok());
+    SPOTPS_CHECK(batch.add_pulled_updates<float>(*plans[set], values).ok());
     SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
   const auto encode_update = [&](size_t set) {
     client::UpdateBatch batch(layout);
     SPOTPS_CHECK(batch.add_updates<float>(0, keys[set], values).ok());
-    const client::PulledRowIds row_ids(plans[set], replies[set]);
-    SPOTPS_CHECK(std::move(batch).encode_slices({{0, row_ids}}).ok());
+    batch.set_last_pull(plans[set]);
+    SPOTPS_CHECK(std::move(batch).encode_slices().ok());
   };
   fmt::print("{:6} {:9} {:6} {:11.1f} {:11.1f} {:13.1f} {:7.1f}\n", key_count, dimension,
              shard_count, measure_microseconds(encode_pull), measure_microseconds(decode_pull),

@@ -8,7 +8,6 @@
 #include <cmath>
 #include <random>
 
-#include "protocol/row_id_order.h"
 #include "protocol/table_spec.h"
 #include "server/storage/wal_directory.h"
 #include "table/shard_rows.h"
@@ -75,22 +74,21 @@ class RowBenchmark {
 
   template <typename GenerateKey>
   void measure_access(std::string_view distribution, GenerateKey generate_key) {
-    std::vector<std::byte> output(arguments_.slice_key_count *
-                                  (layout_.pull_bytes + sizeof(protocol::RowId)));
+    std::vector<std::byte> output(arguments_.slice_key_count * layout_.pull_bytes);
     StageTimer validate_timer;
     StageTimer update_timer;
     StageTimer read_timer;
     size_t key_count = 0;
     size_t read_key_count = 0;
     while (key_count < kMeasuredKeyCount) {
-      const protocol::Slice update = make_update(generate_distinct_keys(generate_key));
+      const protocol::Slice update =
+          make_slice(protocol::Operation::kUpdate, generate_distinct_keys(generate_key));
       validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
       update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
       key_count += update.blocks[0].key_count;
       const protocol::Slice pull =
-          make_slice(protocol::Operation::kReadWithRowIds, generate_distinct_keys(generate_key));
-      read_timer.time_call(
-          [&] { rows_->read_slice(pull, output.data(), /*reports_row_ids=*/true); });
+          make_slice(protocol::Operation::kRead, generate_distinct_keys(generate_key));
+      read_timer.time_call([&] { rows_->read_slice(pull, output.data()); });
       read_key_count += pull.blocks[0].key_count;
     }
     validate_timer.print_rate(fmt::format("validate, {}", distribution), key_count);
@@ -121,16 +119,6 @@ class RowBenchmark {
                              const std::vector<uint64_t>& keys) const {
     const auto values = std::span(values_).first(keys.size() * layout_.push_bytes);
     return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values))->front();
-  }
-
-  // Keys were inserted in ascending order, so each equals its row ID.
-  protocol::Slice make_update(const std::vector<uint64_t>& keys) const {
-    const std::vector<protocol::RowId> row_ids(keys.begin(), keys.end());
-    const auto header = protocol::make_row_id_header(0, row_ids, layout_.push_bytes);
-    protocol::SliceWriter writer(0, {&header, 1});
-    writer.gather_row_ids(0, row_ids, protocol::RowIdSorter().sort_indexes(header, row_ids));
-    std::copy_n(values_.begin(), keys.size() * layout_.push_bytes, writer.get_values(0));
-    return protocol::decode_slices(std::move(writer).finish_with_checksum())->front();
   }
 
   const Arguments& arguments_;
@@ -170,7 +158,6 @@ Status measure_wal(const std::string& path) {
 Status run_benchmarks(const Arguments& arguments) {
   pb::JobSpec spec;
   spec.set_shard_count(1);
-  spec.set_has_row_ids(true);
   ASSIGN_OR_RETURN(*spec.add_tables(), protocol::parse_table_spec(arguments.table));
   RowBenchmark benchmark(arguments, spec);
   std::mt19937_64 random(1);

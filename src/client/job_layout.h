@@ -23,7 +23,6 @@ struct JobLayout {
 
   JobInfo info;
   uint32_t shard_count = 0;
-  bool has_row_ids = false;
   std::vector<protocol::RowLayout> rows;  // For each table.
 };
 

@@ -18,19 +18,9 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
 }
 
 PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys)
-    : layout_(&layout), partition_(table, keys, layout.shard_count, layout.has_row_ids) {}
-
-std::vector<ShardRead> PullPlan::encode_reads() const {
-  const size_t row_bytes = layout_->rows[partition_.get_table()].pull_bytes +
-                           (partition_.reads_row_ids() ? sizeof(protocol::RowId) : 0);
-  std::vector<ShardRead> reads;
-  reads.reserve(layout_->shard_count);
-  for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
-    const size_t value_bytes = partition_.get_indexes(shard).size() * row_bytes;
-    if (value_bytes != 0) reads.push_back({shard, partition_.get_read_slice(shard), value_bytes});
-  }
-  return reads;
-}
+    : layout_(&layout),
+      keys_(keys.begin(), keys.end()),
+      partition_(table, keys, layout.shard_count, layout.rows[table].pull_bytes) {}
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,
@@ -40,13 +30,11 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
                                         values.size(), /*is_update=*/false));
   const protocol::RowLayout& row = layout_->rows[table];
   RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
-  size_t read_index = first_read_index;
-  for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {
-    const std::span<const uint32_t> indexes = partition_.get_indexes(shard);
-    if (indexes.empty()) continue;
-    copier.scatter_rows(pulled.values[read_index++].data(), indexes,
-                        std::as_writable_bytes(values).data());
-  }
+  partition_.get_slices().decode_replies(
+      std::span(pulled.values).subspan(first_read_index), [&](RowRange<const std::byte> range) {
+        copier.scatter_rows(range.rows, partition_.get_indexes(range),
+                            std::as_writable_bytes(values).data());
+      });
   return {};
 }
 

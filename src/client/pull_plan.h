@@ -5,7 +5,6 @@
 
 #include "client/job_layout.h"
 #include "client/key_partition.h"
-#include "client/pull_router.h"
 
 namespace spotps::client {
 
@@ -16,7 +15,7 @@ class PullPlan {
                                  std::span<const uint64_t> keys);
 
   // Returns a read for each shard that has some of the keys.
-  std::vector<ShardRead> encode_reads() const;
+  std::vector<ShardRead> encode_reads() const { return partition_.get_slices().get_reads(); }
 
   // Stores the row of keys[i] at values[i * dimension]. Value is float or int64_t. The plan's reads
   // start at first_read_index among those of pulled.
@@ -25,11 +24,13 @@ class PullPlan {
                        size_t first_read_index = 0) const;
 
   const KeyPartition& get_partition() const { return partition_; }
+  std::span<const uint64_t> get_keys() const { return keys_; }
 
  private:
   PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys);
 
   const JobLayout* layout_;
+  std::vector<uint64_t> keys_;
   KeyPartition partition_;
 };
 

@@ -1,27 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "client/server_channels.h"
 #include "client/server_latencies.h"
+#include "client/shard_read.h"
 
 namespace spotps::client {
-
-// One shard's part of a pull.
-struct ShardRead {
-  protocol::ShardId shard = 0;
-  base::Buffer slice;
-  size_t value_bytes = 0;  // The size of its answer.
-};
-
-struct PulledValues {
-  std::vector<base::Buffer> values;                          // For each ShardRead, in order.
-  uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
-};
 
 using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 

@@ -66,13 +66,31 @@ Status UpdateBatch::add_updates(TableId table, std::span<const uint64_t> keys,
   return {};
 }
 
+void UpdateBatch::set_last_pull(std::shared_ptr<const PullPlan> plan) {
+  const TableId table = plan->get_partition().get_table();
+  last_pulls_[table] = std::move(plan);
+}
+
 template <typename Value>
-Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values,
-                                       const PulledRowIds& pulled_row_ids) {
+Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values) {
   const KeyPartition& partition = plan.get_partition();
   RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
   RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
-  encode_updates(partition, values, pulled_row_ids);
+  if (partition.has_duplicates()) {
+    UnsummedRows<Value> rows = {{plan.get_keys().begin(), plan.get_keys().end()},
+                                {values.begin(), values.end()}};
+    return encode_sums(partition.get_table(), rows);
+  }
+  encode_updates(partition, values);
+  return {};
+}
+
+Status UpdateBatch::add_encoded_updates(TableId table, std::vector<base::Buffer> slices) {
+  RETURN_IF_ERROR(check_only_update(table, /*is_pulled=*/true));
+  size_t byte_count = 0;
+  for (const base::Buffer& slice : slices) byte_count += slice.size();
+  RETURN_IF_ERROR(check_request_size(byte_count));
+  encoded_rows_.push_back({table, protocol::Operation::kUpdate, byte_count, std::move(slices)});
   return {};
 }
 
@@ -87,8 +105,13 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
-  encode_rows(KeyPartition(table, keys, layout_->shard_count), operation, row_bytes,
-              /*is_bfloat16=*/false, rows);
+  const auto duplicates = operation == protocol::Operation::kAssign
+                              ? KeyPartition::Duplicates::kKeepLast
+                              : KeyPartition::Duplicates::kKeepFirst;
+  encode_rows(
+      KeyPartition(table, keys, layout_->shard_count, layout_->rows[table].pull_bytes, duplicates),
+      operation, row_bytes,
+      /*is_bfloat16=*/false, rows);
   return {};
 }
 
@@ -113,27 +136,42 @@ Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
 }
 
 template <typename Value>
-void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values,
-                                 const PulledRowIds& pulled_row_ids) {
+void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
   const protocol::RowLayout& row = layout_->rows[partition.get_table()];
   encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
-              /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values),
-              pulled_row_ids.find_row_ids(partition));
+              /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values));
+}
+
+template <typename Value>
+Status UpdateBatch::encode_sums(TableId table, UnsummedRows<Value>& rows) {
+  const auto pull = last_pulls_.find(table);
+  const auto matches_pull = [&] {
+    return pull != last_pulls_.end() && rows.summed_key_count == 0 &&
+           !pull->second->get_partition().has_duplicates() &&
+           std::ranges::equal(pull->second->get_keys(), std::span(std::as_const(rows.keys)));
+  };
+  if (matches_pull()) {
+    encode_updates<Value>(pull->second->get_partition(), rows.values);
+    return {};
+  }
+  RETURN_IF_ERROR(sum_rows(table, rows));
+  encode_updates<Value>(
+      KeyPartition(table, rows.keys, layout_->shard_count, layout_->rows[table].pull_bytes),
+      rows.values);
+  return {};
 }
 
 void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation operation,
                               uint32_t wire_row_bytes, bool is_bfloat16,
-                              std::span<const std::byte> rows,
-                              std::span<const protocol::RowId> row_ids) {
+                              std::span<const std::byte> rows) {
   RowCopier copier(wire_row_bytes, is_bfloat16);
-  const auto write_rows = [&](std::span<const uint32_t> indexes, std::byte* target) {
-    copier.gather_rows(rows.data(), indexes, target);
+  const auto write_rows = [&](RowRange<std::byte> range) {
+    copier.gather_rows(rows.data(), partition.get_indexes(range), range.rows);
   };
-  encoded_rows_.push_back(
-      {partition.get_table(), operation,
-       partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
-       row_ids.empty() ? partition.encode_write_slices(operation, wire_row_bytes, write_rows)
-                       : partition.encode_updates_by_row_id(row_ids, wire_row_bytes, write_rows)});
+  const BlockFormat format = {operation, wire_row_bytes};
+  encoded_rows_.push_back({partition.get_table(), operation,
+                           partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
+                           partition.get_slices().encode_writes({&format, 1}, write_rows)});
 }
 
 Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
@@ -147,15 +185,9 @@ Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
 }
 
 // Follows the templates that it calls; otherwise Clang 14 does not instantiate them.
-Result<std::vector<base::Buffer>> UpdateBatch::encode_slices(
-    std::map<TableId, PulledRowIds> pulled_row_ids) && {
+Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
   for (auto& [table, variant] : unsummed_rows_) {
-    const auto encode_table = [&, table = table](auto& rows) -> Status {
-      RETURN_IF_ERROR(sum_rows(table, rows));
-      encode_updates(KeyPartition(table, rows.keys, layout_->shard_count),
-                     std::span(std::as_const(rows.values)), pulled_row_ids[table]);
-      return {};
-    };
+    const auto encode_table = [&, table = table](auto& rows) { return encode_sums(table, rows); };
     RETURN_IF_ERROR(std::visit(encode_table, variant));
   }
   size_t request_bytes = 0;
@@ -178,9 +210,7 @@ template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
                                          std::span<const float>);
 template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
                                          std::span<const int64_t>);
-template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>,
-                                                const PulledRowIds&);
-template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>,
-                                                const PulledRowIds&);
+template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>);
+template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>);
 
 }  // namespace spotps::client

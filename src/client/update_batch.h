@@ -1,13 +1,13 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <variant>
 #include <vector>
 
 #include "client/job_layout.h"
-#include "client/key_partition.h"
-#include "client/pulled_row_ids.h"
+#include "client/pull_plan.h"
 
 namespace spotps::client {
 
@@ -20,19 +20,22 @@ class UpdateBatch {
   template <typename Value>
   Status add_updates(TableId table, std::span<const uint64_t> keys, std::span<const Value> values);
 
-  // Updates the keys of plan, which must be distinct, as the table's only update.
+  // Lets the updates of its table reuse the encoded keys of plan, if they have the same keys.
+  void set_last_pull(std::shared_ptr<const PullPlan> plan);
+
+  // Updates the keys of plan, as the table's only update.
   template <typename Value>
-  Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values,
-                            const PulledRowIds& pulled_row_ids = {});
+  Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values);
+
+  // Takes the result of KeySlices::encode_writes as the table's only update.
+  Status add_encoded_updates(TableId table, std::vector<base::Buffer> slices);
 
   Status add_assignments(TableId table, std::span<const uint64_t> keys,
                          std::span<const std::byte> rows,
                          protocol::Operation operation = protocol::Operation::kAssign);
 
-  // Returns a checksummed slice for each shard. Assignments precede updates. The keys of
-  // add_updates are looked up in pulled_row_ids.
-  Result<std::vector<base::Buffer>> encode_slices(
-      std::map<TableId, PulledRowIds> pulled_row_ids = {}) &&;
+  // Returns a checksummed slice for each shard. Assignments precede updates.
+  Result<std::vector<base::Buffer>> encode_slices() &&;
 
  private:
   // The rows of one table and operation.
@@ -55,16 +58,17 @@ class UpdateBatch {
   template <typename Value>
   Status sum_rows(TableId table, UnsummedRows<Value>& rows) const;
   template <typename Value>
-  void encode_updates(const KeyPartition& partition, std::span<const Value> values,
-                      const PulledRowIds& pulled_row_ids);
+  Status encode_sums(TableId table, UnsummedRows<Value>& rows);
+  template <typename Value>
+  void encode_updates(const KeyPartition& partition, std::span<const Value> values);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
-                   uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows,
-                   std::span<const protocol::RowId> row_ids = {});
+                   uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
   std::vector<EncodedRows> encoded_rows_;
+  std::map<TableId, std::shared_ptr<const PullPlan>> last_pulls_;
 };
 
 }  // namespace spotps::client

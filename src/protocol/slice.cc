@@ -1,7 +1,9 @@
 #include "protocol/slice.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
+#include <numeric>
 
 #include "base/hash.h"
 #include "base/vectorize.h"
@@ -9,7 +11,7 @@
 namespace spotps::protocol {
 namespace {
 
-constexpr uint16_t kFormatVersion = 1;
+constexpr uint16_t kFormatVersion = 2;
 constexpr size_t kWordBytes = 8;
 
 struct SliceHeader {
@@ -29,26 +31,31 @@ T load_value(const std::byte* bytes) {
   return value;
 }
 
-uint64_t load_key(const std::byte* keys, size_t index, size_t width) {
-  return load_value<uint64_t>(keys + index * width) & (~uint64_t{0} >> (64 - 8 * width));
-}
-
 constexpr uint64_t round_up_to_word(uint64_t size) {
   return (size + kWordBytes - 1) / kWordBytes * kWordBytes;
 }
 
-uint64_t get_key_bytes(const BlockHeader& header) {
-  if (header.key_count == 0) return 0;
-  return round_up_to_word(uint64_t{header.key_count - 1} * header.key_width + kWordBytes);
+uint64_t get_key_bytes(const BlockHeader& header) { return header.get_key_shape().get_size(); }
+
+uint64_t get_parameter_bytes(const BlockHeader& header) {
+  return header.operation == Operation::kStep ? kStepParameterBytes : 0;
 }
 
+// Includes the parameters.
 uint64_t get_value_bytes(const BlockHeader& header) {
-  return round_up_to_word(uint64_t{header.key_count} * header.row_bytes);
+  return get_parameter_bytes(header) +
+         round_up_to_word(uint64_t{header.key_count} * header.row_bytes);
 }
 
 uint64_t get_block_bytes(const BlockHeader& header) {
-  return sizeof(BlockHeader) + get_key_bytes(header) + get_value_bytes(header) +
-         header.count_bitmap_words() * kWordBytes;
+  return sizeof(BlockHeader) + get_key_bytes(header) + get_value_bytes(header);
+}
+
+// Requires a well-formed block at bytes.
+Block view_block(const std::byte* bytes) {
+  Block block{load_value<BlockHeader>(bytes), bytes + sizeof(BlockHeader)};
+  block.values = block.keys + get_key_bytes(block) + get_parameter_bytes(block);
+  return block;
 }
 
 uint64_t compute_checksum(const base::Buffer& slice) {
@@ -68,87 +75,36 @@ void write_checksum(const base::Buffer& slice) {
   std::memcpy(slice.data() + offsetof(SliceHeader, checksum), &checksum, sizeof(checksum));
 }
 
-// Writes get_key(i) as key i of the block that starts at block.
-template <typename GetKey>
-void pack_keys(std::byte* block, size_t key_count, GetKey get_key) {
-  const auto header = load_value<BlockHeader>(block);
-  SPOTPS_CHECK(key_count == header.key_count);
-  std::byte* output = block + sizeof(BlockHeader);
-  // Each store overwrites the zero high bytes of the one before it.
-#pragma GCC unroll 4
-  for (size_t index = 0; index < key_count; ++index) {
-    const uint64_t key = get_key(index);
-    std::memcpy(output, &key, sizeof(key));
-    output += header.key_width;
+Result<BlockHeader> decode_block_header(std::span<const std::byte> bytes) {
+  if (bytes.size() < sizeof(BlockHeader)) {
+    return make_error(ErrorCode::kDataLoss, "block header is truncated to {} bytes", bytes.size());
   }
-}
-
-SPOTPS_VECTORIZED uint64_t count_set_bits(const std::byte* words, size_t word_count) {
-  uint64_t count = 0;
-  for (size_t index = 0; index < word_count; ++index) {
-    count += std::popcount(load_value<uint64_t>(words + index * kWordBytes));
-  }
-  return count;
-}
-
-// Completes the low bytes of the row IDs from first_index on. Requires at least one.
-SPOTPS_VECTORIZED void add_high_bits(const Block& block, size_t first_index,
-                                     uint64_t previous_row_id, std::span<uint64_t> row_ids) {
-  const uint32_t shift = 8 * block.key_width;
-  const uint64_t min_position = (previous_row_id >> shift) + first_index;
-  uint64_t word_position = min_position / 64 * 64;
-  uint64_t word =
-      load_value<uint64_t>(block.bitmap + word_position / 8) & ~uint64_t{0} << (min_position % 64);
-  for (size_t index = 0; index < row_ids.size(); ++index, word &= word - 1) {
-    while (word == 0) {
-      word_position += 64;
-      word = load_value<uint64_t>(block.bitmap + word_position / 8);
-    }
-    row_ids[index] |= (word_position + std::countr_zero(word) - first_index - index) << shift;
-  }
-}
-
-// Removes the bitmap of block from the front of bytes.
-Status consume_bitmap(Block& block, std::span<const std::byte>& bytes) {
-  const uint64_t word_count = block.count_bitmap_words();
-  if (block.operation != Operation::kUpdateByRowId || block.key_width >= sizeof(RowId) ||
-      word_count * kWordBytes > bytes.size() ||
-      count_set_bits(bytes.data(), word_count) != block.key_count) {
+  const auto header = load_value<BlockHeader>(bytes.data());
+  if (header.operation > Operation::kStep || header.precision > Precision::kFloat8 ||
+      header.extra_bit_count > kMaxExtraBitCount) {
     return make_error(ErrorCode::kDataLoss,
-                      "block with operation {} and key_width {} has bitmap_scale {}; expected row "
-                      "IDs of under 4 bytes and a bitmap with {} set bits",
-                      static_cast<int>(block.operation), block.key_width, block.bitmap_scale,
-                      block.key_count);
+                      "block has operation {}, precision {} and extra_bit_count {}; expected at "
+                      "most 7, 2 and 32",
+                      static_cast<int>(header.operation), static_cast<int>(header.precision),
+                      header.extra_bit_count);
   }
-  block.bitmap = bytes.data();
-  bytes = bytes.subspan(word_count * kWordBytes);
-  return {};
+  return header;
 }
 
 // Removes one block from the front of bytes.
 Result<Block> consume_block(std::span<const std::byte>& bytes) {
-  if (bytes.size() < sizeof(BlockHeader)) {
-    return make_error(ErrorCode::kDataLoss, "block header is truncated to {} bytes", bytes.size());
-  }
-  Block block{load_value<BlockHeader>(bytes.data())};
-  bytes = bytes.subspan(sizeof(BlockHeader));
-  if (block.operation > Operation::kReadWithRowIds || block.key_width < 1 ||
-      block.key_width > kWordBytes) {
-    return make_error(ErrorCode::kDataLoss,
-                      "block has operation {} and key_width {}; expected [0, 5] and [1, 8]",
-                      static_cast<int>(block.operation), block.key_width);
-  }
-  const uint64_t key_bytes = get_key_bytes(block);
-  const uint64_t value_bytes = get_value_bytes(block);
-  if (key_bytes > bytes.size() || value_bytes > bytes.size() - key_bytes) {
+  ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(bytes));
+  if (get_value_bytes(header) > bytes.size() || get_block_bytes(header) > bytes.size()) {
     return make_error(ErrorCode::kDataLoss,
                       "block with key_count {} and row_bytes {} exceeds the remaining {} bytes",
-                      block.key_count, block.row_bytes, bytes.size());
+                      header.key_count, header.row_bytes, bytes.size());
   }
-  block.keys = bytes.data();
-  block.values = bytes.data() + key_bytes;
-  bytes = bytes.subspan(key_bytes + value_bytes);
-  if (block.bitmap_scale != 0) RETURN_IF_ERROR(consume_bitmap(block, bytes));
+  const Block block = view_block(bytes.data());
+  if (!is_hash_list_decodable(block.get_key_shape(), block.keys)) {
+    return make_error(ErrorCode::kDataLoss, "block has a key bitmap without {} set bits",
+                      block.key_count);
+  }
+  bytes = bytes.subspan(get_block_bytes(header));
   return block;
 }
 
@@ -175,6 +131,61 @@ Result<Slice> decode_slice(const base::Buffer& payload, size_t offset) {
   return slice;
 }
 
+SPOTPS_VECTORIZED bool are_hashes_valid(std::span<const uint64_t> hashes, ShardId shard,
+                                        uint32_t shard_count, bool must_be_distinct) {
+  uint32_t errors = 0;
+  for (const uint64_t hash : hashes) errors |= get_shard(restore_key(hash), shard_count) ^ shard;
+  uint64_t inversions = 0;
+  uint64_t repetitions = 0;
+  for (size_t index = 1; index < hashes.size(); ++index) {
+    inversions |= uint64_t{hashes[index] < hashes[index - 1]};
+    repetitions |= uint64_t{hashes[index] == hashes[index - 1]};
+  }
+  return errors == 0 && inversions == 0 && (repetitions == 0 || !must_be_distinct);
+}
+
+Status describe_invalid_keys(const Block& block, ShardId shard, uint32_t shard_count) {
+  for (const uint64_t key : decode_keys(block)) {
+    if (get_shard(key, shard_count) == shard) continue;
+    return make_error(ErrorCode::kInvalidArgument, "key {} belongs to shard {}, not to shard {}",
+                      key, get_shard(key, shard_count), shard);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the keys of shard {} are out of order; expected ascending hashes, and "
+                    "distinct ones in a write",
+                    shard);
+}
+
+// Moves one slice without keys from the front of input to parts, with the keys of pulled.
+Status restore_slice(const Slice& pulled, std::span<const std::byte>& input,
+                     std::vector<std::span<const std::byte>>& parts) {
+  parts.push_back(input.first(sizeof(SliceHeader)));
+  input = input.subspan(sizeof(SliceHeader));
+  for (const Block& source : pulled.blocks) {
+    ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(input));
+    if (get_value_bytes(header) > input.size() - sizeof(BlockHeader)) {
+      return make_error(ErrorCode::kDataLoss, "the values of shard {} are truncated to {} bytes",
+                        pulled.shard, input.size());
+    }
+    parts.push_back(input.first(sizeof(BlockHeader)));
+    parts.emplace_back(source.keys, get_key_bytes(source));
+    parts.push_back(input.subspan(sizeof(BlockHeader), get_value_bytes(header)));
+    input = input.subspan(sizeof(BlockHeader) + get_value_bytes(header));
+  }
+  return {};
+}
+
+base::Buffer concatenate_parts(std::span<const std::span<const std::byte>> parts) {
+  size_t size = 0;
+  for (const std::span<const std::byte> part : parts) size += part.size();
+  base::Buffer bytes(size);
+  std::byte* output = bytes.data();
+  for (const std::span<const std::byte> part : parts) {
+    output = std::copy(part.begin(), part.end(), output);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Result<std::vector<Slice>> decode_slices(const base::Buffer& payload) {
@@ -195,11 +206,6 @@ Result<std::vector<Slice>> decode_slices(const base::Buffer& payload) {
   return slices;
 }
 
-Block decode_first_block(const base::Buffer& slice) {
-  std::span<const std::byte> bytes = slice.span().subspan(sizeof(SliceHeader));
-  return *consume_block(bytes);
-}
-
 Status verify_checksum(const Slice& slice) {
   const uint64_t expected_checksum = load_value<SliceHeader>(slice.bytes.data()).checksum;
   const uint64_t checksum = compute_checksum(slice.bytes);
@@ -208,28 +214,28 @@ Status verify_checksum(const Slice& slice) {
                     slice.shard, checksum, expected_checksum);
 }
 
-std::span<const uint64_t> Block::unpack_keys(size_t first_index, std::span<uint64_t> buffer,
-                                             uint64_t previous_key) const {
-  const size_t count = std::min(buffer.size(), key_count - first_index);
-  const std::byte* const first_key = keys + first_index * key_width;
-  if (key_width == kWordBytes && reinterpret_cast<uintptr_t>(keys) % kWordBytes == 0) {
-    return {reinterpret_cast<const uint64_t*>(first_key), count};
+Status validate_keys(const Slice& slice, uint32_t shard_count) {
+  std::array<uint64_t, 512> buffer;
+  for (const Block& block : slice.blocks) {
+    // Each batch after the first starts with the last hash of the previous one.
+    size_t overlap = 0;
+    for (HashDecoder decoder = block.make_decoder(); !decoder.is_finished(); overlap = 1) {
+      const size_t count =
+          overlap + decoder.decode_hashes(std::span(buffer).subspan(overlap)).size();
+      if (!are_hashes_valid({buffer.data(), count}, slice.shard, shard_count,
+                            !is_read(block.operation))) {
+        return describe_invalid_keys(block, slice.shard, shard_count);
+      }
+      buffer[0] = buffer[count - 1];
+    }
   }
-  const size_t width = key_width;
-#pragma GCC unroll 8
-  for (size_t index = 0; index < count; ++index) {
-    buffer[index] = load_key(first_key, index, width);
-  }
-  if (bitmap_scale != 0 && count > 0) {
-    add_high_bits(*this, first_index, previous_key, buffer.first(count));
-  }
-  return buffer.first(count);
+  return {};
 }
 
-SPOTPS_VECTORIZED uint8_t compute_key_width(std::span<const uint64_t> keys) {
-  uint64_t used_bits = 1;
-  for (const uint64_t key : keys) used_bits |= key;
-  return static_cast<uint8_t>((std::bit_width(used_bits) + 7) / 8);
+std::vector<uint64_t> decode_keys(const Block& block) {
+  std::vector<uint64_t> keys(block.key_count);
+  for (uint64_t& hash : block.make_decoder().decode_hashes(keys)) hash = restore_key(hash);
+  return keys;
 }
 
 size_t compute_slice_size(std::span<const BlockHeader> headers) {
@@ -240,76 +246,34 @@ size_t compute_slice_size(std::span<const BlockHeader> headers) {
 
 SliceWriter::SliceWriter(ShardId shard, std::span<const BlockHeader> headers, base::Buffer bytes)
     : bytes_(std::move(bytes)) {
-  size_t size = sizeof(SliceHeader);
-  for (const BlockHeader& header : headers) {
-    block_offsets_.push_back(size);
-    size += get_block_bytes(header);
-  }
-  SPOTPS_CHECK(size == bytes_.size());
+  SPOTPS_CHECK(compute_slice_size(headers) == bytes_.size());
   write_slice_header(shard, bytes_);
-  for (size_t index = 0; index < headers.size(); ++index) {
-    const BlockHeader& header = headers[index];
-    std::memcpy(get_block(index), &header, sizeof(header));
-    if (header.key_count == 0) continue;
-    // Padding is confined to the last word of the keys and the last word of the values.
-    std::byte* values = get_values(index);
-    std::memset(values - kWordBytes, 0, kWordBytes);
-    std::memset(values + get_value_bytes(header) - kWordBytes, 0, kWordBytes);
+  std::byte* block = bytes_.data() + sizeof(SliceHeader);
+  for (const BlockHeader& header : headers) {
+    blocks_.push_back(block);
+    block += get_block_bytes(header);
+    std::memset(block - kWordBytes, 0, kWordBytes);  // The padding of the values.
+    std::memcpy(blocks_.back(), &header, sizeof(header));
   }
 }
 
-BlockHeader SliceWriter::get_header(size_t block_index) const {
-  return load_value<BlockHeader>(get_block(block_index));
-}
+Block SliceWriter::get_block(size_t block_index) const { return view_block(blocks_[block_index]); }
 
-void SliceWriter::write_keys(size_t block_index, std::span<const uint64_t> keys) {
-  pack_keys(get_block(block_index), keys.size(), [=](size_t index) { return keys[index]; });
-}
-
-void SliceWriter::gather_row_ids(size_t block_index, std::span<const RowId> row_ids,
-                                 std::span<const uint32_t> indexes) {
-  const BlockHeader header = get_header(block_index);
-  const uint32_t shift = 8 * header.key_width;
-  const uint64_t mask = (uint64_t{1} << shift) - 1;
-  pack_keys(get_block(block_index), indexes.size(),
-            [=](size_t index) { return row_ids[indexes[index]] & mask; });
-  if (header.bitmap_scale == 0) return;
-  auto* const words =
-      reinterpret_cast<uint64_t*>(get_values(block_index) + get_value_bytes(header));
-  std::fill_n(words, header.count_bitmap_words(), 0);
-  // The current word stays in a register.
-  uint64_t word = 0;
-  uint64_t word_index = 0;
-  for (size_t index = 0; index < indexes.size(); ++index) {
-    const uint64_t position = (row_ids[indexes[index]] >> shift) + index;
-    word = (word & -uint64_t{position / 64 == word_index}) | uint64_t{1} << (position % 64);
-    word_index = position / 64;
-    words[word_index] = word;
-  }
-}
-
-void SliceWriter::gather_keys(size_t block_index, std::span<const uint64_t> keys,
-                              std::span<const uint32_t> indexes) {
-  pack_keys(get_block(block_index), indexes.size(),
-            [=](size_t index) { return keys[indexes[index]]; });
+void SliceWriter::write_hashes(size_t block_index, std::span<const uint64_t> hashes) {
+  const auto header = load_value<BlockHeader>(blocks_[block_index]);
+  SPOTPS_CHECK(header.key_count == hashes.size());
+  encode_hash_list(hashes, header.extra_bit_count, blocks_[block_index] + sizeof(BlockHeader));
 }
 
 void SliceWriter::copy_keys(size_t block_index, const Block& source) {
-  std::byte* block = get_block(block_index);
-  const auto header = load_value<BlockHeader>(block);
-  SPOTPS_CHECK(header.key_count == source.key_count && header.key_width == source.key_width);
-  std::memcpy(block + sizeof(BlockHeader), source.keys, get_key_bytes(header));
-}
-
-void SliceWriter::select_keys(size_t block_index, const Block& source,
-                              std::span<const uint32_t> indexes) {
-  pack_keys(get_block(block_index), indexes.size(),
-            [=](size_t index) { return load_key(source.keys, indexes[index], source.key_width); });
+  const auto header = load_value<BlockHeader>(blocks_[block_index]);
+  SPOTPS_CHECK(header.key_count == source.key_count &&
+               header.extra_bit_count == source.extra_bit_count);
+  std::copy_n(source.keys, get_key_bytes(header), blocks_[block_index] + sizeof(BlockHeader));
 }
 
 std::byte* SliceWriter::get_values(size_t block_index) const {
-  std::byte* block = get_block(block_index);
-  return block + sizeof(BlockHeader) + get_key_bytes(load_value<BlockHeader>(block));
+  return const_cast<std::byte*>(get_block(block_index).values);
 }
 
 base::Buffer SliceWriter::finish_with_checksum() && {
@@ -332,17 +296,61 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices) {
 
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                           std::span<const uint64_t> keys, std::span<const std::byte> values) {
-  const BlockHeader header{
-      .table = table,
-      .key_count = static_cast<uint32_t>(keys.size()),
-      .row_bytes = static_cast<uint32_t>(keys.empty() ? 0 : values.size() / keys.size()),
-      .operation = operation,
-      .key_width = compute_key_width(keys)};
-  SPOTPS_CHECK(values.size() == keys.size() * header.row_bytes);
+  std::vector<uint32_t> order(keys.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](uint32_t index) { return hash_key(keys[index]); });
+  std::vector<uint64_t> hashes;
+  hashes.reserve(keys.size());
+  for (const uint32_t index : order) hashes.push_back(hash_key(keys[index]));
+  const size_t row_bytes = keys.empty() ? 0 : values.size() / keys.size();
+  SPOTPS_CHECK(values.size() == keys.size() * row_bytes);
+  const BlockHeader header{.table = table,
+                           .key_count = static_cast<uint32_t>(keys.size()),
+                           .row_bytes = static_cast<uint32_t>(row_bytes),
+                           .operation = operation,
+                           .extra_bit_count = count_extra_bits(hashes)};
   SliceWriter writer(shard, {&header, 1});
-  writer.write_keys(0, keys);
-  std::ranges::copy(values, writer.get_values(0));
+  writer.write_hashes(0, hashes);
+  std::byte* output = writer.get_values(0);
+  for (const uint32_t index : order) {
+    output = std::copy_n(values.data() + index * row_bytes, row_bytes, output);
+  }
   return std::move(writer).finish_with_checksum();
+}
+
+base::Buffer omit_keys(const base::Buffer& slice) {
+  absl::InlinedVector<std::span<const std::byte>, 5> parts = {
+      slice.span().first(sizeof(SliceHeader))};
+  for (auto bytes = slice.span().subspan(sizeof(SliceHeader)); !bytes.empty();) {
+    const auto header = load_value<BlockHeader>(bytes.data());
+    parts.push_back(bytes.first(sizeof(header)));
+    parts.push_back(bytes.subspan(sizeof(header) + get_key_bytes(header), get_value_bytes(header)));
+    bytes = bytes.subspan(get_block_bytes(header));
+  }
+  return concatenate_parts(parts);
+}
+
+Result<base::Buffer> restore_keys(const base::Buffer& payload,
+                                  std::span<const Slice> pulled_slices) {
+  std::vector<std::span<const std::byte>> parts;
+  std::span<const std::byte> input = payload.span();
+  while (!pulled_slices.empty() && input.size() >= sizeof(SliceHeader)) {
+    const auto header = load_value<SliceHeader>(input.data());
+    if (header.shard == pulled_slices.front().shard) {
+      RETURN_IF_ERROR(restore_slice(pulled_slices.front(), input, parts));
+      pulled_slices = pulled_slices.subspan(1);
+      continue;
+    }
+    if (header.size < sizeof(SliceHeader) || header.size > input.size()) break;
+    parts.push_back(input.first(header.size));
+    input = input.subspan(header.size);
+  }
+  if (!pulled_slices.empty()) {
+    return make_error(ErrorCode::kDataLoss, "payload lacks the slice of shard {}",
+                      pulled_slices.front().shard);
+  }
+  parts.push_back(input);
+  return concatenate_parts(parts);
 }
 
 }  // namespace spotps::protocol

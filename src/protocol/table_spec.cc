@@ -9,6 +9,7 @@
 #include <cmath>
 #include <vector>
 
+#include "protocol/compact_rows.h"
 #include "protocol/row_layout.h"
 #include "protocol/window_state.h"
 
@@ -104,12 +105,18 @@ bool can_blend_updates(const pb::TableSpec& spec) {
     return group.column_count() == 1 || group.shares_accumulator();
   };
   return spec.optimizer() != pb::OPTIMIZER_ADD && !is_windowed(spec.optimizer()) &&
+         (spec.column_groups_size() == 1 || spec.column_groups_size() == 2) &&
+         spec.column_groups(0).column_count() == 1 &&
+         spec.dimension() <= 1 + kMaxCompactFactorCount &&
          std::ranges::all_of(spec.column_groups(), has_one_accumulator);
 }
 
 Status validate_columns(const pb::TableSpec& spec) {
   if (spec.blends_updates() && !can_blend_updates(spec)) {
-    return reject("blends_updates requires sgd, adagrad or ftrl, and one accumulator per group");
+    return reject(
+        "blends_updates requires sgd, adagrad or ftrl, one accumulator per group, a group of one "
+        "weight and at most one of up to {} factors",
+        kMaxCompactFactorCount);
   }
   if (is_windowed(spec.optimizer()) && (spec.column_groups_size() != 1 ||
                                         make_row_layout(spec).push_dimension != spec.dimension())) {

@@ -81,21 +81,6 @@ class IntegerKernel final : public RowKernel {
   bool is_row_finite(const std::byte* /*row*/) const override { return true; }
 };
 
-std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
-  if (spec.column_groups().empty()) return {{.column_count = spec.dimension()}};
-  std::vector<protocol::ColumnGroupParameters> groups;
-  uint32_t first_column = 0;
-  uint32_t state_offset = spec.dimension();
-  for (const pb::ColumnGroup& group : spec.column_groups()) {
-    groups.push_back({first_column, group.column_count(), state_offset, group.shares_accumulator(),
-                      group.learning_rate(), group.initial_accumulator(), group.damping(),
-                      group.l1(), group.l2(), group.initial_stddev()});
-    first_column += group.column_count();
-    state_offset += protocol::count_state_values(spec.optimizer(), group);
-  }
-  return groups;
-}
-
 template <typename Element>
 SPOTPS_VECTORIZED bool are_elements_finite(std::span<const std::byte> bytes) {
   using Bits = std::conditional_t<sizeof(Element) == sizeof(float), uint32_t, uint16_t>;
@@ -457,6 +442,21 @@ std::unique_ptr<RowKernel> make_float_kernel(const pb::TableSpec& spec, uint64_t
 }
 
 }  // namespace
+
+std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
+  if (spec.column_groups().empty()) return {{.column_count = spec.dimension()}};
+  std::vector<protocol::ColumnGroupParameters> groups;
+  uint32_t first_column = 0;
+  uint32_t state_offset = spec.dimension();
+  for (const pb::ColumnGroup& group : spec.column_groups()) {
+    groups.push_back({first_column, group.column_count(), state_offset, group.shares_accumulator(),
+                      group.learning_rate(), group.initial_accumulator(), group.damping(),
+                      group.l1(), group.l2(), group.initial_stddev()});
+    first_column += group.column_count();
+    state_offset += protocol::count_state_values(spec.optimizer(), group);
+  }
+  return groups;
+}
 
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
                                            uint32_t table_index) {

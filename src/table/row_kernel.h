@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "protocol/row_layout.h"
+#include "protocol/update_rules.h"
 
 namespace spotps::table {
 
@@ -49,6 +51,9 @@ class RowKernel {
  private:
   protocol::RowLayout layout_;
 };
+
+// Returns at least one group. Requires validate_table_spec(spec).
+std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec);
 
 // Requires validate_table_spec(spec). table_index is its index in JobSpec.tables.
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,

@@ -19,21 +19,11 @@ size_t get_packed_row_bytes(const RowTable& table) {
   return RowArray::kKeyBytes + table.get_kernel().get_layout().row_bytes;
 }
 
-// Packed (key, row) pairs, with the interface of Block that modify_rows needs.
+// Packed (key, row) pairs.
 struct PackedRows {
   const std::byte* bytes;
   size_t stride;
   size_t key_count;
-  Operation operation = Operation::kAssign;
-
-  std::span<const uint64_t> unpack_keys(size_t first_index, std::span<uint64_t> buffer,
-                                        uint64_t /*previous_key*/) const {
-    const std::span<uint64_t> keys = buffer.first(std::min(buffer.size(), key_count - first_index));
-    for (size_t index = 0; index < keys.size(); ++index) {
-      keys[index] = RowArray::load_key(bytes + (first_index + index) * stride);
-    }
-    return keys;
-  }
 };
 
 // The writable rows of consecutive keys of a block.
@@ -44,29 +34,32 @@ struct RowBatch {
 };
 
 // Calls process_batch(first_index, keys) for consecutive batches of the keys of source.
-template <typename Source, typename ProcessBatch>
-void for_each_batch(const Source& source, ProcessBatch process_batch) {
+template <typename ProcessBatch>
+void for_each_batch(const PackedRows& source, ProcessBatch process_batch) {
   BatchArray<uint64_t> buffer;
-  uint64_t previous_key = 0;
   for (size_t first_index = 0; first_index < source.key_count; first_index += buffer.size()) {
-    const std::span<const uint64_t> keys = source.unpack_keys(first_index, buffer, previous_key);
-    previous_key = keys.back();
+    const auto keys =
+        std::span(buffer).first(std::min(buffer.size(), source.key_count - first_index));
+    for (size_t index = 0; index < keys.size(); ++index) {
+      keys[index] = RowArray::load_key(source.bytes + (first_index + index) * source.stride);
+    }
     process_batch(first_index, keys);
+  }
+}
+
+template <typename ProcessBatch>
+void for_each_batch(const protocol::Block& source, ProcessBatch process_batch) {
+  BatchArray<uint64_t> buffer;
+  for (protocol::HashDecoder decoder = source.make_decoder(); !decoder.is_finished();) {
+    const std::span<uint64_t> keys = decoder.decode_hashes(buffer);
+    for (uint64_t& key : keys) key = protocol::restore_key(key);
+    process_batch(decoder.get_index() - keys.size(), keys);
   }
 }
 
 // A slice was received a while ago, and is too short for the hardware prefetcher to get going.
 void prefetch_slice(const protocol::Slice& slice) {
   base::prefetch_bytes(slice.bytes.span(), /*max_bytes=*/8192);
-}
-
-// Stores the leading values that are below row_count in row_ids, and returns their number.
-size_t take_valid_row_ids(std::span<const uint64_t> values, uint64_t row_count, RowId* row_ids) {
-  size_t count = 0;
-  for (; count < values.size() && values[count] < row_count; ++count) {
-    row_ids[count] = values[count];
-  }
-  return count;
 }
 
 // Overwrites the row of key i with the row_bytes at values + i * stride.
@@ -85,24 +78,21 @@ ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool
   }
 }
 
-void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output,
-                           bool reports_row_ids) const {
+void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) const {
   prefetch_slice(slice);
   BatchArray<RowId> row_ids;
   BatchArray<const std::byte*> rows;
   for (const protocol::Block& block : slice.blocks) {
     const RowTable& table = tables_[block.table];
-    const size_t pull_bytes = table.get_kernel().get_layout().pull_bytes;
     for_each_batch(block, [&](size_t first_index, auto keys) {
       table.find_rows(keys, row_ids.data(), rows.data());
-      table.get_kernel().read_rows(keys, {rows.data(), keys.size()},
-                                   output + first_index * pull_bytes);
-      if (block.operation != Operation::kReadWithRowIds) return;
-      if (!reports_row_ids || !schema_.has_row_ids()) row_ids.fill(protocol::kNoRowId);
-      std::memcpy(output + block.key_count * pull_bytes + first_index * sizeof(RowId),
-                  row_ids.data(), keys.size() * sizeof(RowId));
+      BatchArray<uint64_t> hashes;
+      for (size_t index = 0; index < keys.size(); ++index)
+        hashes[index] = protocol::hash_key(keys[index]);
+      schema_.read_rows(block, first_index, {hashes.data(), keys.size()},
+                        {rows.data(), keys.size()}, output);
     });
-    output += block.key_count * protocol::get_reply_bytes(block.operation, pull_bytes);
+    output += block.key_count * schema_.get_reply_bytes(block);
   }
 }
 
@@ -119,17 +109,8 @@ void ShardRows::modify_rows(uint32_t table, const Source& source, ModifyBatch mo
     for (size_t index = 0; index < count; ++index) window_rows_.emplace(table, row_ids[index]);
   };
   for_each_batch(source, [&](size_t first_index, std::span<const uint64_t> keys) {
-    if (source.operation != Operation::kUpdateByRowId) {
-      target.find_or_insert_rows(keys, row_ids.data());
-      return modify_row_ids(first_index, keys.size());
-    }
-    // The row count is a function of the log, so every replica skips the same IDs.
-    for (size_t offset = 0; offset < keys.size();) {
-      const size_t count =
-          take_valid_row_ids(keys.subspan(offset), target.get_row_count(), row_ids.data());
-      modify_row_ids(first_index + offset, count);
-      offset += count + 1;
-    }
+    target.find_or_insert_rows(keys, row_ids.data());
+    modify_row_ids(first_index, keys.size());
   });
 }
 
@@ -140,7 +121,6 @@ void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fracti
 
 void ShardRows::apply_block(const protocol::Block& block, float staleness_fraction) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
-  const WindowOptimizer* const window_optimizer = schema_.find_window_optimizer(block.table);
   uint64_t next_new_row_id = tables_[block.table].get_row_count();
   modify_rows(block.table, block, [&](const RowBatch& batch) {
     const auto get_values = [&](size_t index) {
@@ -157,12 +137,8 @@ void ShardRows::apply_block(const protocol::Block& block, float staleness_fracti
         std::memcpy(batch.rows[index] + offset, get_values(index) + offset,
                     block.row_bytes - offset);
       }
-    } else if (window_optimizer != nullptr) {
-      for (size_t index = 0; index < batch.rows.size(); ++index) {
-        window_optimizer->add_gradient(batch.rows[index], get_values(index));
-      }
     } else {
-      kernel.apply_updates(batch.rows, get_values(0), staleness_fraction);
+      schema_.apply_updates(block, batch.first_index, batch.rows, staleness_fraction);
     }
   });
 }
@@ -253,7 +229,6 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
     chunk.first_row_id = table.get_next_row_id();
     chunk.packed_rows = table.read_chunk();
     chunk.has_final_keys =
-        rows_->schema_.has_row_ids() &&
         table.get_next_row_id() - chunk.first_row_id == table.get_chunk_row_count();
     drop_finished_tables();
   }
@@ -265,7 +240,7 @@ uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) const {
   const size_t stride = chunk.packed_row_bytes;
   uint64_t digest = 0;
   for (size_t index = 0; index * stride < chunk.packed_rows.size(); ++index) {
-    const uint64_t row_id = rows_->schema_.has_row_ids() ? chunk.first_row_id + index : 0;
+    const uint64_t row_id = chunk.first_row_id + index;
     digest += base::hash_bytes(chunk.packed_rows.span().subspan(index * stride, stride),
                                row_id << 32 | chunk.table);
   }

@@ -17,9 +17,9 @@ class ShardRows {
  public:
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
 
-  // Writes the reply to a validated pull; without reports_row_ids, every ID in it is kNoRowId.
+  // Writes the reply to a validated pull.
   // Calls can run concurrently with each other.
-  void read_slice(const protocol::Slice& slice, std::byte* output, bool reports_row_ids) const;
+  void read_slice(const protocol::Slice& slice, std::byte* output) const;
 
   // Applies a validated update.
   void apply_slice(const protocol::Slice& slice, float staleness_fraction);
@@ -72,7 +72,7 @@ class ShardSnapshot {
   // Chunks come in order of table and row ID. Requires that no earlier chunk was the last.
   Chunk read_chunk();
 
-  // Returns the sum of the hashes of a chunk's rows, with their IDs if the job has row IDs.
+  // Returns the sum of the hashes of a chunk's rows, with their IDs.
   uint64_t compute_digest(const Chunk& chunk) const;
 
  private:

@@ -8,13 +8,10 @@
 namespace spotps::table {
 namespace {
 
-constexpr size_t kValidationBatchSize = 256;
-
-SPOTPS_VECTORIZED bool are_keys_in_shard(std::span<const uint64_t> keys, protocol::ShardId shard,
-                                         uint32_t shard_count) {
-  protocol::ShardId different_bits = 0;
-  for (const uint64_t key : keys) different_bits |= protocol::get_shard(key, shard_count) ^ shard;
-  return different_bits == 0;
+SPOTPS_VECTORIZED void restore_keys(std::span<const uint64_t> hashes, uint64_t* __restrict keys) {
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    keys[index] = protocol::restore_key(hashes[index]);
+  }
 }
 
 bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
@@ -26,11 +23,13 @@ bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
 
 }  // namespace
 
-TableSchema::TableSchema(const pb::JobSpec& spec)
-    : shard_count_(spec.shard_count()), has_row_ids_(spec.has_row_ids()) {
+TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_count()) {
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size()));
+    compact_kernels_.push_back(table.blends_updates()
+                                   ? std::make_unique<CompactKernel>(table, *kernels_.back())
+                                   : nullptr);
     window_optimizers_.push_back(protocol::is_windowed(table.optimizer())
                                      ? std::make_unique<WindowOptimizer>(spec, table)
                                      : nullptr);
@@ -45,9 +44,7 @@ Result<uint64_t> TableSchema::validate_read(const protocol::Slice& slice) const 
       return make_error(ErrorCode::kInvalidArgument, "a pull of table {} contains a write block",
                         table_names_[block.table]);
     }
-    reply_bytes +=
-        uint64_t{block.key_count} *
-        protocol::get_reply_bytes(block.operation, get_kernel(block.table).get_layout().pull_bytes);
+    reply_bytes += uint64_t{block.key_count} * get_reply_bytes(block);
   }
   return reply_bytes;
 }
@@ -62,9 +59,47 @@ Status TableSchema::validate_update(const protocol::Slice& slice) const {
 }
 
 Status TableSchema::validate_keys(const protocol::Slice& slice) const {
-  for (const protocol::Block& block : slice.blocks)
-    RETURN_IF_ERROR(validate_block_keys(block, slice.shard));
-  return {};
+  return protocol::validate_keys(slice, shard_count_);
+}
+
+size_t TableSchema::get_reply_bytes(const protocol::BlockHeader& header) const {
+  return protocol::is_compact(header.operation)
+             ? compact_kernels_[header.table]->get_row_bytes(header)
+             : get_kernel(header.table).get_layout().pull_bytes;
+}
+
+void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
+                            std::span<const uint64_t> hashes,
+                            std::span<const std::byte* const> rows, std::byte* block_reply) const {
+  const size_t reply_bytes = get_reply_bytes(block);
+  std::byte* const output = block_reply + first_index * reply_bytes;
+  if (protocol::is_compact(block.operation)) {
+    return compact_kernels_[block.table]->read_rows(block, hashes, rows, output);
+  }
+  std::array<uint64_t, 256> keys;
+  for (size_t offset = 0; offset < rows.size(); offset += keys.size()) {
+    const size_t count = std::min(keys.size(), rows.size() - offset);
+    restore_keys(hashes.subspan(offset, count), keys.data());
+    get_kernel(block.table)
+        .read_rows({keys.data(), count}, rows.subspan(offset, count),
+                   output + offset * reply_bytes);
+  }
+}
+
+void TableSchema::apply_updates(const protocol::Block& block, size_t first_index,
+                                std::span<std::byte* const> rows, float staleness_fraction) const {
+  if (protocol::is_compact(block.operation)) {
+    return compact_kernels_[block.table]->apply_updates(block, first_index, rows,
+                                                        staleness_fraction);
+  }
+  const std::byte* const updates = block.values + first_index * block.row_bytes;
+  const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
+  if (window_optimizer == nullptr) {
+    return get_kernel(block.table).apply_updates(rows, updates, staleness_fraction);
+  }
+  for (size_t index = 0; index < rows.size(); ++index) {
+    window_optimizer->add_gradient(rows[index], updates + index * block.row_bytes);
+  }
 }
 
 Status TableSchema::validate_table(const protocol::Block& block) const {
@@ -72,31 +107,10 @@ Status TableSchema::validate_table(const protocol::Block& block) const {
     return make_error(ErrorCode::kInvalidArgument, "table index is {}; the job has {} tables",
                       block.table, get_table_count());
   }
-  return {};
-}
-
-Status TableSchema::validate_block_keys(const protocol::Block& block,
-                                        protocol::ShardId shard) const {
-  if (block.operation == protocol::Operation::kUpdateByRowId) {
-    if (!has_row_ids_) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "an update of table {} has row IDs; expected keys in a job of release 0.1.0",
-          table_names_[block.table]);
-    }
-    if (block.key_width <= sizeof(protocol::RowId)) return {};
+  if (protocol::is_compact(block.operation) && compact_kernels_[block.table] == nullptr) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "row IDs of table {} have key_width {}; expected at most {}",
-                      table_names_[block.table], block.key_width, sizeof(protocol::RowId));
-  }
-  std::array<uint64_t, kValidationBatchSize> buffer;
-  for (size_t first_index = 0; first_index < block.key_count; first_index += buffer.size()) {
-    const std::span<const uint64_t> keys = block.unpack_keys(first_index, buffer);
-    if (are_keys_in_shard(keys, shard, shard_count_)) continue;
-    const uint64_t foreign_key = *std::ranges::find_if(
-        keys, [&](uint64_t key) { return protocol::get_shard(key, shard_count_) != shard; });
-    return make_error(ErrorCode::kInvalidArgument, "key {} belongs to shard {}, not to shard {}",
-                      foreign_key, protocol::get_shard(foreign_key, shard_count_), shard);
+                      "a block of table {} has operation {}, which requires blends_updates",
+                      table_names_[block.table], static_cast<int>(block.operation));
   }
   return {};
 }
@@ -108,13 +122,22 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
     return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains a read block",
                       name);
   }
-  if (block.key_count == 0) return {};
-  const bool is_update = protocol::is_update(block.operation);
+  const CompactKernel* const compact_kernel =
+      protocol::is_compact(block.operation) ? compact_kernels_[block.table].get() : nullptr;
+  if (block.key_count == 0 && compact_kernel == nullptr) return {};
+  const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
-  const uint32_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
+  size_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
+  if (compact_kernel != nullptr) expected_row_bytes = compact_kernel->get_row_bytes(block);
   if (block.row_bytes != expected_row_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}", name,
                       block.row_bytes, expected_row_bytes);
+  }
+  if (compact_kernel != nullptr) {
+    if (compact_kernel->are_updates_valid(block)) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an update of table {} contains NaN, infinity or invalid step parameters",
+                      name);
   }
   if (is_update ? kernel.are_updates_finite(block.get_values()) : are_rows_finite(kernel, block)) {
     return {};

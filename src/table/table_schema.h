@@ -5,12 +5,14 @@
 
 #include "protocol/job.pb.h"
 #include "protocol/slice.h"
+#include "table/compact_kernel.h"
 #include "table/row_kernel.h"
 #include "table/window_optimizer.h"
 
 namespace spotps::table {
 
-// A job's tables, and the checks of requests against them. Immutable and thread-safe.
+// A job's tables, the checks of requests against them, and their arithmetic. Immutable and
+// thread-safe.
 class TableSchema {
  public:
   // Requires valid table specifications.
@@ -18,9 +20,6 @@ class TableSchema {
 
   uint32_t get_table_count() const { return kernels_.size(); }
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
-
-  // Returns whether the replicas of a shard agree on their row IDs.
-  bool has_row_ids() const { return has_row_ids_; }
 
   // Returns nullptr unless the table's optimizer is windowed.
   const WindowOptimizer* find_window_optimizer(uint32_t table) const {
@@ -30,21 +29,34 @@ class TableSchema {
   // Returns the size of the reply to a slice of a pull, or kInvalidArgument.
   Result<uint64_t> validate_read(const protocol::Slice& slice) const;
 
-  // Checks that each key belongs to the slice's shard. validate_read leaves this to its caller.
+  // Checks the order and the shard of the keys. validate_read leaves this to its caller.
   Status validate_keys(const protocol::Slice& slice) const;
 
   // Checks a staged slice's checksum, tables, row sizes, keys and values.
   Status validate_update(const protocol::Slice& slice) const;
 
+  // The remaining functions require a validated block. rows are those of its keys from first_index
+  // on, as RowKernel requires them.
+
+  // Returns the size of the reply to a read, for each key.
+  size_t get_reply_bytes(const protocol::BlockHeader& header) const;
+
+  // Writes the part of block_reply that belongs to rows. An absent row is nullptr.
+  void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
+                 std::span<const std::byte* const> rows, std::byte* block_reply) const;
+
+  // Applies a write that is not an assignment to initialized rows.
+  void apply_updates(const protocol::Block& block, size_t first_index,
+                     std::span<std::byte* const> rows, float staleness_fraction) const;
+
  private:
   Status validate_table(const protocol::Block& block) const;
-  Status validate_block_keys(const protocol::Block& block, protocol::ShardId shard) const;
   Status validate_block_values(const protocol::Block& block) const;
 
   uint32_t shard_count_;
-  bool has_row_ids_;
   std::vector<std::string> table_names_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
+  std::vector<std::unique_ptr<CompactKernel>> compact_kernels_;  // nullptr without blends_updates.
   std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;
 };
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "net/framing.h"
+#include "protocol/compact_rows.h"
 #include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
@@ -15,9 +16,12 @@ namespace spotps {
 namespace {
 
 // Values of 8, 2 and 4 bytes on the wire, so that a reply's blocks have every alignment.
-constexpr std::array kTables = {
-    "sums:int64:1:add", "narrow:float32:3:damped-adagrad:wire=bfloat16:initial_stddev=0.1",
-    "sparse:float32:1:ftrl:l1=0.1:expiry_runs=2", "wide:float32:17:adagrad", "plain:float32:2:sgd"};
+constexpr std::array kTables = {"sums:int64:1:add",
+                                "narrow:float32:3:damped-adagrad:wire=bfloat16:initial_stddev=0.1",
+                                "sparse:float32:1:ftrl:l1=0.1:expiry_runs=2",
+                                "wide:float32:17:adagrad",
+                                "plain:float32:2:sgd",
+                                "factors:float32:1:adagrad"};
 
 // Yields zeros after the end of the input.
 class InputReader {
@@ -51,11 +55,16 @@ class InputReader {
 class FuzzedServer : public server::ServerFixture {
  public:
   explicit FuzzedServer(std::string_view bytes) : input_(bytes) {
-    spec_.set_has_row_ids(true);
     spec_.clear_tables();
     for (const char* table : kTables) *spec_.add_tables() = *protocol::parse_table_spec(table);
     spec_.mutable_tables(2)->set_admission_count(2);
-    spec_.mutable_tables(3)->set_has_rate_multiplier(true);
+    spec_.mutable_tables(2)->set_blends_updates(true);
+    pb::TableSpec& factors = *spec_.mutable_tables(5);
+    factors.set_blends_updates(true);
+    factors.set_dimension(4);
+    *factors.add_column_groups() = factors.column_groups(0);
+    factors.mutable_column_groups(1)->set_column_count(3);
+    factors.mutable_column_groups(1)->set_shares_accumulator(true);
   }
 
   void TestBody() override {
@@ -128,9 +137,14 @@ class FuzzedServer : public server::ServerFixture {
     protocol::SliceWriter writer(input_.read_integer() / 128, headers);
     for (size_t index = 0; index < headers.size(); ++index) {
       std::vector<uint64_t> keys(headers[index].key_count);
-      for (uint64_t& key : keys) input_.read_into(&key, headers[index].key_width);
+      for (uint64_t& key : keys) input_.read_into(&key, 4 + headers[index].extra_bit_count / 8);
       keys_.insert(keys.begin(), keys.end());
-      writer.write_keys(index, keys);
+      std::ranges::transform(keys, keys.begin(), protocol::hash_key);
+      std::ranges::sort(keys);
+      writer.write_hashes(index, keys);
+      if (headers[index].operation == protocol::Operation::kStep) {
+        input_.read_into(writer.get_parameters(index), protocol::kStepParameterBytes);
+      }
       input_.read_into(writer.get_values(index), keys.size() * headers[index].row_bytes);
     }
     return std::move(writer).finish_with_checksum();
@@ -140,15 +154,20 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 6);
-    header.key_width = 1 + input_.read_integer() % 8;
+    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 8);
+    header.precision = static_cast<protocol::Precision>(input_.read_integer() % 3);
+    header.extra_bit_count = input_.read_integer() % 5 * 8;
     header.row_bytes = input_.read_integer();
     if (header.row_bytes < 200 && header.table < kTables.size()) {
       const protocol::RowLayout layout =
           protocol::make_row_layout(spec_.tables(static_cast<int>(header.table)));
       header.row_bytes =
-          std::array{0U, layout.push_bytes, layout.row_bytes, layout.row_bytes, layout.push_bytes,
-                     0U}[static_cast<size_t>(header.operation)];
+          protocol::is_assignment(header.operation) ? layout.row_bytes : layout.push_bytes;
+      if (protocol::is_compact(header.operation)) {
+        header.row_bytes = protocol::get_compact_row_bytes(
+            header.operation, header.precision, layout.dimension - 1, layout.has_metadata);
+      }
+      if (protocol::is_read(header.operation)) header.row_bytes = 0;
     }
     return header;
   }

@@ -61,13 +61,12 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
         *client::PullPlan::create(*layout_, kWindowTable, get_checker().get_marker_keys());
     std::ranges::move(window_plan->encode_reads(), std::back_inserter(reads));
   }
-  const size_t first_sum_read_index = reads.size();
-  sum_plan_ = std::make_unique<client::PullPlan>(
+  sum_plan_ = std::make_shared<client::PullPlan>(
       *client::PullPlan::create(*layout_, kSumTable, SumUpdate(grant.unit).keys));
   std::ranges::move(sum_plan_->encode_reads(), std::back_inserter(reads));
   session_.pull(
       grant.attempt_id, std::move(reads),
-      [this, grant, plan, window_plan, marker_read_count, first_sum_read_index,
+      [this, grant, plan, window_plan, marker_read_count,
        saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
@@ -80,8 +79,6 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
           is_busy_ = false;
           return start_next_attempt();
         }
-        pulled_sums_.values.assign(pulled->values.begin() + first_sum_read_index,
-                                   pulled->values.end());
         std::vector<int64_t> values(2 * get_checker().get_marker_keys().size());
         SPOTPS_CHECK(plan.decode_values(*pulled, std::span(values)).ok());
         get_checker().check_read(grant, saved_units, values);
@@ -121,12 +118,11 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
 
 std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& grant) const {
   client::UpdateBatch batch(*layout_);
-  std::map<TableId, client::PulledRowIds> row_ids;
   for (uint32_t index = 0; index < grant.unit_count; ++index) {
     add_unit_updates({grant.attempt_id, grant.get_unit(index)}, batch);
   }
-  if (grant.unit.clock != protocol::kLoadClock) row_ids[kSumTable] = {*sum_plan_, pulled_sums_};
-  return *std::move(batch).encode_slices(row_ids);
+  if (grant.unit.clock != protocol::kLoadClock) batch.set_last_pull(sum_plan_);
+  return *std::move(batch).encode_slices();
 }
 
 void SimulatedWorker::add_unit_updates(const client::Grant& grant,

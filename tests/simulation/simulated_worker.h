@@ -40,8 +40,7 @@ class SimulatedWorker {
   const base::Duration compute_time_;
   std::optional<client::JobLayout> layout_;
   // The running attempt's pull of kSumTable.
-  std::unique_ptr<client::PullPlan> sum_plan_;
-  client::PulledValues pulled_sums_;
+  std::shared_ptr<const client::PullPlan> sum_plan_;
   std::set<protocol::UnitId> saved_units_;
   bool is_busy_ = false;
 };

@@ -15,7 +15,6 @@ struct PullState {
   PullPlan plan;
   std::shared_ptr<PullCompletion> completion;
   size_t first_read_index = 0;  // Several pulls may share a completion.
-  protocol::AttemptId attempt_id = 0;
 };
 
 struct PushState {
@@ -36,7 +35,6 @@ struct UnitState {
   const std::shared_ptr<WorkerRuntime> runtime;
   const std::shared_ptr<OpenAttempt> attempt;
   UpdateBatch updates;
-  std::map<TableId, std::shared_ptr<const PullState>> last_pulls;  // For their row IDs.
   UnitMetrics metrics;
   bool has_ended = false;
   std::shared_ptr<const Examples> examples;  // Set by Unit::read_examples.

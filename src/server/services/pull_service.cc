@@ -70,8 +70,6 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
     bound_.required_min_clock = protocol::get_required_min_clock(
         header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec));
     bound_.required_index = header.min_log_index();
-    // After a rollback of etcd, this server may have numbered its rows by another log.
-    shares_log_ = header.term_nonce() == state.get_term().nonce();
   }
 
   net::ConnectionId get_connection() const { return connection_; }
@@ -169,8 +167,7 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
 
   void read_slice(size_t index, const table::ShardRows& rows) {
     const Read& read = reads_[index];
-    if (read.status.ok())
-      rows.read_slice(slices_[index], values_.data() + read.reply_offset, shares_log_);
+    if (read.status.ok()) rows.read_slice(slices_[index], values_.data() + read.reply_offset);
     finish_part();
   }
 
@@ -194,7 +191,6 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   const base::Buffer payload_;
   const base::TimePoint deadline_;
   ReadBound bound_;
-  bool shares_log_ = false;  // The worker's session is of the last term of this server's log.
   std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
 
   // Not the view, whose executors own the queued reads: that would be a reference cycle.

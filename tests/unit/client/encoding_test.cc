@@ -7,7 +7,6 @@
 #include "client/pull_plan.h"
 #include "client/update_batch.h"
 #include "protocol/table_spec.h"
-#include "unit/protocol/block_keys.h"
 
 namespace spotps::client {
 namespace {
@@ -42,7 +41,7 @@ std::map<uint64_t, std::vector<Wire>> decode_rows(UpdateBatch batch) {
     EXPECT_TRUE(protocol::verify_checksum(slice).ok());
     EXPECT_EQ(slice.shard, shard);
     for (const protocol::Block& block : slice.blocks) {
-      const std::vector<uint64_t> keys = protocol::list_keys(block);
+      const std::vector<uint64_t> keys = protocol::decode_keys(block);
       const size_t dimension = block.row_bytes / sizeof(Wire);
       for (size_t index = 0; index < block.key_count; ++index) {
         const Wire* row = reinterpret_cast<const Wire*>(block.values) + index * dimension;
@@ -60,7 +59,7 @@ PulledValues answer_reads(const PullPlan& plan, size_t dimension, MakeValue make
   PulledValues pulled;
   for (const ShardRead& read : plan.encode_reads()) {
     const protocol::Block block = protocol::decode_slices(read.slice)->at(0).blocks.at(0);
-    const std::vector<uint64_t> keys = protocol::list_keys(block);
+    const std::vector<uint64_t> keys = protocol::decode_keys(block);
     std::vector<decltype(make_value(0, 0))> values;
     for (size_t index = 0; index < block.key_count * dimension; ++index) {
       values.push_back(make_value(keys[index / dimension], index % dimension));
@@ -113,8 +112,8 @@ TEST(PullPlanTest, LargeKeyWidensOnlyTheSliceOfItsShard) {
   Keys keys = {~uint64_t{0}};
   while (keys.size() < 100) keys.push_back((uint64_t{1} << 39) + keys.size());
   for (const ShardRead& read : PullPlan::create(layout, 0, keys)->encode_reads()) {
-    EXPECT_EQ(protocol::decode_slices(read.slice)->at(0).blocks.at(0).key_width,
-              read.shard == protocol::get_shard(keys[0], layout.shard_count) ? 8 : 5);
+    EXPECT_EQ(protocol::decode_slices(read.slice)->at(0).blocks.at(0).extra_bit_count,
+              read.shard == protocol::get_shard(keys[0], layout.shard_count) ? 32 : 8);
   }
 }
 
@@ -231,9 +230,29 @@ TEST(UpdateBatchTest, MergesAssignmentsBeforeUpdatesIntoOneSlice) {
   EXPECT_TRUE(protocol::verify_checksum(slice).ok());
   ASSERT_EQ(slice.blocks.size(), 2);
   EXPECT_EQ(slice.blocks[0].operation, protocol::Operation::kAssign);
-  EXPECT_THAT(protocol::list_keys(slice.blocks[0]), ElementsAre(70'000, 4));
-  EXPECT_THAT(protocol::list_keys(slice.blocks[1]), ElementsAre(9, 4));
-  EXPECT_TRUE(std::ranges::equal(slice.blocks[1].get_values(), as_bytes(std::span(rows))));
+  const auto list_rows = [](const protocol::Block& block) {
+    const Keys keys = protocol::decode_keys(block);
+    const auto* const values = reinterpret_cast<const float*>(block.values);
+    std::map<uint64_t, float> values_by_key;
+    for (size_t index = 0; index < keys.size(); ++index) values_by_key[keys[index]] = values[index];
+    return values_by_key;
+  };
+  EXPECT_THAT(list_rows(slice.blocks[0]), ElementsAre(Pair(4, 2), Pair(70'000, 1)));
+  EXPECT_THAT(list_rows(slice.blocks[1]), ElementsAre(Pair(4, 2), Pair(9, 1)));
+}
+
+TEST(UpdateBatchTest, SendsTheAssignmentThatWinsAmongDuplicates) {
+  const JobLayout layout = make_layout("t:float32:1:add");
+  const std::vector<float> rows = {1, 2, 3, 4};
+  for (const auto& [operation, expected_value] :
+       {std::pair(protocol::Operation::kAssign, 4.0F),
+        std::pair(protocol::Operation::kAssignIfAbsent, 1.0F)}) {
+    UpdateBatch batch(layout);
+    ASSERT_TRUE(
+        batch.add_assignments(0, Keys{6, 5, 6, 6}, as_bytes(std::span(rows)), operation).ok());
+    EXPECT_THAT(decode_rows<float>(std::move(batch)),
+                ElementsAre(Pair(5, ElementsAre(2)), Pair(6, ElementsAre(expected_value))));
+  }
 }
 
 TEST(UpdateBatchTest, AssignsWholeStoredRows) {

@@ -2,24 +2,36 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <random>
-
-#include "protocol/row_id_order.h"
-#include "unit/protocol/block_keys.h"
 
 namespace spotps::protocol {
 namespace {
 
 using testing::HasSubstr;
 
-base::Buffer make_two_block_slice() {
-  const std::vector<uint64_t> keys = {1, 70'000, 3};
-  const BlockHeader headers[] = {{2, 3, 6, Operation::kUpdate, 3}, {0, 3, 0, Operation::kRead, 8}};
-  SliceWriter writer(7, headers);
-  writer.write_keys(0, keys);
-  writer.write_keys(1, keys);
-  std::memset(writer.get_values(0), 0x5a, 18);
+std::vector<uint64_t> sort_hashes(std::vector<uint64_t> keys) {
+  std::ranges::transform(keys, keys.begin(), hash_key);
+  std::ranges::sort(keys);
+  return keys;
+}
+
+base::Buffer make_two_block_slice(ShardId shard = 7, uint32_t row_bytes = 6,
+                                  uint64_t last_key = 3) {
+  const std::vector<uint64_t> hashes = sort_hashes({1, 70'000, last_key});
+  const BlockHeader headers[] = {{2, 3, row_bytes, Operation::kUpdate, Precision::kFloat32, 3},
+                                 {0, 3, 0, Operation::kRead}};
+  SliceWriter writer(shard, headers);
+  writer.write_hashes(0, hashes);
+  writer.write_hashes(1, hashes);
+  std::memset(writer.get_values(0), 0x5a, hashes.size() * row_bytes);
   return std::move(writer).finish_with_checksum();
+}
+
+base::Buffer concatenate_slices(std::initializer_list<base::Buffer> slices) {
+  std::string payload;
+  for (const base::Buffer& slice : slices) payload.append(slice.view());
+  return base::Buffer::copy_from(payload);
 }
 
 bool is_intact(const base::Buffer& payload) {
@@ -30,11 +42,12 @@ bool is_intact(const base::Buffer& payload) {
 TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
   std::mt19937_64 generator(1);
   for (uint16_t width = 1; width <= 8; ++width) {
-    for (size_t key_count = 1; key_count <= 17; ++key_count) {
+    for (size_t key_count = 1; key_count <= 5000; key_count += 1 + key_count / 18 * 7) {
       const uint64_t max_key = ~uint64_t{0} >> (64 - 8 * width);
       std::vector<uint64_t> keys(key_count);
       for (uint64_t& key : keys) key = generator() & max_key;
       keys[generator() % key_count] = max_key;
+      std::ranges::sort(keys, {}, hash_key);
       std::vector<uint16_t> values(key_count);
       for (uint16_t& value : values) value = generator();
 
@@ -43,58 +56,83 @@ TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
       ASSERT_TRUE(is_intact(bytes));
       const Slice slice = decode_slices(bytes)->front();
       const Block& block = slice.blocks.at(0);
-      EXPECT_EQ(std::tuple(slice.shard, block.table, block.operation, block.key_width),
-                std::tuple(4095, 9, Operation::kAssign, width));
+      EXPECT_EQ(std::tuple(slice.shard, block.table, block.operation, block.extra_bit_count),
+                std::tuple(4095, 9, Operation::kAssign, std::max(8 * width - 32, 0)));
       ASSERT_EQ(block.key_count, key_count);
-      EXPECT_EQ(list_keys(block), keys);
+      EXPECT_EQ(decode_keys(block), keys);
       EXPECT_TRUE(std::ranges::equal(block.get_values(), as_bytes(std::span(values))));
       EXPECT_EQ(reinterpret_cast<uintptr_t>(block.values) % 8, 0);
     }
   }
 }
 
-// Each row's value is its ID.
-base::Buffer encode_row_ids(const std::vector<RowId>& row_ids) {
-  const BlockHeader header = make_row_id_header(0, row_ids, sizeof(RowId));
-  RowIdSorter sorter;
-  const auto indexes = sorter.sort_indexes(header, row_ids).first(header.key_count);
-  SliceWriter writer(0, {&header, 1});
-  writer.gather_row_ids(0, row_ids, indexes);
-  std::ranges::transform(indexes, reinterpret_cast<RowId*>(writer.get_values(0)),
-                         [&](uint32_t index) { return row_ids[index]; });
-  return std::move(writer).finish_with_checksum();
-}
-
-TEST(SliceTest, RoundTripsRowIdsOfEveryRangeAndDensity) {
+TEST(SliceTest, DecodesExtremeAndClusteredHashesInBatchesUpToALimit) {
   std::mt19937_64 generator(3);
-  for (int bit_count = 1; bit_count <= 32; ++bit_count) {
-    for (const size_t count : {1, 2, 17, 64, 333, 5000}) {
-      std::vector<RowId> row_ids(count + 1, kNoRowId);
-      for (size_t index = 1; index <= count; ++index) {
-        row_ids[index] = (generator() >> (64 - bit_count)) % kNoRowId >> (generator() % 2 * 8);
-      }
-      const base::Buffer bytes = encode_row_ids(row_ids);
-      ASSERT_TRUE(is_intact(bytes));
-      const Block block = decode_first_block(bytes);
-      std::vector<uint64_t> decoded_ids = list_keys(block);
-      ASSERT_TRUE(std::ranges::equal(
-          decoded_ids, std::span(reinterpret_cast<const RowId*>(block.values), count)));
-      std::ranges::sort(decoded_ids);
-      std::ranges::sort(row_ids);
-      ASSERT_TRUE(std::ranges::equal(decoded_ids, std::span(row_ids).first(count)));
-      if (bit_count == 21 && count == 5000) {
-        EXPECT_LT(bytes.size(), (sizeof(RowId) + 1.4) * count);
-      }
-    }
+  std::vector<uint64_t> hashes = {0, 0, 1, UINT32_MAX, UINT64_MAX - 1, UINT64_MAX};
+  while (hashes.size() < 3000) hashes.push_back(generator() >> (generator() % 3 * 20));
+  std::ranges::sort(hashes);
+  std::vector<uint64_t> keys;
+  std::ranges::transform(hashes, std::back_inserter(keys), restore_key);
+  const Slice slice = decode_slices(encode_slice(0, 0, Operation::kRead, keys))->front();
+  for (HashDecoder decoder = slice.blocks[0].make_decoder(); !decoder.is_finished();) {
+    const auto rest = std::span(hashes).subspan(decoder.get_index());
+    const uint64_t max_hash =
+        rest[generator() % std::min<size_t>(rest.size(), 90)] - generator() % 2;
+    std::vector<uint64_t> buffer(generator() % 90);
+    const size_t expected_count =
+        std::min<size_t>(std::ranges::upper_bound(rest, max_hash) - rest.begin(), buffer.size());
+    ASSERT_TRUE(
+        std::ranges::equal(decoder.decode_hashes(buffer, max_hash), rest.first(expected_count)));
   }
 }
 
-TEST(SliceTest, RefusesABitmapWithoutOneBitForEachRowId) {
-  std::vector<RowId> row_ids(100);
-  for (size_t index = 0; index < row_ids.size(); ++index) row_ids[index] = 300 * index;
-  const base::Buffer bytes = encode_row_ids(row_ids);
-  bytes.span().back() ^= std::byte{1};
-  EXPECT_THAT(decode_slices(bytes).status().message(), HasSubstr("a bitmap with 100 set bits"));
+TEST(SliceTest, TakesUnder28BitsForEachOfManyKeysOf38Bits) {
+  std::mt19937_64 generator(4);
+  std::vector<uint64_t> keys(5000);
+  for (uint64_t& key : keys) key = generator() >> 26;
+  EXPECT_LT(8 * encode_slice(0, 0, Operation::kRead, keys).size(), 28 * keys.size());
+}
+
+TEST(SliceTest, RefusesABitmapWithoutOneBitForEachKey) {
+  const base::Buffer bytes = make_two_block_slice();
+  bytes.data()[decode_slices(bytes)->front().blocks[0].keys - bytes.data()] ^= std::byte{1};
+  EXPECT_THAT(decode_slices(bytes).status().message(), HasSubstr("bitmap without 3 set bits"));
+}
+
+TEST(SliceTest, RequiresAscendingKeysThatOnlyAReadRepeats) {
+  const auto validate_hashes = [](Operation operation, std::vector<uint64_t> hashes) {
+    const BlockHeader header = {0, static_cast<uint32_t>(hashes.size()), 0, operation};
+    SliceWriter writer(0, {&header, 1});
+    writer.write_hashes(0, hashes);
+    return validate_keys(decode_slices(std::move(writer).finish_with_checksum())->front(), 1);
+  };
+  for (const size_t count : {2, 512, 513, 514}) {
+    std::vector<uint64_t> hashes(count);
+    std::iota(hashes.begin(), hashes.end(), 0);
+    EXPECT_TRUE(validate_hashes(Operation::kUpdate, hashes).ok());
+    ++hashes[count - 2];
+    EXPECT_TRUE(validate_hashes(Operation::kRead, hashes).ok());
+    EXPECT_THAT(validate_hashes(Operation::kUpdate, hashes).message(), HasSubstr("distinct"));
+    ++hashes[count - 2];
+    EXPECT_THAT(validate_hashes(Operation::kRead, hashes).message(), HasSubstr("out of order"));
+  }
+}
+
+TEST(SliceTest, RestoresOmittedKeysFromThePull) {
+  const base::Buffer slices[] = {make_two_block_slice(1), make_two_block_slice(2),
+                                 make_two_block_slice(3)};
+  const base::Buffer payload = concatenate_slices({slices[0], omit_keys(slices[1]), slices[2]});
+  ASSERT_LT(payload.size(), 3 * slices[0].size());
+  const std::vector<Slice> pull = *decode_slices(make_two_block_slice(2, 0));
+  EXPECT_EQ(restore_keys(payload, pull)->view(),
+            concatenate_slices({slices[0], slices[1], slices[2]}).view());
+  const base::Buffer keyless_slice = omit_keys(slices[1]);
+  EXPECT_FALSE(
+      is_intact(*restore_keys(keyless_slice, *decode_slices(make_two_block_slice(2, 0, 4)))));
+  for (size_t size = 0; size < keyless_slice.size(); ++size) {
+    EXPECT_EQ(restore_keys(keyless_slice.slice(0, size), pull).status().code(),
+              ErrorCode::kDataLoss);
+  }
 }
 
 TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {
@@ -104,7 +142,7 @@ TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {
   ASSERT_EQ(slices.size(), 2);
   EXPECT_EQ(slices[0].shard, 3);
   EXPECT_TRUE(slices[0].blocks.empty());
-  EXPECT_EQ(list_keys(slices[1].blocks.at(1)).at(1), 70'000);
+  EXPECT_THAT(decode_keys(slices[1].blocks.at(1)), testing::UnorderedElementsAre(1, 70'000, 3));
   EXPECT_TRUE(is_intact(slices[0].bytes) && is_intact(slices[1].bytes));
 }
 
@@ -139,7 +177,8 @@ TEST(SliceTest, FuzzedBlocksStayWithinTheirSlice) {
       ASSERT_LE(end, bytes.data() + bytes.size());
       for (const Block& block : slice.blocks) {
         if (block.key_count == 0) continue;
-        ASSERT_LE(block.keys + size_t{block.key_count - 1} * block.key_width + 8, block.values);
+        ASSERT_LE(block.keys + block.get_key_shape().get_size(), block.values);
+        ASSERT_EQ(decode_keys(block).size(), block.key_count);
         ASSERT_LE(block.values + block.get_values().size(), end);
       }
     }

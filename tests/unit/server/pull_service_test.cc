@@ -29,23 +29,5 @@ TEST_F(PullServiceTest, RefusesOnlyThePullsWithAKeyOfAnotherShard) {
   }
 }
 
-TEST_F(PullServiceTest, ReportsRowIdsOnlyToAWorkerOfItsTerm) {
-  spec_.set_has_row_ids(true);
-  start_server();
-  push_value(1);
-  const auto pull_row_id = [&](uint64_t term_nonce) {
-    pb::Message message;
-    message.mutable_pull_request()->set_term_nonce(term_nonce);
-    const uint64_t request_id = deliver_message(
-        kWorkerConnection, message,
-        protocol::encode_slice(0, 0, protocol::Operation::kReadWithRowIds, std::array{kKey}));
-    run_for({});
-    return *reinterpret_cast<const protocol::RowId*>(replies_.at(request_id).payload.data() +
-                                                     sizeof(int64_t));
-  };
-  EXPECT_EQ(pull_row_id(state_.get_term().nonce()), 0);
-  EXPECT_EQ(pull_row_id(state_.get_term().nonce() + 1), protocol::kNoRowId);
-}
-
 }  // namespace
 }  // namespace spotps::server

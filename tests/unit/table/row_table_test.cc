@@ -24,7 +24,9 @@ class RowsWithModel {
   const Model& get_model() const { return model_; }
   const std::shared_ptr<ShardRows>& get_rows() const { return rows_; }
 
-  void add_to_keys(const std::vector<uint64_t>& keys, int64_t value) {
+  void add_to_keys(std::vector<uint64_t> keys, int64_t value) {
+    std::ranges::sort(keys);
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
     const std::vector<int64_t> values(keys.size() * dimension_, value);
     const base::Buffer payload = protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
                                                         std::as_bytes(std::span(values)));
@@ -32,12 +34,13 @@ class RowsWithModel {
     for (const uint64_t key : keys) model_[key] += value;
   }
 
-  void verify_keys(const std::vector<uint64_t>& keys) const {
+  void verify_keys(std::vector<uint64_t> keys) const {
+    std::ranges::sort(keys, {}, protocol::hash_key);
     std::vector<int64_t> values(keys.size() * dimension_, -1);
     rows_->read_slice(
         protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kRead, keys))
             ->front(),
-        reinterpret_cast<std::byte*>(values.data()), /*reports_row_ids=*/true);
+        reinterpret_cast<std::byte*>(values.data()));
     for (size_t index = 0; index < values.size(); ++index) {
       const uint64_t key = keys[index / dimension_];
       ASSERT_EQ(values[index], model_.contains(key) ? model_.at(key) : 0) << "key " << key;
@@ -130,61 +133,6 @@ TEST(RowTableMemoryTest, TableOfOneRowTakesUnder100Bytes) {
   EXPECT_EQ(table.get_rows()->get_memory_bytes(), 0);
   table.add_to_keys({5}, 1);
   EXPECT_LT(table.get_rows()->get_memory_bytes(), 100);
-}
-
-class RowIdTest : public testing::Test {
- protected:
-  using Words = std::vector<uint64_t>;
-
-  static pb::JobSpec make_spec() {
-    pb::JobSpec spec = make_integer_spec(1);
-    spec.set_has_row_ids(true);
-    return spec;
-  }
-
-  static std::shared_ptr<ShardRows> make_rows(const TableSchema& schema, const Words& packed_rows) {
-    auto rows = std::make_shared<ShardRows>(schema, std::make_shared<MemoryPool>(1024), 7);
-    EXPECT_TRUE(rows->insert_packed_rows(0, std::as_bytes(std::span(packed_rows))).ok());
-    return rows;
-  }
-
-  static uint64_t compute_digest(const std::shared_ptr<ShardRows>& rows) {
-    ShardSnapshot snapshot(rows, 1024);
-    return snapshot.compute_digest(snapshot.read_chunk());
-  }
-
-  static protocol::Slice make_update(const Words& row_ids, const Words& values) {
-    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdateByRowId,
-                                                          row_ids,
-                                                          std::as_bytes(std::span(values))))
-        ->front();
-  }
-
-  const TableSchema schema_{make_spec()};
-  const TableSchema released_schema_{make_integer_spec(1)};
-};
-
-TEST_F(RowIdTest, SkipsIdsWithoutARow) {
-  const auto rows = make_rows(schema_, {70, 0, 50, 0});
-  const protocol::Slice update =
-      make_update({2, 1, protocol::kNoRowId, 9, 0, 2}, {1, 2, 3, 4, 5, 6});
-  ASSERT_TRUE(schema_.validate_update(update).ok());
-  rows->apply_slice(update, 0);
-  EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(schema_, {70, 5, 50, 2})));
-}
-
-TEST_F(RowIdTest, RefusesWideIdsAndIdsInAJobOfTheRelease) {
-  EXPECT_THAT(schema_.validate_update(make_update({uint64_t{1} << 32}, {1})).message(),
-              testing::HasSubstr("key_width 5"));
-  EXPECT_THAT(released_schema_.validate_update(make_update({0}, {1})).message(),
-              testing::HasSubstr("expected keys"));
-}
-
-TEST_F(RowIdTest, DigestIncludesIdsExceptInAJobOfTheRelease) {
-  EXPECT_NE(compute_digest(make_rows(schema_, {70, 1, 50, 2})),
-            compute_digest(make_rows(schema_, {50, 2, 70, 1})));
-  EXPECT_EQ(compute_digest(make_rows(released_schema_, {70, 1, 50, 2})),
-            compute_digest(make_rows(released_schema_, {50, 2, 70, 1})));
 }
 
 TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {

@@ -40,7 +40,7 @@ class WindowedRow {
     std::vector<float> values(schema_.get_kernel(0).get_layout().dimension);
     rows_->read_slice(
         protocol::decode_slices(protocol::encode_slice(0, 0, Operation::kRead, kKeys))->front(),
-        reinterpret_cast<std::byte*>(values.data()), /*reports_row_ids=*/true);
+        reinterpret_cast<std::byte*>(values.data()));
     return values;
   }
 

@@ -1,0 +1,142 @@
+#include "client/key_sorter.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+#include <tuple>
+
+#include "base/prefetch.h"
+#include "base/vectorize.h"
+#include "protocol/key_hash.h"
+
+namespace spotps::client {
+namespace {
+
+// Up to this many keys and their copy fit the L2 cache. More are first divided into partitions.
+constexpr size_t kMaxUnpartitionedKeyCount = 28'000;
+constexpr size_t kPartitionKeyCount = 8192;
+constexpr int kMaxPartitionBitCount = 10;
+constexpr int kMaxDigitBitCount = 11;
+// Two digits have about 2^this times as many values as a partition has keys.
+constexpr int kSpareBitCount = 5;
+constexpr size_t kChunkSize = 256;
+
+// AVX-512 has the 64-bit multiplication that vectorizes get_shard.
+SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint32_t shard_count,
+                                 uint64_t* __restrict hashes, uint32_t* __restrict ranks) {
+  const uint64_t shard_bit_count = std::bit_width(shard_count - 1);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    hashes[index] = protocol::hash_key(keys[index]);
+    const uint64_t shard = protocol::get_shard(keys[index], shard_count);
+    ranks[index] = (shard << 32 | hashes[index] >> 32) >> shard_bit_count;
+  }
+}
+
+// Calls visit_key(SortedKey) for each of keys.
+template <typename Visitor>
+void visit_hashed_keys(std::span<const uint64_t> keys, uint32_t shard_count, Visitor visit_key) {
+  std::array<uint64_t, kChunkSize> hashes;
+  std::array<uint32_t, kChunkSize> ranks;
+  for (size_t first_index = 0; first_index < keys.size(); first_index += kChunkSize) {
+    const size_t count = std::min(kChunkSize, keys.size() - first_index);
+    hash_keys(keys.subspan(first_index, count), shard_count, hashes.data(), ranks.data());
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < count; ++offset) {
+      visit_key({hashes[offset], ranks[offset], static_cast<uint32_t>(first_index + offset)});
+    }
+  }
+}
+
+// Requires keys in the order of rank >> shift. Sorts the few groups that this leaves out of order.
+void sort_equal_digits(std::span<SortedKey> keys, int shift) {
+  for (size_t index = 1; index < keys.size(); ++index) {
+    if ((keys[index].hash >= keys[index - 1].hash) & (keys[index].rank >= keys[index - 1].rank)) {
+      continue;
+    }
+    const uint32_t digits = keys[index].rank >> shift;
+    size_t first_index = index;
+    while (first_index > 0 && keys[first_index - 1].rank >> shift == digits) --first_index;
+    while (index + 1 < keys.size() && keys[index + 1].rank >> shift == digits) ++index;
+    std::sort(&keys[first_index], &keys[index] + 1, [](const auto& left, const auto& right) {
+      return std::tie(left.rank, left.hash, left.index) <
+             std::tie(right.rank, right.hash, right.index);
+    });
+  }
+}
+
+}  // namespace
+
+void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
+                          Consumer consume_keys) {
+  const int partition_bit_count =
+      keys.size() <= kMaxUnpartitionedKeyCount
+          ? 0
+          : std::min<int>(std::bit_width(keys.size() / kPartitionKeyCount), kMaxPartitionBitCount);
+  keys_.clear();
+  SortedKey* const output = keys_.extend(keys.size());
+  partition_offsets_.assign(size_t{1} << partition_bit_count, 0);
+  uint32_t* const offsets = partition_offsets_.data();
+  if (partition_bit_count == 0) {
+    visit_hashed_keys(keys, shard_count, [=](SortedKey key) { output[key.index] = key; });
+    offsets[0] = keys.size();
+  } else {
+    const int shift = 32 - partition_bit_count;
+    visit_hashed_keys(keys, shard_count, [=](SortedKey key) { ++offsets[key.rank >> shift]; });
+    std::exclusive_scan(offsets, offsets + partition_offsets_.size(), offsets, 0U);
+    visit_hashed_keys(keys, shard_count, [=](SortedKey key) {
+      SortedKey* const target = output + offsets[key.rank >> shift]++;
+      *target = key;
+      // There are more streams than the hardware prefetcher follows.
+      base::prefetch_line(target + 2 * base::kCacheLineBytes / sizeof(SortedKey));
+    });
+  }
+
+  const int shard_shift = 32 - std::bit_width(shard_count - 1);
+  const auto get_shard = [=](const SortedKey& key) { return uint64_t{key.rank} >> shard_shift; };
+  SortedKey* next_key = output;
+  for (const uint32_t end_offset : partition_offsets_) {
+    SortedKey* const end = output + end_offset;
+    sort_partition({next_key, end}, partition_bit_count);
+    while (next_key != end) {
+      const uint64_t shard = get_shard(*next_key);
+      SortedKey* const shard_end =
+          get_shard(end[-1]) == shard ? end : std::find_if(next_key, end, [&](const auto& key) {
+            return get_shard(key) != shard;
+          });
+      consume_keys(shard, {next_key, shard_end});
+      next_key = shard_end;
+    }
+  }
+}
+
+void KeySorter::sort_partition(std::span<SortedKey> keys, int partition_bit_count) {
+  const int digit_bit_count =
+      std::min<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2, kMaxDigitBitCount);
+  const uint32_t mask = (1U << digit_bit_count) - 1;
+  const int high_shift = 32 - partition_bit_count - digit_bit_count;
+  const int low_shift = high_shift - digit_bit_count;
+  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> low_offsets;
+  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> high_offsets;
+  std::fill_n(low_offsets.begin(), mask + 1, 0);
+  std::fill_n(high_offsets.begin(), mask + 1, 0);
+  for (const SortedKey& key : keys) {
+    ++low_offsets[key.rank >> low_shift & mask];
+    ++high_offsets[key.rank >> high_shift & mask];
+  }
+  uint32_t low_sum = 0;
+  uint32_t high_sum = 0;
+  for (uint32_t digit = 0; digit <= mask; ++digit) {
+    low_sum += std::exchange(low_offsets[digit], low_sum);
+    high_sum += std::exchange(high_offsets[digit], high_sum);
+  }
+  partition_copy_.clear();
+  SortedKey* const copy = partition_copy_.extend(keys.size());
+  for (const SortedKey& key : keys) copy[low_offsets[key.rank >> low_shift & mask]++] = key;
+  for (const SortedKey& key : std::span(copy, keys.size())) {
+    keys[high_offsets[key.rank >> high_shift & mask]++] = key;
+  }
+  sort_equal_digits(keys, low_shift);
+}
+
+}  // namespace spotps::client

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "base/buffer.h"
+#include "protocol/identifiers.h"
+
+namespace spotps::client {
+
+// One shard's part of a pull.
+struct ShardRead {
+  protocol::ShardId shard = 0;
+  base::Buffer slice;
+  size_t value_bytes = 0;  // The size of its answer.
+};
+
+struct PulledValues {
+  std::vector<base::Buffer> values;                          // For each ShardRead, in order.
+  uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
+};
+
+}  // namespace spotps::client

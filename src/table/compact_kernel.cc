@@ -1,0 +1,259 @@
+#include "table/compact_kernel.h"
+
+#include <array>
+
+#include "base/vectorize.h"
+#include "protocol/compact_rows.h"
+
+namespace spotps::table {
+namespace {
+
+using protocol::Bfloat16;
+using protocol::FieldReader;
+using protocol::FieldWriter;
+using protocol::kMaxCompactFactorCount;
+using protocol::Operation;
+using protocol::StepParameters;
+using Settings = CompactKernel::Settings;
+
+// The values, FTRL's state and the metadata.
+constexpr size_t kMaxRowFloatCount = 2 * (kMaxCompactFactorCount + 2) + 1;
+
+template <typename Formats, bool kHasState, typename Count>
+SPOTPS_VECTORIZED [[gnu::flatten]] void write_replies(const Settings& table, Count factor_count,
+                                                      const uint64_t* hashes,
+                                                      std::span<const std::byte* const> rows,
+                                                      FieldWriter writer) {
+  const Settings settings = table;  // Unlike table, it cannot alias the output.
+  const bool has_accumulators = settings.layout.state_count > 0;
+  const bool has_constant_initial_rows = factor_count == 0 && settings.weight.initial_stddev == 0;
+  const float constant_rows[2][2] = {{0, 0}, {settings.intercept_value, 0}};
+  std::array<float, kMaxRowFloatCount> initial_row;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    auto address = std::bit_cast<uintptr_t>(rows[index]);
+    if (has_constant_initial_rows) {
+      // A branch on absent rows would be unpredictable.
+      const float* const constant_row = constant_rows[hashes[index] == settings.intercept_hash];
+      address |= std::bit_cast<uintptr_t>(constant_row) & -uintptr_t{address == 0};
+    } else if (address == 0) {
+      address = std::bit_cast<uintptr_t>(initial_row.data());
+      settings.kernel->initialize_row(protocol::restore_key(hashes[index]),
+                                      std::bit_cast<std::byte*>(address));
+    }
+    const auto* const row = std::bit_cast<const float*>(address);
+    writer.write_number<typename Formats::Value>(row[0]);
+    if constexpr (kHasState) {
+      writer.write_number<typename Formats::Value>(has_accumulators ? row[1 + factor_count] : 0);
+    }
+    if (factor_count == 0) continue;
+    writer.write_vector(factor_count, row + 1);
+    if constexpr (kHasState) {
+      writer.write_number<Bfloat16>(has_accumulators ? row[settings.factors.state_offset] : 0);
+    }
+  }
+}
+
+// Updates the row's metadata and returns whether its key is admitted.
+bool record_occurrences(const protocol::RowLayout& layout, uint16_t count, std::byte* row) {
+  if (!layout.has_metadata) return true;
+  uint16_t missing_count = protocol::read_row_metadata(layout, row).missing_occurrence_count;
+  missing_count -= std::min(count, missing_count);
+  protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
+  return missing_count == 0;
+}
+
+protocol::ColumnBlock view_group(const protocol::ColumnGroupParameters& group, size_t column_count,
+                                 std::byte* row) {
+  auto* const values = reinterpret_cast<float*>(row);
+  float* const state = values + group.state_offset;
+  return {values + group.first_column, state, state + 1, column_count};
+}
+
+template <typename Formats, typename Rule, typename Count>
+SPOTPS_VECTORIZED [[gnu::flatten]] void blend_rows(const Settings& table, Count factor_count,
+                                                   const std::byte* updates,
+                                                   std::span<std::byte* const> rows) {
+  const Settings settings = table;
+  const size_t row_bytes = protocol::get_compact_row_bytes<Formats>(Operation::kBlend, factor_count,
+                                                                    settings.has_admission);
+  for (std::byte* const row : rows) {
+    FieldReader reader(updates);
+    updates += row_bytes;
+    const auto count = FieldReader(updates - sizeof(uint16_t)).read_code<uint16_t>();
+    if (!record_occurrences(settings.layout, settings.has_admission ? count : 1, row)) continue;
+    const std::array change = {reader.read_number<typename Formats::Value>()};
+    float square_sum = reader.read_number<typename Formats::SquareSum>();
+    protocol::blend_update<Rule>(settings.weight, view_group(settings.weight, 1, row), change,
+                                 square_sum, reader.read_number<typename Formats::Contraction>());
+    if (factor_count == 0) continue;
+    std::array<float, kMaxCompactFactorCount> changes;
+    reader.read_vector(factor_count, changes.data());
+    square_sum = reader.read_number<Bfloat16>();
+    protocol::blend_update<Rule>(settings.factors, view_group(settings.factors, factor_count, row),
+                                 changes.data(), square_sum, reader.read_number<Bfloat16>());
+  }
+}
+
+// step.damping must include the learning rate and the staleness fraction.
+float compute_step_size(const StepParameters::Group& step, float accumulator, float square_sum) {
+  return step.learning_rate /
+         std::max(std::sqrt(step.initial_accumulator + accumulator + square_sum),
+                  step.damping * accumulator);
+}
+
+template <typename Rule>
+void step_factors(const protocol::ColumnGroupParameters& group, const StepParameters::Group& step,
+                  protocol::ColumnBlock block, FieldReader reader) {
+  // Marks the row as scaled even if its gradient is 0.
+  constexpr float kMinSquareSum = 1e-30F;
+  FieldReader vector_reader = reader;
+  const float scale = reader.read_number<Bfloat16>();
+  const int8_t* const levels = reader.read_levels(block.column_count);
+  int32_t level_square_sum = 0;
+#pragma GCC unroll 1
+  for (size_t index = 0; index < block.column_count; ++index) {
+    level_square_sum += int16_t{levels[index]} * int16_t{levels[index]};
+  }
+  const float mean_square =
+      static_cast<float>(level_square_sum) / static_cast<float>(block.column_count) * scale * scale;
+  const float step_size = compute_step_size(step, *block.accumulator, mean_square);
+  if (step.initial_value_scale != 1 && *block.accumulator == 0) {
+    for (float& value : std::span(block.values, block.column_count)) {
+      value *= step.initial_value_scale;
+    }
+  }
+  std::array<float, kMaxCompactFactorCount> changes;
+  vector_reader.read_vector(block.column_count, changes.data(), -step_size);
+  protocol::blend_update<Rule>(group, block, changes.data(), mean_square + kMinSquareSum,
+                               std::min(step_size * step.decay, 1.0F));
+}
+
+template <typename Formats, typename Rule, typename Count>
+SPOTPS_VECTORIZED [[gnu::flatten]] void step_rows(const Settings& table, Count factor_count,
+                                                  StepParameters step, const std::byte* updates,
+                                                  std::span<std::byte* const> rows) {
+  const Settings settings = table;
+  for (std::byte* const row : rows) {
+    FieldReader reader(updates);
+    updates += protocol::get_compact_row_bytes<Formats>(Operation::kStep, factor_count);
+    if (!record_occurrences(settings.layout, 1, row)) continue;
+    const float gradient = reader.read_number<typename Formats::Gradient>();
+    const protocol::ColumnBlock weight = view_group(settings.weight, 1, row);
+    const std::array change = {
+        -gradient * compute_step_size(step.weight, *weight.accumulator, gradient * gradient)};
+    protocol::blend_update<Rule>(settings.weight, weight, change, gradient * gradient, 0);
+    if (factor_count == 0) continue;
+    step_factors<Rule>(settings.factors, step.factors,
+                       view_group(settings.factors, factor_count, row), reader);
+  }
+}
+
+// Returns visit(rule), with the rule of update_rules.h that has the optimizer's state.
+template <typename Visitor>
+void visit_rule(pb::OptimizerKind optimizer, Visitor visit) {
+  if (optimizer == pb::OPTIMIZER_SGD) return visit(protocol::SgdRule());
+  if (optimizer == pb::OPTIMIZER_FTRL) return visit(protocol::FtrlRule());
+  return visit(protocol::AdagradRule());
+}
+
+bool are_parameters_valid(const StepParameters::Group& step) {
+  return step.learning_rate > 0 && step.initial_accumulator > 0 && step.damping >= 0 &&
+         step.decay >= 0 && step.initial_value_scale > 0 &&
+         std::isfinite(step.learning_rate + step.initial_accumulator + step.damping + step.decay +
+                       step.initial_value_scale);
+}
+
+template <typename Formats>
+bool are_fields_finite(const protocol::Block& block, size_t factor_count) {
+  bool is_finite = true;
+  // Returns the offset of the next field.
+  const auto check_field = [&]<typename Format>(Format, size_t offset, float multiplier = 1) {
+    if (sizeof(typename Format::Code) == 1) return offset + 1;
+    for (size_t index = 0; index < block.key_count; ++index) {
+      FieldReader reader(block.values + index * block.row_bytes + offset);
+      is_finite &= std::isfinite(reader.read_number<Format>() * multiplier);
+    }
+    return offset + sizeof(typename Format::Code);
+  };
+  const bool is_step = block.operation == Operation::kStep;
+  size_t offset = is_step ? check_field(typename Formats::Gradient(), 0)
+                          : check_field(typename Formats::Value(), 0);
+  if (!is_step) offset = check_field(typename Formats::SquareSum(), offset);
+  if (!is_step) offset = check_field(typename Formats::Contraction(), offset);
+  if (factor_count == 0) return is_finite;
+  offset = check_field(Bfloat16(), offset, INT8_MIN) + factor_count;
+  if (!is_step) check_field(Bfloat16(), check_field(Bfloat16(), offset));
+  return is_finite;
+}
+
+}  // namespace
+
+CompactKernel::CompactKernel(const pb::TableSpec& spec, const RowKernel& kernel)
+    : settings_{.kernel = &kernel,
+                .layout = kernel.get_layout(),
+                .optimizer = spec.optimizer(),
+                .has_admission = spec.admission_count() > 1,
+                .intercept_hash = protocol::hash_key(spec.intercept().key()),
+                .intercept_value = spec.intercept().initial_value()} {
+  const std::vector<protocol::ColumnGroupParameters> groups = make_group_parameters(spec);
+  settings_.weight = groups.front();
+  if (groups.size() > 1) settings_.factors = groups.back();
+}
+
+size_t CompactKernel::get_row_bytes(const protocol::BlockHeader& header) const {
+  return protocol::get_compact_row_bytes(header.operation, header.precision,
+                                         settings_.factors.column_count, settings_.has_admission);
+}
+
+bool CompactKernel::are_updates_valid(const protocol::Block& block) const {
+  if (block.operation == Operation::kStep) {
+    const auto step = FieldReader(block.get_parameters()).read_code<StepParameters>();
+    if (settings_.layout.state_count == 0 || !are_parameters_valid(step.weight) ||
+        !are_parameters_valid(step.factors)) {
+      return false;
+    }
+  }
+  return protocol::visit_formats(block.precision, [&]<typename Formats>(Formats) {
+    return are_fields_finite<Formats>(block, settings_.factors.column_count);
+  });
+}
+
+void CompactKernel::read_rows(const protocol::BlockHeader& header, std::span<const uint64_t> hashes,
+                              std::span<const std::byte* const> rows, std::byte* output) const {
+  protocol::visit_factor_count(settings_.factors.column_count, [&]<typename Count>(Count count) {
+    const auto read_as = [&]<typename Formats>(Formats) {
+      const auto write = header.operation == Operation::kReadState
+                             ? write_replies<Formats, true, Count>
+                             : write_replies<Formats, false, Count>;
+      write(settings_, count, hashes.data(), rows, FieldWriter(output));
+    };
+    if (header.precision == protocol::Precision::kFloat32) {
+      return read_as(protocol::WeightFormats<protocol::Float32>());
+    }
+    read_as(protocol::WeightFormats<Bfloat16>());
+  });
+}
+
+void CompactKernel::apply_updates(const protocol::Block& block, size_t first_index,
+                                  std::span<std::byte* const> rows,
+                                  float staleness_fraction) const {
+  const std::byte* const updates = block.values + first_index * block.row_bytes;
+  const auto apply_as = [&]<typename Formats, typename Rule>(Formats, Rule, auto count) {
+    if (block.operation == Operation::kBlend) {
+      blend_rows<Formats, Rule>(settings_, count, updates, rows);
+    } else if constexpr (!std::is_same_v<Rule, protocol::SgdRule>) {
+      auto step = FieldReader(block.get_parameters()).read_code<StepParameters>();
+      step.weight.damping *= step.weight.learning_rate * staleness_fraction;
+      step.factors.damping *= step.factors.learning_rate * staleness_fraction;
+      step_rows<Formats, Rule>(settings_, count, step, updates, rows);
+    }
+  };
+  protocol::visit_formats(block.precision, [&](auto formats) {
+    visit_rule(settings_.optimizer, [&](auto rule) {
+      protocol::visit_factor_count(settings_.factors.column_count,
+                                   [&](auto count) { apply_as(formats, rule, count); });
+    });
+  });
+}
+
+}  // namespace spotps::table
