@@ -6,9 +6,8 @@
 #include "models/input_sample.h"
 #include "models/model.h"
 #include "models/read_locality.h"
-#include "models/training/local_model.h"
-#include "protocol/in_flight_limit.h"
-#include "submit/planning/plan_table.h"
+#include "models/training/unit_examples.h"
+#include "submit/planning/plan_delay.h"
 
 namespace spotps::submit {
 namespace {
@@ -25,19 +24,6 @@ constexpr double kMaxPlannedFeatureCount = 1 << 20;
 constexpr double kMaxPlannedValueCount = 1 << 23;  // Features times the dimension.
 
 constexpr double kShuffledBlocksPerUnit = 256;
-
-constexpr double kMaxInFlightFraction = 0.01;
-
-// Returns the divisor of the rows in flight. While those rows commit, a frequent key corrects only
-// 1 / damping of its error, so long rows and factors tolerate less delay.
-double get_delay_sensitivity(const pb::Workload& workload) {
-  constexpr double kMaxPlainRowLength = 40;
-  constexpr double kFactorSensitivity = 3;  // At the least factor damping.
-  const double length_ratio = workload.manifest().mean_feature_count() / kMaxPlainRowLength;
-  if (workload.model().factor_count() == 0) return std::max(length_ratio, 1.0);
-  const double damping_ratio = workload.training().factor_damping_per_feature() / kMinFactorDamping;
-  return kFactorSensitivity * std::max(length_ratio * damping_ratio, 1.0);
-}
 
 double get_max_row_count(const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
@@ -89,9 +75,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double total_row_count = static_cast<double>(manifest.estimated_row_count()) * epoch_count;
   spec.set_estimated_example_count(static_cast<uint64_t>(total_row_count));
 
-  const double delay_sensitivity = get_delay_sensitivity(workload);
-  const double in_flight_fraction = kMaxInFlightFraction / delay_sensitivity;
-  const double clock_row_count = total_row_count * in_flight_fraction;
+  const double clock_row_count = total_row_count * get_clock_fraction(workload);
   // A run goes to any worker, so it could not be read ahead.
   const bool reads_ahead = models::get_seek_cost(manifest) != models::SeekCost::kNone;
   const bool has_runs = !reads_ahead && !options.unit_size && !options.partition_count &&
@@ -132,19 +116,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
       models::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
   models::plan_read_locality(options.worker_count, workload, spec);
-  if (model.is_predictive()) {
-    // Without damping, concurrent passes would each make the same correction.
-    protocol::limit_units_in_flight(options.damping == 0 ? 0 : in_flight_fraction, spec);
-    spec.mutable_scheduling()->set_ramp_fraction(spec.scheduling().ramp_fraction() /
-                                                 delay_sensitivity);
-    const double centering_ratio = unit_row_count / models::kMaxCenteringRatio;
-    if (model.has_factors() && centering_ratio < models::kMaxCenteringRatio) {
-      spec.mutable_scheduling()->set_max_units_in_flight(
-          std::min<uint64_t>(spec.scheduling().max_units_in_flight(), 1 + centering_ratio));
-    }
-    // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
-    if (spec.partition_count() == 1) spec.set_staleness_bound(0);
-  }
+  plan_delay(options, workload, spec);
   return {};
 }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+// The policy on delay: the limit on rows in flight, the size of a clock and the staleness window.
+
+#include "models/workload.pb.h"
+#include "submit/planning/plan_job.h"
+
+namespace spotps::submit {
+
+// Returns the fraction of a built-in job's rows that one clock should have. Requires workload's
+// model, manifest and training settings.
+double get_clock_fraction(const pb::Workload& workload);
+
+// Sets the in-flight limit, its ramp and taper, and the staleness bound of a built-in job with
+// input. Requires spec's tables, partition_count, clock_count and estimated_example_count.
+void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec);
+
+}  // namespace spotps::submit
