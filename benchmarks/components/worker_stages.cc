@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "models/training/local_pass.h"
+#include "models/unit_reader.h"
 #include "submit/planning/plan_job.h"
 
 namespace spotps {

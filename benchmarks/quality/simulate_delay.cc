@@ -17,6 +17,7 @@
 #include "models/model.h"
 #include "models/predictor.h"
 #include "models/training/local_pass.h"
+#include "models/unit_reader.h"
 #include "protocol/in_flight_limit.h"
 #include "table/row_kernel.h"
 

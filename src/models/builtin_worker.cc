@@ -1,115 +1,44 @@
 #include "models/builtin_worker.h"
 
-#include <absl/functional/function_ref.h>
 #include <pthread.h>
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 #include <numeric>
 #include <utility>
 
 #include "base/background_threads.h"
 #include "models/model.h"
+#include "models/unit_reader.h"
 #include "object_store/byte_source.h"
 
 namespace spotps::models {
 namespace {
 
-constexpr size_t kMaxUnitsPerThread = 2;
-
-// A unit whose input is read and whose pull is in progress.
-struct StartedUnit {
-  Unit unit;
-  UnitExamples examples;
-  std::optional<PendingPull> pull;  // Absent if the unit has no keys.
-};
-
-// Reads and deduplicates the next unit while the pull of the previous one and the pushes before it
-// are in progress.
-class UnitPipeline {
- public:
-  UnitPipeline(const pb::JobSpec& spec, UnitTrainer& trainer)
-      : trainer_(trainer), depth_(spec.compute_time_ms() > 0 ? 1 : kMaxUnitsPerThread) {}
-
-  void run_units(Worker& worker, absl::FunctionRef<std::optional<Unit>()> wait_for_unit) {
-    while (true) {
-      std::optional<Unit> unit;
-      if (started_units_.empty()) {
-        unit = wait_for_unit();
-        if (!unit) return;
-      } else if (started_units_.size() < depth_) {
-        unit = worker.try_next_unit();
-      }
-      if (unit) {
-        start_unit(*std::move(unit));
-      } else {
-        finish_oldest_unit();
-      }
-    }
+Status compute_and_push(UnitTrainer& trainer, const UnitExamples& examples, Unit& unit) {
+  const Result<double> loss_sum = trainer.update_unit(examples, unit);
+  // The model has diverged, which no retry changes.
+  if (loss_sum.status().code() == ErrorCode::kFailedPrecondition) {
+    unit.fail(loss_sum.status().message(), /*is_permanent=*/true);
   }
+  RETURN_IF_ERROR(loss_sum.status());
+  const std::vector<float>& labels = examples.labels;
+  RETURN_IF_ERROR(unit.set_metrics({.example_count = labels.size(),
+                                    .loss_sum = *loss_sum,
+                                    .label_sum = std::reduce(labels.begin(), labels.end(), 0.0),
+                                    .bad_row_count = examples.bad_row_count}));
+  return unit.start_push().status();
+}
 
- private:
-  void start_unit(Unit unit) {
-    StartedUnit& started = started_units_.emplace_back(StartedUnit{std::move(unit)});
-    if (!spare_examples_.empty()) {
-      started.examples = std::move(spare_examples_.back());
-      spare_examples_.pop_back();
-    }
-    if (const Status status = read_and_pull(started); !status.ok()) {
-      retire_unit(started, status);
-      started_units_.pop_back();
-    }
+void end_failed_attempt(const Status& status, Unit& unit) {
+  if (status.code() == ErrorCode::kAborted) {
+    unit.release();
+  } else if (!status.ok()) {
+    unit.fail(status);
   }
+}
 
-  void finish_oldest_unit() {
-    StartedUnit& started = started_units_.front();
-    const Status status = compute_and_push(started);
-    // The model has diverged, which no retry changes.
-    if (status.code() == ErrorCode::kFailedPrecondition) {
-      started.unit.fail(status.message(), /*is_permanent=*/true);
-    }
-    retire_unit(started, status);
-    started_units_.pop_front();
-  }
-
-  void retire_unit(StartedUnit& started, const Status& status) {
-    if (status.code() == ErrorCode::kAborted) {
-      started.unit.release();
-    } else if (!status.ok()) {
-      started.unit.fail(status);
-    }
-    spare_examples_.push_back(std::move(started.examples));
-  }
-
-  Status read_and_pull(StartedUnit& started) {
-    Unit& unit = started.unit;
-    RETURN_IF_ERROR(trainer_.read_unit(unit, started.examples));
-    if (started.examples.keys.empty()) return {};
-    ASSIGN_OR_RETURN(started.pull, unit.start_pull(kModelTable, started.examples.keys));
-    return {};
-  }
-
-  Status compute_and_push(StartedUnit& started) {
-    const std::vector<float>& labels = started.examples.labels;
-    UnitMetrics metrics = {.example_count = labels.size(),
-                           .label_sum = std::reduce(labels.begin(), labels.end(), 0.0),
-                           .bad_row_count = started.examples.bad_row_count};
-    if (started.pull) {
-      ASSIGN_OR_RETURN(metrics.loss_sum,
-                       trainer_.update_unit(started.examples, *started.pull, started.unit));
-    }
-    RETURN_IF_ERROR(started.unit.set_metrics(metrics));
-    return started.unit.start_push().status();
-  }
-
-  UnitTrainer& trainer_;
-  size_t depth_;
-  std::deque<StartedUnit> started_units_;
-  std::vector<UnitExamples> spare_examples_;
-};
-
-// Runs a UnitPipeline on each thread. A thread is added only when all others hold a unit, so
+// Runs attempts on each thread. A thread is added only when all others hold a unit, so
 // threads and their memory follow the attempts that the worker is granted.
 class PipelineThreads {
  public:
@@ -122,10 +51,20 @@ class PipelineThreads {
     const object_store::ShortRetryScope retry_scope;
     ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
                      get_model(workload_.model().kind()).make_trainer(spec_, workload_));
+    std::optional<UnitReader> reader;
+    if (workload_.has_manifest()) {
+      reader.emplace(workload_, spec_.partition_count(), spec_.clock_count());
+    }
+    UnitExamples examples;
     bool is_first_wait = true;
-    UnitPipeline(spec_, *trainer).run_units(worker_, [&] {
-      return wait_for_unit(std::exchange(is_first_wait, false));
-    });
+    while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
+      Status status;
+      if (reader) {
+        status = reader->read_units(unit->get_partition(), unit->get_run_length(),
+                                    unit->get_clock(), examples);
+      }
+      end_failed_attempt(status.ok() ? compute_and_push(*trainer, examples, *unit) : status, *unit);
+    }
     return {};
   }
 

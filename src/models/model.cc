@@ -21,9 +21,9 @@ class CustomModel final : public Model {
 
 class IntegerModel final : public Model {
  public:
-  Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
+  Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& /*spec*/,
                                                     const pb::Workload& workload) const override {
-    return make_integer_trainer(spec, workload);
+    return make_integer_trainer(workload);
   }
 };
 

@@ -8,19 +8,14 @@
 
 namespace spotps::models {
 
-// What a built-in worker computes for each unit. Not thread-safe. Several units may be between
-// their two calls.
+// What a built-in worker computes in each attempt. Not thread-safe.
 class UnitTrainer {
  public:
   virtual ~UnitTrainer() = default;
 
-  // Replaces examples, whose keys the worker then pulls. Fails as UnitReader does.
-  virtual Status read_unit(const Unit& unit, UnitExamples& examples) = 0;
-
-  // Waits for the pull of examples.keys, adds the updates to unit and returns its loss sum. May
-  // change the labels, weights and values of examples.
-  virtual Result<double> update_unit(UnitExamples& examples, const PendingPull& pull,
-                                     Unit& unit) = 0;
+  // Pulls the keys of examples, adds the updates to unit and returns its loss sum. examples is
+  // empty in a job without input, and a later attempt may use it again.
+  virtual Result<double> update_unit(const UnitExamples& examples, Unit& unit) = 0;
 };
 
 // Everything that depends on a job's pb::ModelKind. Immutable.

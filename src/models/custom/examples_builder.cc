@@ -1,6 +1,6 @@
 #include "models/custom/examples_builder.h"
 
-#include "models/training/unit_examples.h"
+#include "models/unit_reader.h"
 
 namespace spotps::models {
 namespace {

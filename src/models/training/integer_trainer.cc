@@ -12,23 +12,19 @@ class FormulaTrainer final : public UnitTrainer {
  public:
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
-  Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    examples.keys.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
+  Result<double> update_unit(const UnitExamples& /*examples*/, Unit& unit) override {
+    keys_.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
-      examples.keys[index] = (hash % formula_.key_count()) >> (hash >> 60);
+      keys_[index] = (hash % formula_.key_count()) >> (hash >> 60);
     });
-    return {};
-  }
-
-  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
-    rows_.resize(examples.keys.size() * kIntegerDimension);
-    RETURN_IF_ERROR(pull.wait(rows_));
+    rows_.resize(keys_.size() * kIntegerDimension);
+    RETURN_IF_ERROR(unit.pull(kModelTable, keys_, rows_));
     const uint64_t attempt_id = unit.get_attempt_id();
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
       rows_[index * kIntegerDimension] = static_cast<int32_t>(base::mix64(hash));
       rows_[index * kIntegerDimension + 1] = static_cast<int32_t>(base::mix64(hash ^ attempt_id));
     });
-    RETURN_IF_ERROR(unit.update(kModelTable, examples.keys, rows_));
+    RETURN_IF_ERROR(unit.update(kModelTable, keys_, rows_));
     return 0.0;
   }
 
@@ -47,21 +43,16 @@ class FormulaTrainer final : public UnitTrainer {
   }
 
   const pb::IntegerFormula& formula_;
+  std::vector<uint64_t> keys_;
   std::vector<int64_t> rows_;
 };
 
 // Counts the occurrences of each feature in all rows and in clicked rows.
 class CountingTrainer final : public UnitTrainer {
  public:
-  CountingTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
-      : reader_(workload, spec.partition_count(), spec.clock_count()) {}
-
-  Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    return reader_.read_units(unit.get_partition(), unit.get_run_length(), unit.get_clock(),
-                              examples);
-  }
-
-  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
+  Result<double> update_unit(const UnitExamples& examples, Unit& unit) override {
+    if (examples.keys.empty()) return 0.0;
+    ASSIGN_OR_RETURN(const PendingPull pull, unit.start_pull(kModelTable, examples.keys));
     rows_.resize(examples.keys.size() * kIntegerDimension);
     RETURN_IF_ERROR(pull.wait(rows_));
     std::ranges::fill(rows_, 0);
@@ -79,15 +70,13 @@ class CountingTrainer final : public UnitTrainer {
   }
 
  private:
-  UnitReader reader_;
   std::vector<int64_t> rows_;
 };
 
 }  // namespace
 
-std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::JobSpec& spec,
-                                                  const pb::Workload& workload) {
-  if (workload.has_manifest()) return std::make_unique<CountingTrainer>(spec, workload);
+std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::Workload& workload) {
+  if (workload.has_manifest()) return std::make_unique<CountingTrainer>();
   return std::make_unique<FormulaTrainer>(workload.integer_formula());
 }
 

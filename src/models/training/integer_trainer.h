@@ -9,7 +9,6 @@ namespace spotps::models {
 constexpr size_t kIntegerDimension = 2;
 
 // workload must outlive the trainer.
-std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::JobSpec& spec,
-                                                  const pb::Workload& workload);
+std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::Workload& workload);
 
 }  // namespace spotps::models

@@ -5,12 +5,6 @@
 namespace spotps::models {
 namespace {
 
-Status check_unit_limit(std::string_view quantity, size_t count, size_t max_count) {
-  if (count <= max_count) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "a unit has more than {} {}; use a smaller --unit-size", max_count, quantity);
-}
-
 // Appends added_count values to previous_count others. An empty array stands for all ones.
 void append_optional_values(std::span<const float> added_values, size_t previous_count,
                             size_t added_count, std::vector<float>& values) {
@@ -21,6 +15,13 @@ void append_optional_values(std::span<const float> added_values, size_t previous
 }
 
 }  // namespace
+
+size_t UnitExamples::get_byte_count() const {
+  const auto sum_sizes = [](const auto&... arrays) {
+    return ((arrays.capacity() * sizeof(arrays.front())) + ...);
+  };
+  return sum_sizes(labels, weights, row_offsets, key_indexes, values, keys);
+}
 
 void ExampleCollector::start_examples(UnitExamples& examples) {
   examples.labels.clear();
@@ -60,33 +61,6 @@ Status ExampleCollector::finish_examples(bool has_intercept, UnitExamples& examp
   }
   const std::span<const uint64_t> keys = indexer_.get_distinct_keys();
   examples.keys.assign(keys.begin(), keys.end());
-  return {};
-}
-
-UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count)
-    : model_(workload.model()),
-      partition_count_(partition_count),
-      source_(workload, partition_count, clock_count) {}
-
-Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
-                              UnitExamples& examples) {
-  collector_.start_examples(examples);
-  examples.first_unit_index = clock * partition_count_ + first_partition;
-  examples.unit_count = unit_count;
-  RETURN_IF_ERROR(source_.read_units(
-      first_partition, unit_count, clock,
-      [&](const data::ExampleBatch& batch) { return append_batch(batch, examples); }));
-  RETURN_IF_ERROR(collector_.finish_examples(get_model(model_.kind()).is_predictive(), examples));
-  return check_unit_limit("distinct parameters", examples.keys.size() * (1 + model_.factor_count()),
-                          kMaxUnitValueCount);
-}
-
-Status UnitReader::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
-  RETURN_IF_ERROR(check_unit_limit("features", examples.get_feature_count() + batch.keys.size(),
-                                   kMaxUnitFeatureCount));
-  RETURN_IF_ERROR(
-      check_unit_limit("rows", examples.get_row_count() + batch.get_row_count(), kMaxUnitRowCount));
-  collector_.append_batch(batch, examples);
   return {};
 }
 

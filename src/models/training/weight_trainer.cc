@@ -10,25 +10,23 @@ template <typename UpdateRule>
 class WeightTrainer final : public UnitTrainer {
  public:
   WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
-      : reader_(workload, spec.partition_count(), spec.clock_count()),
-        rule_(spec, workload),
+      : rule_(spec, workload),
         pull_dimension_(protocol::make_row_layout(spec.tables(kModelTable)).pull_dimension) {}
 
-  Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    return reader_.read_units(unit.get_partition(), unit.get_run_length(), unit.get_clock(),
-                              examples);
-  }
-
-  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
+  Result<double> update_unit(const UnitExamples& examples, Unit& unit) override {
+    if (examples.keys.empty()) return 0.0;
+    ASSIGN_OR_RETURN(const PendingPull pull, unit.start_pull(kModelTable, examples.keys));
+    normalized_examples_ = examples;
     rows_.resize(examples.keys.size() * pull_dimension_);
     RETURN_IF_ERROR(pull.wait(rows_));
-    ASSIGN_OR_RETURN(const double loss_sum, rule_.compute_updates(examples, rows_, updates_));
+    ASSIGN_OR_RETURN(const double loss_sum,
+                     rule_.compute_updates(normalized_examples_, rows_, updates_));
     RETURN_IF_ERROR(unit.update_pulled(pull, updates_));
     return loss_sum;
   }
 
  private:
-  UnitReader reader_;
+  UnitExamples normalized_examples_;
   UpdateRule rule_;
   size_t pull_dimension_;
   std::vector<float> rows_;

@@ -7,6 +7,7 @@
 #include "models/model.h"
 #include "models/read_locality.h"
 #include "models/training/unit_examples.h"
+#include "models/unit_reader.h"
 #include "submit/planning/plan_delay.h"
 
 namespace spotps::submit {
