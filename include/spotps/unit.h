@@ -97,6 +97,10 @@ class Unit {
   int64_t get_clock() const;
   uint64_t get_attempt_id() const;
 
+  // The job's units that were leased, this run included, and committed when it was granted.
+  uint64_t get_in_flight_unit_count() const;
+  uint64_t get_committed_unit_count() const;
+
   // Returns whether the unit has rows of --validation. Its pulls read the final model, its updates
   // are discarded, and the loss in its metrics is the job's held-out loss.
   bool is_validation() const;

@@ -292,8 +292,11 @@ void WorkerSession::accept_grants(const pb::WorkerUpdate& update) {
     if (attempts_.contains(attempt_id)) continue;
     highest_attempt_id_ = std::max(highest_attempt_id_, attempt_id);
     Attempt& attempt = attempts_[attempt_id];
-    attempt.grant = {
-        attempt_id, {grant.clock(), grant.partition()}, 1 + grant.further_unit_count()};
+    attempt.grant = {.attempt_id = attempt_id,
+                     .unit = {grant.clock(), grant.partition()},
+                     .unit_count = 1 + grant.further_unit_count(),
+                     .in_flight_unit_count = grant.in_flight_unit_count(),
+                     .committed_unit_count = grant.committed_unit_count()};
     notify_event(attempt, AttemptEvent::kGranted);
     // An older ID may duplicate an attempt that has ended, and an attempt must run only once.
     if (attempt_id <= previous_attempt_id || is_draining_ || linger_deadline_) {

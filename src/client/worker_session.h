@@ -18,6 +18,8 @@ struct Grant {
   protocol::AttemptId attempt_id = 0;
   protocol::UnitId unit;  // The first of a run of consecutive partitions.
   uint32_t unit_count = 1;
+  uint64_t in_flight_unit_count = 1;
+  uint64_t committed_unit_count = 0;
 
   protocol::UnitId get_unit(uint32_t index) const { return {unit.clock, unit.partition + index}; }
 };

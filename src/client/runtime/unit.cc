@@ -77,6 +77,12 @@ uint32_t Unit::get_partition() const { return state_->attempt->grant.unit.partit
 uint32_t Unit::get_run_length() const { return state_->attempt->grant.unit_count; }
 int64_t Unit::get_clock() const { return state_->attempt->grant.unit.clock; }
 uint64_t Unit::get_attempt_id() const { return state_->attempt->grant.attempt_id; }
+uint64_t Unit::get_in_flight_unit_count() const {
+  return state_->attempt->grant.in_flight_unit_count;
+}
+uint64_t Unit::get_committed_unit_count() const {
+  return state_->attempt->grant.committed_unit_count;
+}
 bool Unit::is_validation() const {
   const JobInfo& job = state_->runtime->get_layout().info;
   return get_clock() >= job.clock_count - job.validation_clock_count;

@@ -185,6 +185,12 @@ SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
     effects_.job_pause = failure_policy_.get_pause();
   }
   grant_units();
+  for (auto& [worker_id, update] : effects_.updates) {
+    for (pb::WorkerUpdate::Grant& grant : *update.mutable_grants()) {
+      grant.set_in_flight_unit_count(in_flight_unit_count_);
+      grant.set_committed_unit_count(committed_unit_count_);
+    }
+  }
   return std::exchange(effects_, {});
 }
 

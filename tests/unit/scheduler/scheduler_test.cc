@@ -113,6 +113,18 @@ TEST_F(SchedulerTest, TaperEndsInInputOrderAndWaitsForAnOldUnit) {
   EXPECT_THAT(run_worker(2), ElementsAre(8, 9, 10, 11, 12, 13, 14, 15));
 }
 
+TEST_F(SchedulerTest, GrantCountsTheUnitsInFlightOfItsWholeRound) {
+  start_job(make_spec(8, 0));
+  add_worker(1, 2);
+  ASSERT_EQ(take_grants(1).size(), 2);
+  accept_commit({0, 0});
+  scheduler_->handle_durable_state(state_, now_);
+  add_worker(2, 3);
+  const pb::WorkerUpdate::Grant grant = scheduler_->take_effects(now_).updates.at(2).grants(0);
+  EXPECT_EQ(grant.in_flight_unit_count(), 5);
+  EXPECT_EQ(grant.committed_unit_count(), 1);
+}
+
 TEST_F(SchedulerTest, OnlyDurableCommitsOpenAClock) {
   start_job(make_spec(1, 1));
   add_worker(1, 8);
