@@ -54,3 +54,15 @@ the busiest server. A breadth-first search for a chain of swaps reaches a spread
 
 A server can restart under its name on its partner's machine. Making it wait would deadlock when it
 holds the only copy, so it is registered, and commits stop until the map separates the two replicas.
+
+## A replica that cannot catch up
+
+`test_replicas_of_a_lost_server_do_not_move_where_they_cannot_fit` failed once on a loaded machine, and
+redundancy never returned. Placement acts on reports that can be a heartbeat old, so it can give a replica to a
+server that has just run out of memory. That server never started the transfer, rebalancing waits for full
+redundancy, and only lost replicas were replaced. A scripted simulation reproduces that deadlock.
+
+| Option | Verdict |
+|---|---|
+| Move an unsynced replica off any server above its estimated capacity | Not built. The map cannot tell a retired holder with rows from an empty one, so two full servers would exchange the replica faster than either could sync it. |
+| The server reports the shard as it reports one without a source, after 2 s | Chosen. If the partner is synced, the replica moves to a server with room, or else back to a retired holder. It also covers a cut between the two servers. |

@@ -153,6 +153,25 @@ TEST(FailureCaseTest, OrphansBeyondTheStagingBudgetAreFreed) {
   }
 }
 
+TEST(FailureCaseTest, AReplicaThatItsNewServerCannotInstallMovesAgain) {
+  Scenario scenario(make_single_shard_shape(3));
+  Host& replaced_server = scenario.get_replica(0);
+  scenario.set_action(PacketAction::kDrop,
+                      [](const Packet& packet) { return packet.message.has_replica_query(); });
+  scenario.pause_until_replaced(replaced_server);
+  // Placement has acted on the report from before the shortage.
+  Host& new_server = scenario.get_replica(1);
+  const uint64_t free_memory_bytes = std::exchange(new_server.free_memory_bytes, 0);
+  scenario.simulator.run_for(500ms);
+  scenario.cluster.network.set_filter(nullptr);
+  replaced_server.process->set_paused(false);
+  scenario.wait_until(
+      [&] { return scenario.cluster.get_job_state().count_under_replicated_shards() == 0; });
+  EXPECT_NE(&scenario.get_replica(0), &new_server);
+  EXPECT_NE(&scenario.get_replica(1), &new_server);
+  new_server.free_memory_bytes = free_memory_bytes;
+}
+
 TEST(FailureCaseTest, ATransactionAppliesAfterItsTimeout) {
   for (const base::Duration delay : {700ms, 2000ms, 6000ms}) {
     SCOPED_TRACE(base::to_seconds(delay));

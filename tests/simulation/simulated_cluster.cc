@@ -239,6 +239,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.name = options.address = options.machine = host.name;
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
+  options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };
   options.open_upload_directory = [this](const auto&...) {
     return submitter.bucket.open_directory();
   };

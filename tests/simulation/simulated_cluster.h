@@ -34,6 +34,7 @@ struct Host {
   net::PeerRole role = net::PeerRole::kWorker;
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
+  uint64_t free_memory_bytes = uint64_t{1} << 40;
   SimulatedProcess* process = nullptr;  // Null while it is not running.
   SimulatedWorker* worker = nullptr;
   coordinator::CoordinatorNode* coordinator = nullptr;

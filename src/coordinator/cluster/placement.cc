@@ -113,6 +113,25 @@ class Layout {
     });
   }
 
+  bool is_stalled(protocol::ShardId shard, protocol::ServerId server) const {
+    return std::ranges::binary_search(capacities_[server].stalled_shards, shard);
+  }
+
+  // Returns a partner that has room for the shard, or else one that still stores its rows.
+  std::optional<protocol::ServerId> select_fitting_partner(protocol::ShardId shard,
+                                                           protocol::ServerId partner) const {
+    const auto can_store = [&](protocol::ServerId server) {
+      return !is_stalled(shard, server) &&
+             (has_room(server) ||
+              std::ranges::count(map_.shards(shard).retired_server_ids(), server) > 0);
+    };
+    const auto best = select_partner(partner, [&](protocol::ServerId server) {
+      return std::tuple(!can_store(server), !has_room(server), !is_below_limit(server),
+                        replica_counts_[server]);
+    });
+    return best && can_store(*best) ? best : std::nullopt;
+  }
+
   // Swaps read preferences until no chain of swaps narrows the difference between two servers.
   void balance_read_preferences(const ShardPredicate& may_swap) {
     const auto shift_from_any_level = [&] {
@@ -277,6 +296,10 @@ Replacements plan_replacements(const pb::ShardMap& map,
     if (is_lost(replaced) || layout.are_colocated(kept, replaced)) {
       const auto target = layout.select_partner(kept);
       if (target && !layout.has_room(*target)) return {.lacks_capacity = true};
+      if (target) layout.set_pair(shard, {kept, *target});
+    } else if (layout.is_stalled(shard, replaced) &&
+               protocol::find_replica(map.shards(shard), kept)->synced()) {
+      const auto target = layout.select_fitting_partner(shard, kept);
       if (target) layout.set_pair(shard, {kept, *target});
     } else if (capacities[replaced].share == 0) {
       evictions.emplace_back(shard, kept);

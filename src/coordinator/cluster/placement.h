@@ -26,6 +26,8 @@ struct ServerCapacity {
   int max_replica_count = INT_MAX;
   // The same with room to grow. It receives more only to replace a lost replica.
   int max_balanced_replica_count = INT_MAX;
+  // The shards that cannot catch up there, for lack of memory or of a source, in ascending order.
+  std::span<const protocol::ShardId> stalled_shards;
 };
 
 // Places every shard on two live servers of different machines, with even replica counts, even
@@ -40,7 +42,8 @@ struct Replacements {
 };
 
 // Replaces at most one replica of each shard: one that is lost, on the same machine as its partner,
-// or on a server with a share of 0. A shard whose replicas are both lost waits for one of them.
+// stalled beside a synced partner, or on a server with a share of 0. A shard whose replicas are
+// both lost waits for one of them.
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their

@@ -202,6 +202,8 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
     capacity.max_replica_count = count_fitting_replicas(resources, size, kMaxUtilization);
     capacity.max_balanced_replica_count =
         count_fitting_replicas(resources, size, kMaxBalancedUtilization);
+    const auto& stalled_shards = server.report.sourceless_shards();
+    capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }
   return capacities;
 }

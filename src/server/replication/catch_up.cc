@@ -39,7 +39,7 @@ void CatchUp::run_round() {
     if (!replicas_.needs_snapshot(*replica)) continue;
     stalled_shards.push_back(shard);
     start_transfer(replica);
-    if (find_source(*replica)) continue;
+    if (find_source(*replica) && (!transfers_.empty() || has_memory_for_transfer())) continue;
     const auto previous = previous_times.find(shard);
     sourceless_times_[shard] = previous == previous_times.end() ? context_.now() : previous->second;
   }
@@ -99,6 +99,11 @@ void CatchUp::fill_report(pb::ServerReport& report) const {
   }
 }
 
+bool CatchUp::has_memory_for_transfer() const {
+  const uint64_t replica_bytes = replicas_.measure_replica_size().replica_memory_bytes();
+  return replicas_.get_memory().can_install((transfers_.size() + 1) * replica_bytes);
+}
+
 void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   const protocol::ShardId shard = replica->get_shard();
   if (transfers_.contains(shard) ||
@@ -106,9 +111,7 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
     return;
   }
   const std::optional<protocol::ServerId> source = find_source(*replica);
-  if (!source) return;
-  const uint64_t replica_bytes = replicas_.measure_replica_size().replica_memory_bytes();
-  if (!replicas_.get_memory().can_install((transfers_.size() + 1) * replica_bytes)) return;
+  if (!source || !has_memory_for_transfer()) return;
   const auto transfer = std::make_shared<Transfer>(
       Transfer{replica, *source, replicas_.make_empty_rows(), make_request()});
   transfer->request.mutable_snapshot_request()->set_shard(shard);

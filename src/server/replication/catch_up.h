@@ -48,6 +48,7 @@ class CatchUp {
   void advance_transfers();
   protocol::LogIndex get_min_snapshot_index(const Replica& replica) const;
   std::optional<protocol::ServerId> find_source(const Replica& replica) const;
+  bool has_memory_for_transfer() const;
   void start_transfer(const std::shared_ptr<Replica>& replica);
   void query_holders(const std::vector<protocol::ShardId>& shards);
   void request_chunk(Transfer& transfer);
@@ -63,7 +64,7 @@ class CatchUp {
   std::map<protocol::ServerId, Peer> peers_;
   std::map<protocol::ShardId, std::shared_ptr<Transfer>> transfers_;
   std::map<protocol::ShardId, base::TimePoint>
-      sourceless_times_;  // Since when a shard has had no source.
+      sourceless_times_;  // Since when a shard has had no source, or no memory for it.
   uint64_t last_request_id_ = 0;
 };
 

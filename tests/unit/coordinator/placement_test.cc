@@ -57,6 +57,22 @@ TEST(PlacementTest, FirstMapSpreadsEachServersPartners) {
 
 TEST(PlacementTest, OneMachineGetsNoMap) { EXPECT_EQ(TestMap(3, 3, 8).map.shards_size(), 0); }
 
+TEST(PlacementTest, AStalledReplicaReturnsToItsRetiredHolderIfNoServerHasRoom) {
+  TestMap test(3, 1, 1);
+  const protocol::ServerId retired_holder = test.map.shards(0).replicas(1).server_id();
+  test.capacities[retired_holder].share = 0;
+  ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
+  for (ServerCapacity& capacity : test.capacities) capacity = {.max_replica_count = 0};
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
+
+  const protocol::ShardId shards[] = {0};
+  test.capacities[test.map.shards(0).replicas(1).server_id()].stalled_shards = shards;
+  ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
+  EXPECT_EQ(test.map.shards(0).replicas(1).server_id(), retired_holder);
+  test.capacities[retired_holder].stalled_shards = shards;
+  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
+}
+
 TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
   TestMap test(24, 1, 384);
   test.capacities[23].availability = Availability::kLost;
