@@ -20,14 +20,12 @@ test: build-tests
 	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
 
 # The unit tests and the scripted simulations, unoptimized so that inlining hides no ODR violation.
-# degraded_machine_test simulates minutes of full load, which takes too long without optimization.
 test-sanitized:
 	@tools/install-packages test
 	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
-	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --tests-regex '_test$$' \
-	  --exclude-regex degraded_machine_test
+	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --label-regex gtest
 
 # A server with all its threads, under ThreadSanitizer.
 test-threads:

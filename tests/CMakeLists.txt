@@ -3,6 +3,25 @@ find_package(GTest REQUIRED)
 add_library(aws_environment OBJECT unit/aws_environment.cc)
 target_link_libraries(aws_environment PRIVATE GTest::gtest)
 
+# spotps_add_test(<program> [<shard count>])
+#
+# Registers a GoogleTest program. The shards of a slow one run in parallel.
+function(spotps_add_test program)
+  set(shard_count 1)
+  if(ARGN)
+    set(shard_count ${ARGN})
+  endif()
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${program}.${index} COMMAND ${program})
+    set(environment AWS_EC2_METADATA_DISABLED=true GTEST_TOTAL_SHARDS=${shard_count}
+                    GTEST_SHARD_INDEX=${index})
+    set_tests_properties(${program}.${index} PROPERTIES LABELS gtest ENVIRONMENT "${environment}")
+  endforeach()
+endfunction()
+
+set(scheduler_shard_count 12)
+
 # One executable, <component>_test, for each directory tests/unit/<component>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${unit_directories})
@@ -12,8 +31,7 @@ foreach(directory ${unit_directories})
     add_executable(${component}_test ${sources} $<TARGET_OBJECTS:aws_environment>)
     target_include_directories(${component}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_link_libraries(${component}_test PRIVATE spotps_cli GTest::gmock GTest::gtest_main)
-    add_test(NAME ${component}_test COMMAND ${component}_test)
-    set_tests_properties(${component}_test PROPERTIES ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
+    spotps_add_test(${component}_test ${${component}_shard_count})
   endif()
 endforeach()
 

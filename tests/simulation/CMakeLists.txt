@@ -10,13 +10,13 @@ add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 
 add_executable(failure_cases_test failure_cases_test.cc store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
-add_test(NAME failure_cases_test COMMAND failure_cases_test)
+spotps_add_test(failure_cases_test 2)
 
 add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc
                commit_group_test.cc)
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
-add_test(NAME coordinator_faults_test COMMAND coordinator_faults_test)
+spotps_add_test(coordinator_faults_test 4)
 
 add_executable(degraded_machine_test degraded_machine_test.cc)
 target_link_libraries(degraded_machine_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
-add_test(NAME degraded_machine_test COMMAND degraded_machine_test)
+spotps_add_test(degraded_machine_test 25)
