@@ -36,6 +36,12 @@ class ScratchArray {
     size_ = size;
   }
 
+  // Like resize, but keeps no element.
+  void reset(size_t size) {
+    clear();
+    resize(size);
+  }
+
   // Adds count elements, and returns the first.
   T* extend(size_t count) {
     resize(size_ + count);

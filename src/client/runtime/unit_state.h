@@ -15,6 +15,7 @@ struct PullState {
   PullPlan plan;
   std::shared_ptr<PullCompletion> completion;
   size_t first_read_index = 0;  // Several pulls may share a completion.
+  protocol::AttemptId attempt_id = 0;
 };
 
 struct PushState {
