@@ -15,6 +15,7 @@
 namespace spotps {
 
 namespace client {
+struct EncodedAccess;
 struct PullState;
 struct PushState;
 struct UnitState;
@@ -181,6 +182,7 @@ class Unit {
 
  private:
   friend class Worker;
+  friend struct client::EncodedAccess;
   explicit Unit(std::unique_ptr<client::UnitState> state);
 
   std::unique_ptr<client::UnitState> state_;

@@ -30,7 +30,6 @@ class CoordinatorLink final : private rpc::LeaderLink::Listener {
   bool is_welcomed() const { return is_welcomed_; }
 
   // Returns the nonce of the last term that welcomed the worker.
-  uint64_t get_term_nonce() const { return term_nonce_; }
 
   // Returns the time since an active coordinator last sent a message.
   base::Duration get_silence_duration() const { return link_.get_silence_duration(); }

@@ -11,14 +11,14 @@ PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
     : executor_(executor), channels_(channels) {}
 
 void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
-                            uint64_t term_nonce, std::vector<ShardRead> reads,
+                            protocol::AttemptId retaining_attempt_id, std::vector<ShardRead> reads,
                             PullCallback callback) {
   Batch batch{.pull_id = next_pull_id_++, .read_indexes = ReadIndexes(reads.size())};
   std::iota(batch.read_indexes.begin(), batch.read_indexes.end(), 0);
   Pull& pull = pulls_[batch.pull_id];
   pull.request.set_clock(clock);
   pull.request.set_min_log_index(min_log_index);
-  pull.request.set_term_nonce(term_nonce);
+  pull.request.set_attempt_id(retaining_attempt_id);
   pull.result.values.resize(reads.size());
   pull.remaining_read_count = reads.size();
   pull.reads = std::move(reads);
@@ -107,6 +107,10 @@ void PullRouter::handle_reply(Batch batch, base::Duration latency, const Status&
   for (const uint32_t index : batch.read_indexes) {
     pull.result.values[index] = payload.slice(offset, pull.reads[index].value_bytes);
     offset += pull.reads[index].value_bytes;
+    if (!reply.is_retained()) continue;
+    pull.result.retained_reads.resize(channels_.get_shard_map().shards_size());
+    pull.result.retained_reads[pull.reads[index].shard] = {*batch.server_id,
+                                                           pull.reads[index].slice};
   }
   pull.result.progress = std::min(pull.result.progress, reply.progress());
   pull.remaining_read_count -= batch.read_indexes.size();

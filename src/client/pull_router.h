@@ -19,9 +19,10 @@ class PullRouter {
  public:
   PullRouter(base::Executor& executor, ServerChannels& channels);
 
-  // Requires at least one read.
-  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index, uint64_t term_nonce,
-                  std::vector<ShardRead> reads, PullCallback callback);
+  // Requires at least one read. retaining_attempt_id is PullRequest.attempt_id.
+  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
+                  protocol::AttemptId retaining_attempt_id, std::vector<ShardRead> reads,
+                  PullCallback callback);
 
   // Ends every pull with error.
   void abort_pulls(const Status& error);

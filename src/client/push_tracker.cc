@@ -20,12 +20,13 @@ PushTracker::PushTracker(base::Executor& executor, ServerChannels& channels, Coo
       outcome_handler_(std::move(outcome_handler)) {}
 
 void PushTracker::start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices,
-                             bool is_revoked) {
+                             std::vector<RetainedRead> retained_reads, bool is_revoked) {
   const protocol::AttemptId attempt_id = commit.attempt_id();
   Push& push = pushes_[attempt_id];
   push.commit = std::move(commit);
   push.slices = std::move(slices);
   if (is_revoked) return revoke_push(attempt_id);
+  push.retained_reads = std::move(retained_reads);
   stage_push(push);
 }
 
@@ -91,25 +92,28 @@ void PushTracker::stage_push(Push& push) {
   notify_phase();
   cancel_stages(push);
   push.commit.set_map_version(channels_.get_shard_map().version());
-  std::vector<std::vector<base::Buffer>> server_slices = group_slices_by_server(push);
-  for (protocol::ServerId server_id = 0; server_id < server_slices.size(); ++server_id) {
-    if (server_slices[server_id].empty()) continue;
-    send_stage(push, server_id, std::move(server_slices[server_id]), /*retry_count=*/0);
+  std::vector<Stage> stages = group_slices_by_server(push);
+  push.retained_reads.clear();
+  for (protocol::ServerId server_id = 0; server_id < stages.size(); ++server_id) {
+    if (stages[server_id].empty()) continue;
+    send_stage(push, server_id, std::move(stages[server_id]), /*retry_count=*/0);
   }
 }
 
-void PushTracker::send_stage(Push& push, protocol::ServerId server_id,
-                             std::vector<base::Buffer> slices, uint32_t retry_count) {
+void PushTracker::send_stage(Push& push, protocol::ServerId server_id, Stage stage,
+                             uint32_t retry_count) {
   const protocol::AttemptId attempt_id = push.commit.attempt_id();
   ServerChannels::Request request{
       .server_id = server_id,
-      .payload_parts = std::move(slices),
+      .payload_parts = std::move(stage.payload_parts),
       .retry_count = retry_count,
       .handler = [=, this](const Status& status, const pb::Message& reply, const base::Buffer&) {
         handle_stage_reply(attempt_id, server_id, retry_count, status, reply.stage_reply());
       }};
   request.message.mutable_stage_request()->set_attempt_id(attempt_id);
   request.message.mutable_stage_request()->set_map_version(push.commit.map_version());
+  request.message.mutable_stage_request()->mutable_keyless_shards()->Add(
+      stage.keyless_shards.begin(), stage.keyless_shards.end());
   push.stage_requests[server_id] = channels_.send_request(std::move(request));
 }
 
@@ -123,21 +127,34 @@ void PushTracker::handle_stage_reply(protocol::AttemptId attempt_id, protocol::S
   }
   if (!status.ok()) return finish_push(attempt_id, status);
   if (reply.outcome() == pb::StageReply::DECIDED) return revoke_push(attempt_id);
+  if (reply.outcome() == pb::StageReply::MISSING_KEYS) {
+    if (has_newer_map(push)) return stage_push(push);
+    return send_stage(push, server_id, group_slices_by_server(push)[server_id], retry_count);
+  }
   // With STALE_MAP the server stays unacknowledged until handle_map_change restages.
   if (reply.outcome() != pb::StageReply::DURABLE) return;
   push.stage_requests.erase(server_id);
   if (push.stage_requests.empty()) start_commit(push);
 }
 
-std::vector<std::vector<base::Buffer>> PushTracker::group_slices_by_server(const Push& push) const {
+std::vector<PushTracker::Stage> PushTracker::group_slices_by_server(const Push& push) const {
   const pb::ShardMap& map = channels_.get_shard_map();
-  std::vector<std::vector<base::Buffer>> server_slices(map.servers_size());
+  std::vector<Stage> stages(map.servers_size());
   for (int shard = 0; shard < map.shards_size(); ++shard) {
     for (const pb::ShardMap::Replica& replica : map.shards(shard).replicas()) {
-      server_slices[replica.server_id()].push_back(push.slices[shard]);
+      Stage& stage = stages[replica.server_id()];
+      const RetainedRead* const read =
+          push.retained_reads.empty() ? nullptr : &push.retained_reads[shard];
+      if (read != nullptr && read->server_id == replica.server_id() && !read->slice.empty() &&
+          protocol::have_same_keys(read->slice, push.slices[shard])) {
+        protocol::omit_keys(push.slices[shard], stage.payload_parts);
+        stage.keyless_shards.push_back(shard);
+      } else {
+        stage.payload_parts.push_back(push.slices[shard]);
+      }
     }
   }
-  return server_slices;
+  return stages;
 }
 
 void PushTracker::cancel_stages(Push& push) {

@@ -7,6 +7,7 @@
 
 #include "client/coordinator_link.h"
 #include "client/server_channels.h"
+#include "client/shard_read.h"
 #include "spotps/unit.h"
 
 namespace spotps::client {
@@ -29,7 +30,8 @@ class PushTracker {
               OutcomeHandler outcome_handler);
 
   // slices has one checksummed slice for each shard. The map_version of commit is ignored.
-  void start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices, bool is_revoked);
+  void start_push(pb::CommitRequest commit, std::vector<base::Buffer> slices,
+                  std::vector<RetainedRead> retained_reads, bool is_revoked);
 
   // Stops staging the attempt. Ignores one that is not being pushed.
   void revoke_push(protocol::AttemptId attempt_id);
@@ -55,6 +57,7 @@ class PushTracker {
   struct Push {
     pb::CommitRequest commit;
     std::vector<base::Buffer> slices;
+    std::vector<RetainedRead> retained_reads;  // For the first stage only.
     bool is_revoked = false;
     // The servers that have not acknowledged the stage under commit.map_version.
     std::map<protocol::ServerId, RequestId> stage_requests;
@@ -62,12 +65,17 @@ class PushTracker {
     base::TimePoint commit_time;
   };
 
+  // One server's part of a push.
+  struct Stage {
+    std::vector<base::Buffer> payload_parts;
+    std::vector<protocol::ShardId> keyless_shards;
+  };
+
   void stage_push(Push& push);
-  void send_stage(Push& push, protocol::ServerId server_id, std::vector<base::Buffer> slices,
-                  uint32_t retry_count);
+  void send_stage(Push& push, protocol::ServerId server_id, Stage stage, uint32_t retry_count);
   void handle_stage_reply(protocol::AttemptId attempt_id, protocol::ServerId server_id,
                           uint32_t retry_count, const Status& status, const pb::StageReply& reply);
-  std::vector<std::vector<base::Buffer>> group_slices_by_server(const Push& push) const;
+  std::vector<Stage> group_slices_by_server(const Push& push) const;
   void cancel_stages(Push& push);
   void start_commit(Push& push);
   void send_commit(Push& push);

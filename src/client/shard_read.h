@@ -16,9 +16,16 @@ struct ShardRead {
   size_t value_bytes = 0;  // The size of its answer.
 };
 
+// A slice of a pull whose keys a server has kept.
+struct RetainedRead {
+  protocol::ServerId server_id = 0;
+  base::Buffer slice;  // Empty if there is none.
+};
+
 struct PulledValues {
   std::vector<base::Buffer> values;                          // For each ShardRead, in order.
   uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
+  std::vector<RetainedRead> retained_reads;                  // For each shard, or empty.
 };
 
 }  // namespace spotps::client

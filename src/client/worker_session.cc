@@ -39,6 +39,14 @@ void post_result(base::Executor& executor, Callback callback, Value value) {
   });
 }
 
+// Returns whether servers should keep the keys of reads, so that a push of the same keys omits
+// them.
+bool is_worth_retaining(const std::vector<ShardRead>& reads) {
+  constexpr size_t kMinSliceBytes = 512;
+  return reads.front().slice.size() >= kMinSliceBytes &&
+         std::ranges::adjacent_find(reads, std::greater_equal(), &ShardRead::shard) == reads.end();
+}
+
 }  // namespace
 
 pb::FailureKind classify_failure(const Status& error) {
@@ -91,8 +99,10 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   Attempt& attempt = entry->second;
   if (attempt.pull_count++ == 0) set_phase(attempt, pb::ATTEMPT_PULLING);
   notify_event(attempt, AttemptEvent::kPullStarted);
+  const bool is_retaining =
+      is_worth_retaining(reads) && !std::exchange(attempt.has_retaining_pull, true);
   pull_router_.start_pull(
-      attempt.grant.unit.clock, last_commit_index_, link_.get_term_nonce(), std::move(reads),
+      attempt.grant.unit.clock, last_commit_index_, is_retaining ? attempt_id : 0, std::move(reads),
       [this, attempt_id, callback = std::move(callback)](Result<PulledValues> result) mutable {
         handle_pull_result(attempt_id, result);
         post_result(executor_, std::move(callback), std::move(result));
@@ -119,7 +129,8 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
   commit.mutable_metrics()->set_label_sum(metrics.label_sum);
   commit.mutable_metrics()->set_bad_row_count(metrics.bad_row_count);
   if (attempt.read_progress) commit.set_read_progress(*attempt.read_progress);
-  push_tracker_.start_push(std::move(commit), std::move(slices), attempt.is_revoked);
+  push_tracker_.start_push(std::move(commit), std::move(slices), std::move(attempt.retained_reads),
+                           attempt.is_revoked);
 }
 
 void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
@@ -266,6 +277,7 @@ void WorkerSession::handle_pull_result(protocol::AttemptId attempt_id,
   Attempt& attempt = entry->second;
   if (--attempt.pull_count == 0) set_phase(attempt, pb::ATTEMPT_COMPUTING);
   if (!result.ok()) return;
+  if (!result->retained_reads.empty()) attempt.retained_reads = result->retained_reads;
   attempt.read_progress =
       std::min(attempt.read_progress.value_or(result->progress), result->progress);
   notify_event(attempt, AttemptEvent::kPullFinished);

@@ -107,6 +107,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     base::TimePoint phase_start_time;
     base::Duration compute_time{};  // Before the current phase.
     std::optional<uint64_t> read_progress;
+    bool has_retaining_pull = false;
+    std::vector<RetainedRead> retained_reads;
     PushCallback push_callback;
   };
 

@@ -318,16 +318,32 @@ base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
   return std::move(writer).finish_with_checksum();
 }
 
-base::Buffer omit_keys(const base::Buffer& slice) {
-  absl::InlinedVector<std::span<const std::byte>, 5> parts = {
-      slice.span().first(sizeof(SliceHeader))};
-  for (auto bytes = slice.span().subspan(sizeof(SliceHeader)); !bytes.empty();) {
-    const auto header = load_value<BlockHeader>(bytes.data());
-    parts.push_back(bytes.first(sizeof(header)));
-    parts.push_back(bytes.subspan(sizeof(header) + get_key_bytes(header), get_value_bytes(header)));
-    bytes = bytes.subspan(get_block_bytes(header));
+bool have_same_keys(const base::Buffer& left, const base::Buffer& right) {
+  size_t left_offset = sizeof(SliceHeader);
+  size_t right_offset = sizeof(SliceHeader);
+  while (left_offset < left.size() && right_offset < right.size()) {
+    const Block block = view_block(left.data() + left_offset);
+    const Block other = view_block(right.data() + right_offset);
+    if (block.key_count != other.key_count || block.extra_bit_count != other.extra_bit_count ||
+        std::memcmp(block.keys, other.keys, get_key_bytes(block)) != 0) {
+      return false;
+    }
+    left_offset += get_block_bytes(block);
+    right_offset += get_block_bytes(other);
   }
-  return concatenate_parts(parts);
+  return left_offset == left.size() && right_offset == right.size();
+}
+
+void omit_keys(const base::Buffer& slice, std::vector<base::Buffer>& parts) {
+  size_t part_offset = 0;
+  for (size_t offset = sizeof(SliceHeader); offset < slice.size();) {
+    const auto header = load_value<BlockHeader>(slice.data() + offset);
+    parts.push_back(slice.slice(part_offset, offset + sizeof(header) - part_offset));
+    part_offset = offset + sizeof(header) + get_key_bytes(header);
+    offset += get_block_bytes(header);
+  }
+  if (part_offset < slice.size())
+    parts.push_back(slice.slice(part_offset, slice.size() - part_offset));
 }
 
 Result<base::Buffer> restore_keys(const base::Buffer& payload,

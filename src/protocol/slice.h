@@ -151,9 +151,12 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices);
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                           std::span<const uint64_t> keys, std::span<const std::byte> values = {});
 
-// Returns a well-formed slice without the keys of its blocks, for a server that has them from a
-// pull. The slice's header still describes the whole slice.
-base::Buffer omit_keys(const base::Buffer& slice);
+// Returns whether two well-formed slices have the same keys, block by block.
+bool have_same_keys(const base::Buffer& left, const base::Buffer& right);
+
+// Appends to parts a well-formed slice without the keys of its blocks, for a server that has them
+// from a pull. The slice's header still describes the whole slice.
+void omit_keys(const base::Buffer& slice, std::vector<base::Buffer>& parts);
 
 // Reverses omit_keys in a payload, for the slice of each shard that pulled_slices has, which are in
 // the payload's order. Block i takes the keys of the pulled slice's block i, and the slice's

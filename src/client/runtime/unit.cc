@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "client/runtime/encoded_access.h"
 #include "client/runtime/unit_state.h"
 
 namespace spotps {
@@ -16,24 +17,21 @@ Status check_open(const client::UnitState& state) {
                     unit.partition, unit.clock);
 }
 
-template <typename Value>
-Status wait_for_values(const client::PullState& state, std::span<Value> values) {
-  client::ActivityMeter& meter = state.runtime->get_activity_meter();
-  meter.set_activity(client::Activity::kPull, state.attempt_id);
-  const Status status = state.completion->wait(state.runtime->get_interrupt_check());
-  meter.set_activity(client::Activity::kCompute, state.attempt_id);
+// If this succeeds, so has the pull.
+Status wait_for_pull(client::WorkerRuntime& runtime, protocol::AttemptId attempt_id,
+                     client::PullCompletion& completion) {
+  client::ActivityMeter& meter = runtime.get_activity_meter();
+  meter.set_activity(client::Activity::kPull, attempt_id);
+  const Status status = completion.wait(runtime.get_interrupt_check());
+  meter.set_activity(client::Activity::kCompute, attempt_id);
   RETURN_IF_ERROR(status);
-  const Result<client::PulledValues>& pulled = state.completion->get_value();
-  RETURN_IF_ERROR(pulled.status());
-  return state.plan.decode_values(*pulled, values, state.first_read_index);
+  return completion.get_value().status();
 }
 
-client::PulledRowIds get_row_ids(const client::UnitState& unit, const client::PullState& pull) {
-  if (pull.runtime != unit.runtime || pull.attempt_id != unit.attempt->grant.attempt_id ||
-      !pull.completion->is_ready() || !pull.completion->get_value().ok()) {
-    return {};
-  }
-  return {pull.plan, *pull.completion->get_value(), pull.first_read_index};
+template <typename Value>
+Status wait_for_values(const client::PullState& state, std::span<Value> values) {
+  RETURN_IF_ERROR(wait_for_pull(*state.runtime, state.attempt_id, *state.completion));
+  return state.plan.decode_values(*state.completion->get_value(), values, state.first_read_index);
 }
 
 template <typename Value>
@@ -44,6 +42,19 @@ Status pull_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
 }
 
 }  // namespace
+
+Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySlices& keys) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  WorkerRuntime& runtime = *unit.state_->runtime;
+  const auto completion = runtime.start_pull(unit.get_attempt_id(), keys.get_reads());
+  RETURN_IF_ERROR(wait_for_pull(runtime, unit.get_attempt_id(), *completion));
+  return completion->get_value();
+}
+
+Status client::EncodedAccess::update(Unit& unit, TableId table, std::vector<base::Buffer> slices) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  return unit.state_->updates.add_encoded_updates(table, std::move(slices));
+}
 
 bool PendingPull::is_ready() const { return state_->completion->is_ready(); }
 
@@ -126,7 +137,7 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
   const auto completion = state_->runtime->start_pull(get_attempt_id(), std::move(reads));
   for (const PendingPull& pull : pulls) {
     pull.state_->completion = completion;
-    state_->last_pulls[pull.state_->plan.get_partition().get_table()] = pull.state_;
+    state_->updates.set_last_pull({pull.state_, &pull.state_->plan});
   }
   return pulls;
 }
@@ -153,14 +164,12 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys,
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_pulled_updates(pull.state_->plan, values,
-                                            get_row_ids(*state_, *pull.state_));
+  return state_->updates.add_pulled_updates(pull.state_->plan, values);
 }
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_pulled_updates(pull.state_->plan, values,
-                                            get_row_ids(*state_, *pull.state_));
+  return state_->updates.add_pulled_updates(pull.state_->plan, values);
 }
 
 Status Unit::assign(TableId table, std::span<const uint64_t> keys,
@@ -213,10 +222,7 @@ Result<PendingPush> Unit::start_push() {
   client::UpdateBatch updates =
       std::exchange(state_->updates, client::UpdateBatch(state_->runtime->get_layout()));
   if (is_validation()) updates = client::UpdateBatch(state_->runtime->get_layout());
-  std::map<TableId, client::PulledRowIds> row_ids;
-  for (const auto& [table, pull] : state_->last_pulls) row_ids[table] = get_row_ids(*state_, *pull);
-  Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices(std::move(row_ids));
-  state_->last_pulls.clear();
+  Result<std::vector<base::Buffer>> slices = std::move(updates).encode_slices();
   if (!slices.ok()) {
     fail(slices.status());
     return slices.status();

@@ -56,7 +56,6 @@ void LogWriter::create_job(const pb::JobSpec& spec) {
   SPOTPS_CHECK(!has_unfinished_job(get_durable_state()) && !has_unfinished_job(pending_state_));
   pb::LogRecord record;
   *record.mutable_job_created() = spec;
-  record.mutable_job_created()->set_has_row_ids(true);
   append_and_replace_log(std::move(record));
 }
 

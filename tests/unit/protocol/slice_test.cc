@@ -28,7 +28,7 @@ base::Buffer make_two_block_slice(ShardId shard = 7, uint32_t row_bytes = 6,
   return std::move(writer).finish_with_checksum();
 }
 
-base::Buffer concatenate_slices(std::initializer_list<base::Buffer> slices) {
+base::Buffer concatenate_slices(const std::vector<base::Buffer>& slices) {
   std::string payload;
   for (const base::Buffer& slice : slices) payload.append(slice.view());
   return base::Buffer::copy_from(payload);
@@ -121,12 +121,17 @@ TEST(SliceTest, RequiresAscendingKeysThatOnlyAReadRepeats) {
 TEST(SliceTest, RestoresOmittedKeysFromThePull) {
   const base::Buffer slices[] = {make_two_block_slice(1), make_two_block_slice(2),
                                  make_two_block_slice(3)};
-  const base::Buffer payload = concatenate_slices({slices[0], omit_keys(slices[1]), slices[2]});
+  std::vector<base::Buffer> parts;
+  omit_keys(slices[1], parts);
+  const base::Buffer keyless_slice = concatenate_slices(parts);
+  const base::Buffer payload = concatenate_slices({slices[0], keyless_slice, slices[2]});
   ASSERT_LT(payload.size(), 3 * slices[0].size());
   const std::vector<Slice> pull = *decode_slices(make_two_block_slice(2, 0));
+  EXPECT_TRUE(have_same_keys(slices[1], pull[0].bytes));
+  EXPECT_FALSE(have_same_keys(slices[1], make_two_block_slice(2, 0, 4)));
+  EXPECT_FALSE(have_same_keys(slices[1], SliceWriter(2, {}).finish_with_checksum()));
   EXPECT_EQ(restore_keys(payload, pull)->view(),
             concatenate_slices({slices[0], slices[1], slices[2]}).view());
-  const base::Buffer keyless_slice = omit_keys(slices[1]);
   EXPECT_FALSE(
       is_intact(*restore_keys(keyless_slice, *decode_slices(make_two_block_slice(2, 0, 4)))));
   for (size_t size = 0; size < keyless_slice.size(); ++size) {

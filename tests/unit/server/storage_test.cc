@@ -229,7 +229,6 @@ class KeyFileTest : public CheckpointTest {
 
   static pb::JobSpec make_spec() {
     pb::JobSpec spec = make_integer_spec(2);
-    spec.set_has_row_ids(true);
     return spec;
   }
 
