@@ -5,7 +5,7 @@ include(GNUInstallDirs)
 # These files define the public API. The rest comes from the static libraries, whose symbols
 # stay hidden, so that a user's program needs none of their dependencies' headers.
 add_library(spotps_shared SHARED src/client/runtime/unit.cc src/client/runtime/worker.cc
-                                 src/models/custom/unit_input.cc
+                                 src/models/custom/field_names.cc src/models/custom/unit_input.cc
                                  src/models/serving/public_predictor.cc)
 add_library(spotps::client ALIAS spotps_shared)
 target_link_libraries(spotps_shared PRIVATE spotps_models)

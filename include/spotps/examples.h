@@ -2,7 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <vector>
+
+#include "spotps/job.h"
+#include "spotps/status.h"
 
 namespace spotps {
 
@@ -25,5 +29,9 @@ struct Examples {
 
   size_t get_row_count() const { return labels.size(); }
 };
+
+// Returns the name of each field of the job's input, by index: a column, the columns of a cross
+// joined by commas, or "" for LIBSVM. A field keeps its index in every warm start, even if dropped.
+Result<std::vector<std::string>> list_field_names(const JobInfo& job);
 
 }  // namespace spotps

@@ -31,6 +31,10 @@ class Predictor {
   // Verifies and indexes the model at this location, as --model names it.
   static Result<Predictor> open(const std::string& model_location);
 
+  // Returns the model's feature columns; none for LIBSVM. A field of a struct is "parent.field",
+  // and a null cell named "parent" stands for all its fields.
+  std::vector<std::string> list_columns() const;
+
   // Returns a probability, or for mf a rating. row is not retained.
   //
   // An omitted column is null, and a column that the model lacks is ignored. A row with both may

@@ -35,6 +35,21 @@ std::span<const Value> view_array(const Array<Value>& array) {
   return {array.data(), static_cast<size_t>(array.size())};
 }
 
+// Copies values, or views them if there is an owner. Every array is created here, with an explicit
+// stride: pybind11 before 2.12 would derive a stride of 0 from NumPy 2's descriptor.
+template <typename Value>
+Array<Value> make_array(std::span<const Value> values, py::handle owner = {}) {
+  return Array<Value>({values.size()}, {sizeof(Value)}, values.data(), owner);
+}
+
+// A column's name may be in any encoding that extends ASCII.
+inline py::list decode_names(const std::vector<std::string>& names) {
+  py::list texts;
+  for (const std::string& name : names)
+    texts.append(py::bytes(name).attr("decode")("utf-8", "replace"));
+  return texts;
+}
+
 void bind_examples(py::module_& module);
 void bind_model_files(py::module_& module);
 void bind_predictor(py::module_& module);

@@ -1,5 +1,7 @@
 // Binds input rows. spotps/examples.py documents the API.
 
+#include <google/protobuf/util/json_util.h>
+
 #include <cmath>
 
 #include "binding_support.h"
@@ -21,18 +23,27 @@ class InputReader {
   InputReader(pb::Manifest manifest, uint32_t field_count)
       : manifest_(std::move(manifest)), builder_(manifest_, field_count) {}
 
-  // model_directory may be empty.
+  // model_directory may be empty. schema_json holds the column options, as a pb::InputSchema.
   static Result<std::unique_ptr<InputReader>> open(const std::vector<std::string>& locations,
                                                    const std::string& model_directory,
                                                    const std::string& scratch_directory,
-                                                   bool has_labels) {
+                                                   bool has_labels,
+                                                   const std::string& schema_json) {
+    pb::InputSchema schema;
+    if (const auto status = google::protobuf::util::JsonStringToMessage(schema_json, &schema);
+        !status.ok()) {
+      return Status(ErrorCode::kInvalidArgument, std::string(status.message()));
+    }
     pb::ModelMetadata model;
     if (!model_directory.empty()) {
       ASSIGN_OR_RETURN(model, models::read_model_metadata(model_directory));
     }
     const auto make_manifest = [&](pb::LabelType label_type) {
       return models::make_model_manifest(model.input_schema(),
-                                         {.locations = locations, .label_type = label_type},
+                                         {.locations = locations,
+                                          .schema = schema,
+                                          .label_type = label_type,
+                                          .uses_field_indexes = true},
                                          scratch_directory);
     };
     ASSIGN_OR_RETURN(pb::Manifest manifest,
@@ -63,9 +74,7 @@ class InputReader {
 // Python gets copies, because the native code relies on the offsets and indexes.
 template <typename Value>
 auto make_array_getter(std::vector<Value> Examples::*member) {
-  return [member](const Examples& examples) {
-    return Array<Value>((examples.*member).size(), (examples.*member).data());
-  };
+  return [member](const Examples& examples) { return make_array<Value>(examples.*member); };
 }
 
 template <auto kProduct>
@@ -95,13 +104,14 @@ void bind_examples(py::module_& module) {
       .def("sum_gradients_by_key", &compute_product<models::sum_gradients_by_key>, "dimension"_a,
            "input"_a, "output"_a.noconvert());
   py::class_<InputReader>(module, "InputReader")
-      .def(
-          py::init([](const std::vector<std::string>& locations, const std::string& model_directory,
-                      const std::string& scratch_directory, bool has_labels) {
-            return unwrap_result(call_without_gil([&] {
-              return InputReader::open(locations, model_directory, scratch_directory, has_labels);
-            }));
-          }))
+      .def(py::init([](const std::vector<std::string>& locations,
+                       const std::string& model_directory, const std::string& scratch_directory,
+                       bool has_labels, const std::string& schema_json) {
+        return unwrap_result(call_without_gil([&] {
+          return InputReader::open(locations, model_directory, scratch_directory, has_labels,
+                                   schema_json);
+        }));
+      }))
       .def("read_examples", [](InputReader& reader, uint32_t row_count) {
         return unwrap_result(call_without_gil([&] { return reader.read_examples(row_count); }));
       });

@@ -9,8 +9,9 @@ py::array view_part_file(const models::MappedPart& part) {
   const py::capsule owner(new models::MappedPart(part),
                           [](void* copy) { delete static_cast<models::MappedPart*>(copy); });
   const std::byte* const begin = part.mapping.get();
-  py::array bytes = Array<uint8_t>(part.records.data() + part.records.size() - begin,
-                                   reinterpret_cast<const uint8_t*>(begin), owner);
+  const size_t byte_count = part.records.data() + part.records.size() - begin;
+  py::array bytes =
+      make_array<uint8_t>({reinterpret_cast<const uint8_t*>(begin), byte_count}, owner);
   bytes.attr("setflags")(py::arg("write") = false);
   return bytes;
 }

@@ -102,6 +102,8 @@ void bind_job(py::module_& module) {
           [](const JobInfo& job) {
             return unwrap_result(models::parse_workload(job.workload)).model().field_count();
           })
+      .def("list_field_names",
+           [](const JobInfo& job) { return decode_names(unwrap_result(list_field_names(job))); })
       .def_readonly("tables", &JobInfo::tables);
 }
 

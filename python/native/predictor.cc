@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "binding_support.h"
+#include "data/features/time_text.h"
 
 namespace spotps {
 namespace {
@@ -11,32 +12,41 @@ namespace {
 // valid without the GIL.
 class RowConverter {
  public:
-  // convert_other turns a value of any other type into None, bool, int, float, str or list.
+  // convert_other(name, value) turns a value of any other type into a dict from column names to
+  // None, bool, int, float, str or a list of these.
   explicit RowConverter(py::function convert_other) : convert_other_(std::move(convert_other)) {}
 
   Predictor::Row convert_row(const py::dict& cells) {
     Predictor::Row row;
     row.reserve(cells.size());
-    for (const auto& [name, value] : cells) {
-      Predictor::Cell& cell = row.emplace_back();
-      cell.column = view_text(py::str(name));
-      if (const std::optional<Predictor::Value> scalar = convert_scalar(value)) {
-        cell.value = *scalar;
-      } else if (const py::object other = convert_other_(value); py::isinstance<py::list>(other)) {
-        std::vector<Predictor::Value>& elements = lists_.emplace_back();
-        for (const py::handle element : other) elements.push_back(convert_scalar(element).value());
-        cell.elements = elements;
-      } else {
-        cell.value = convert_scalar(other).value();
-      }
-    }
+    add_cells(cells, row);
     return row;
   }
 
  private:
+  void add_cells(const py::dict& cells, Predictor::Row& row) {
+    for (const auto& [key, value] : cells) {
+      const py::str name(key);
+      if (const std::optional<Predictor::Value> scalar = convert_scalar(value)) {
+        row.push_back({view_text(name), *scalar});
+        continue;
+      }
+      for (const auto& [column, other] : py::dict(convert_other_(name, value))) {
+        row.push_back(convert_cell(column, other));
+      }
+    }
+  }
+
+  Predictor::Cell convert_cell(py::handle column, py::handle value) {
+    if (!py::isinstance<py::list>(value)) return {view_text(column), convert_scalar(value).value()};
+    std::vector<Predictor::Value>& elements = lists_.emplace_back();
+    for (const py::handle element : value) elements.push_back(convert_scalar(element).value());
+    return {.column = view_text(column), .elements = elements};
+  }
+
   std::optional<Predictor::Value> convert_scalar(py::handle value) {
     if (PyUnicode_Check(value.ptr()) || PyBytes_Check(value.ptr())) return view_text(value);
-    if (value.is_none()) return Predictor::Value();
+    if (value.is_none()) return std::make_optional<Predictor::Value>();
     if (PyBool_Check(value.ptr())) return value.ptr() == Py_True;
     if (PyFloat_Check(value.ptr())) return PyFloat_AsDouble(value.ptr());
     if (!PyLong_Check(value.ptr())) return std::nullopt;
@@ -69,7 +79,7 @@ Array<float> predict_rows(const Predictor& predictor, const py::list& dictionari
   }
   const std::vector<float> predictions =
       unwrap_result(call_without_gil([&] { return predictor.predict(rows); }));
-  return Array<float>(predictions.size(), predictions.data());
+  return make_array<float>(predictions);
 }
 
 }  // namespace
@@ -79,7 +89,13 @@ void bind_predictor(py::module_& module) {
       .def(py::init([](const std::string& location) {
         return unwrap_result(call_without_gil([&] { return Predictor::open(location); }));
       }))
+      .def("list_columns",
+           [](const Predictor& predictor) { return decode_names(predictor.list_columns()); })
       .def("predict", &predict_rows);
+  module.def("normalize_time", [](std::string_view text) {
+    std::string buffer;
+    return std::string(data::normalize_time(text, buffer).value_or(text));
+  });
 }
 
 }  // namespace spotps

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import os
 import tempfile
 from collections.abc import Iterator, Sequence
@@ -15,13 +16,14 @@ from spotps import _native
 from spotps.model import Model
 
 Locations = Union[str, "os.PathLike[str]", Sequence[Union[str, "os.PathLike[str]"]]]
+Names = Union[str, Sequence[str]]
 
 
 class Examples:
     """Rows in compressed sparse row form: row i has the features offsets[i] to offsets[i + 1].
 
     labels and weights have an element for each row; keys, values, fields and key_indexes have one
-    for each feature. field_count is the number of feature columns in the whole input.
+    for each feature. field_count is the number of fields in the whole input.
     """
 
     def __init__(self, native_examples: _native.Examples) -> None:
@@ -84,16 +86,33 @@ def list_locations(locations: Locations) -> list[str]:
     return [os.fspath(location) for location in locations]
 
 
+def list_names(names: Names) -> list[str]:
+    return names.split(",") if isinstance(names, str) else list(names)
+
+
 def read_examples(data: Locations, model: Model | None = None, *, row_count: int = 4096,
-                  has_labels: bool = True) -> Iterator[Examples]:
+                  has_labels: bool = True, label_column: str = "", weight_column: str = "",
+                  columns: Names = (), feature_columns: Names = (), ignore_columns: Names = (),
+                  categorical_columns: Names = (), numeric_columns: Names = (),
+                  real_columns: Names = (), list_columns: Names = (), list_separator: str = "",
+                  crosses: Sequence[Names] = ()) -> Iterator[Examples]:
     """Yields the rows of data in order, about row_count at a time. data is as `--data`.
 
     With model, the columns are read as in its training. If has_labels is false, the label column
-    may be absent, and labels is unspecified.
+    may be absent, and labels is unspecified. The other arguments are the column options of
+    `spotps train`; names are a sequence, or one string with commas.
     """
+    schema = {
+        "label_column": label_column, "weight_column": weight_column,
+        "headerless_columns": list_names(columns), "selected_columns": list_names(feature_columns),
+        "ignored_columns": list_names(ignore_columns),
+        "categorical_columns": list_names(categorical_columns),
+        "numeric_columns": list_names(numeric_columns), "real_columns": list_names(real_columns),
+        "list_columns": list_names(list_columns), "list_separator": list_separator,
+        "crosses": [{"columns": list_names(cross)} for cross in crosses]}
     with tempfile.TemporaryDirectory(prefix="spotps-") as scratch_directory:
         reader = _native.InputReader(list_locations(data), str(model.directory) if model else "",
-                                     scratch_directory, has_labels)
+                                     scratch_directory, has_labels, json.dumps(schema))
         while (native_examples := reader.read_examples(row_count)) is not None:
             if native_examples.get_row_count() > 0:
                 yield Examples(native_examples)

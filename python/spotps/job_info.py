@@ -33,6 +33,7 @@ class JobInfo:
     tables: Mapping[str, TableInfo]
     validation_clock_count: int
     field_count: int  # 0 if and only if the job has no --data.
+    field_names: tuple[str, ...] = ()  # By field index, which a warm start preserves.
 
 
 def convert_job_info(job: _native.JobInfo) -> JobInfo:
@@ -44,7 +45,8 @@ def convert_job_info(job: _native.JobInfo) -> JobInfo:
         for index, table in enumerate(job.tables)
     }
     return JobInfo(job.job_id, job.partition_count, job.clock_count, job.staleness_bound, job.seed,
-                   tables, job.validation_clock_count, job.field_count)
+                   tables, job.validation_clock_count, job.field_count,
+                   tuple(job.list_field_names()))
 
 
 def find_table(tables: Mapping[str, TableType], name: str) -> TableType:

@@ -16,18 +16,25 @@ from spotps import _native
 from spotps.model import Model
 
 
-def convert_value(value: Any) -> Any:
-    """Returns value as None, bool, int, float, str, bytes, or a flat list of these."""
+def convert_scalar(value: Any) -> Any:
+    """Returns value as the Parquet reader gives it: None, bool, int, float, str or bytes."""
     if value is None or isinstance(value, (str, bytes, int, float)):
         return value
-    if isinstance(value, (list, tuple, np.ndarray)):
-        return [element for part in map(convert_value, value)
-                for element in (part if isinstance(part, list) else [part])]
     if isinstance(value, (np.bool_, np.integer)):
         return value.item()
+    if isinstance(value, np.floating):
+        return float(value) if float(value).is_integer() else str(np.float32(value))
     if type(value).__name__ in ("NAType", "NaTType"):  # pandas' nulls.
         return None
-    if isinstance(value, (np.floating, decimal.Decimal, datetime.date, datetime.time, uuid.UUID)):
+    if isinstance(value, np.datetime64):
+        if np.datetime_data(value.dtype)[0] in ("h", "m"):
+            value = value.astype("datetime64[s]")
+        return None if np.isnat(value) else _native.normalize_time(str(value))
+    if isinstance(value, (datetime.date, datetime.time)):
+        return _native.normalize_time(str(value))
+    if isinstance(value, decimal.Decimal):
+        return f"{value:f}" if "E+" in str(value) else str(value)
+    if isinstance(value, uuid.UUID):
         return str(value)
     raise TypeError(f"value is {value!r}; expected text, a number, a boolean, None or a list")
 
@@ -38,16 +45,39 @@ class Predictor:
     def __init__(self, model: str | os.PathLike[str] | Model) -> None:
         location = model.directory if isinstance(model, Model) else model
         self._predictor = _native.Predictor(os.fspath(location))
+        self._lowercase_columns = {name.lower() for name in self.columns}
+
+    @property
+    def columns(self) -> list[str]:
+        """The model's feature columns; none for LIBSVM. A field of a struct is "parent.field"."""
+        return self._predictor.list_columns()
 
     def predict(self, rows: Iterable[Mapping[Any, Any]]) -> NDArray[np.float32]:
         """Returns a probability, or for mf a rating, for each row.
 
-        A row maps column names, or LIBSVM indexes, to raw values. An omitted column is null, and a
-        column that the model lacks is ignored. A row with both may have a misspelled name, and
-        raises ValueError, as does a value that does not fit its column.
+        A row maps column names, or LIBSVM indexes, to raw values; a struct is a dict. An omitted
+        column is null, and a column that the model lacks is ignored. A row with both may have a
+        misspelled name, and raises ValueError, as does a value that does not fit its column.
         """
         row_list = list(rows)
         for index, row in enumerate(row_list):
             if not isinstance(row, (dict, Mapping)):
                 raise TypeError(f"row {index} is {row!r}; expected rows to be a list of dicts")
-        return self._predictor.predict(row_list, convert_value)
+        return self._predictor.predict(row_list, self._flatten_value)
+
+    def _flatten_value(self, name: str, value: Any) -> dict[str, Any]:
+        """Returns a scalar or a flat list of scalars for each column that value fills."""
+        cells: dict[str, Any] = {}
+        if isinstance(value, (list, tuple, np.ndarray)):
+            if all(isinstance(element, (str, int)) for element in value):
+                return {name: list(value)}
+            for element in value:
+                for column, part in self._flatten_value(name, element).items():
+                    cells.setdefault(column, []).extend(part if isinstance(part, list) else
+                                                        [] if part is None else [part])
+        elif isinstance(value, Mapping) and name.lower() not in self._lowercase_columns:
+            for field, member in value.items():
+                cells.update(self._flatten_value(f"{name}.{field}", member))
+        else:
+            cells[name] = convert_scalar(value)
+        return cells or {name: None}

@@ -50,7 +50,13 @@ class TypedChunk final : public data::ColumnChunk {
     });
   }
 
-  data::Cell get_value(size_t index) override { return converter_.convert_value(values_[index]); }
+  data::Cell get_value(size_t index, [[maybe_unused]] uint32_t reading_version) override {
+    if constexpr (std::is_same_v<Value, parquet::Int96>) {
+      return converter_.convert_int96(values_[index], reading_version);
+    } else {
+      return converter_.convert_value(values_[index]);
+    }
+  }
 
  private:
   using Reader = parquet::TypedColumnReader<Type>;

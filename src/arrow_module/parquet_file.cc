@@ -3,6 +3,7 @@
 #include <parquet/file_reader.h>
 
 #include "arrow_module/column_chunk.h"
+#include "arrow_module/column_description.h"
 
 namespace spotps::arrow_module {
 namespace {
@@ -10,37 +11,13 @@ namespace {
 // Keeps positions far from overflow.
 constexpr int64_t kMaxRowCount = int64_t{1} << 40;
 
-bool is_list_node(const parquet::schema::Node* node) {
-  return node != nullptr && node->logical_type()->is_list();
-}
-
-// A list is a group with one repeated child, which is the element or a group around it.
-bool is_list_wrapper(const parquet::schema::Node& node) {
-  const auto* parent = static_cast<const parquet::schema::GroupNode*>(node.parent());
-  return is_list_node(parent) || (is_list_node(parent->parent()) && parent->field_count() == 1);
-}
-
-data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor) {
-  data::ParquetColumn column = {.is_list = descriptor.max_repetition_level() > 0,
-                                .max_definition_level = descriptor.max_definition_level()};
-  for (const parquet::schema::Node* node = descriptor.schema_node().get();
-       node->parent() != nullptr; node = node->parent()) {
-    if (node->logical_type()->is_map()) {
-      column.is_map = true;
-      column.name.clear();
-    }
-    if (is_list_wrapper(*node)) continue;
-    column.name.insert(0, column.name.empty() ? node->name() : node->name() + ".");
-  }
-  return column;
-}
-
 class ArrowFile final : public data::ParquetFile {
  public:
   ArrowFile(uint64_t byte_count, data::ReadFunction read_at)
       : source_(std::make_shared<SourceFile>(byte_count, std::move(read_at))),
         reader_(parquet::ParquetFileReader::Open(source_)),
-        metadata_(reader_->metadata()) {
+        metadata_(reader_->metadata()),
+        columns_(describe_columns(*metadata_)) {
     int64_t row_count = 0;
     for (int index = 0; index < metadata_->num_row_groups(); ++index) {
       const int64_t size = metadata_->RowGroup(index)->num_rows();
@@ -56,13 +33,7 @@ class ArrowFile final : public data::ParquetFile {
     }
   }
 
-  std::vector<data::ParquetColumn> list_columns() const override {
-    std::vector<data::ParquetColumn> columns(metadata_->num_columns());
-    for (int index = 0; index < metadata_->num_columns(); ++index) {
-      columns[index] = describe_column(*metadata_->schema()->Column(index));
-    }
-    return columns;
-  }
+  std::vector<data::ParquetColumn> list_columns() const override { return columns_; }
 
   std::vector<uint64_t> list_row_group_sizes() const override { return group_sizes_; }
 
@@ -82,6 +53,7 @@ class ArrowFile final : public data::ParquetFile {
   std::shared_ptr<SourceFile> source_;
   std::unique_ptr<parquet::ParquetFileReader> reader_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::vector<data::ParquetColumn> columns_;
   std::vector<uint64_t> group_sizes_;
   int group_index_ = -1;
   std::shared_ptr<parquet::RowGroupPageIndexReader> page_indexes_;
@@ -98,6 +70,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_1 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_2 = {open_file};
 
 }  // namespace spotps::arrow_module

@@ -62,8 +62,14 @@ data::Cell ValueConverter::convert_value(int64_t value) {
   }
 }
 
-data::Cell ValueConverter::convert_value(const parquet::Int96& value) {
-  return format_time(parquet::Int96GetNanoSeconds(value), kTimestampFormat);
+data::Cell ValueConverter::convert_int96(const parquet::Int96& value, uint32_t reading_version) {
+  // 64-bit nanoseconds wrap outside the years 1678 to 2261. Older models have the keys of that
+  // text.
+  if (reading_version < 2)
+    return format_time(parquet::Int96GetNanoSeconds(value), kTimestampFormat);
+  const uint64_t nanoseconds = uint64_t{value.value[1]} << 32 | value.value[0];
+  return format_time(static_cast<int64_t>(nanoseconds), kTimestampFormat,
+                     int64_t{value.value[2]} - parquet::kJulianToUnixEpochDays);
 }
 
 data::Cell ValueConverter::convert_value(const parquet::ByteArray& value) {
@@ -85,9 +91,11 @@ data::Cell ValueConverter::convert_value(const parquet::ByteArray& value) {
 }
 
 // A fraction of a second has no trailing zeros.
-std::string_view ValueConverter::format_time(int64_t tick_count, const char* format) {
+std::string_view ValueConverter::format_time(int64_t tick_count, const char* format,
+                                             int64_t day_count) {
   const int64_t remainder = tick_count % ticks_per_second_;
-  const std::time_t seconds = tick_count / ticks_per_second_ - (remainder < 0);
+  const std::time_t seconds =
+      day_count * kSecondsPerDay + tick_count / ticks_per_second_ - (remainder < 0);
   std::tm time{};
   gmtime_r(&seconds, &time);
   text_.resize(64);

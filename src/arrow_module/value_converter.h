@@ -22,14 +22,14 @@ class ValueConverter {
     return convert_value(is_unsigned_ ? int64_t{static_cast<uint32_t>(value)} : int64_t{value});
   }
   data::Cell convert_value(int64_t value);
-  data::Cell convert_value(const parquet::Int96& value);
+  data::Cell convert_int96(const parquet::Int96& value, uint32_t reading_version);
   data::Cell convert_value(const parquet::ByteArray& value);
   data::Cell convert_value(const parquet::FixedLenByteArray& value) {
     return convert_value(parquet::ByteArray(fixed_length_, value.ptr));
   }
 
  private:
-  std::string_view format_time(int64_t tick_count, const char* format);
+  std::string_view format_time(int64_t tick_count, const char* format, int64_t day_count = 0);
 
   parquet::LogicalType::Type::type type_;
   uint32_t fixed_length_;

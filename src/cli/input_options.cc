@@ -66,6 +66,12 @@ void add_column_options(CLI::App& command, pb::InputSchema& schema) {
   add_text_option(
       command, "--label-column", schema.mutable_label_column(),
       "Label column (default: the column named label, click, clicked, target or rating)");
+  add_column_list_option(
+      command, "--feature-columns", schema.mutable_selected_columns(),
+      "The only feature columns (default: the model's, or without a model all columns)");
+  add_column_list_option(
+      command, "--accept-column-changes", schema.mutable_changed_columns(),
+      "Use these columns although they have become null or have changed their type");
   add_column_list_option(command, "--ignore-columns", schema.mutable_ignored_columns(),
                          "Columns to skip");
   add_column_list_option(

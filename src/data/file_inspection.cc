@@ -7,6 +7,7 @@
 #include "data/binary/binary_format.h"
 #include "data/binary/binary_reader.h"
 #include "data/conversion.h"
+#include "data/features/column_contract.h"
 #include "data/features/column_resolution.h"
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
@@ -25,15 +26,20 @@ namespace {
 constexpr uint64_t kTotalQuoteSampleSize = 32 << 20;
 constexpr uint64_t kMinQuoteSampleSize = 128 << 10;
 
-// Column types are inferred from this many bytes, of this many files and one of each other layout.
+// Column types are inferred from this many bytes, of this many files and one of each other layout
+// and column kind.
 constexpr uint64_t kCellSampleSize = 2 << 20;
 constexpr uint64_t kCellSampleFileCount = 8;
+
+// A column may be null throughout a shorter file by chance.
+constexpr uint64_t kMinEmptyColumnRowCount = 100;
 
 struct Candidate {
   SplittableFile result;
   TextHeader header;
   pb::InputSchema binary_schema;
   TextReservoir reservoir;
+  std::vector<std::optional<StoredKind>> column_kinds;  // As in ParquetHeader.
 
   bool has_named_columns() const { return !header.layout.column_names().empty(); }
   bool needs_conversion() const {
@@ -86,6 +92,7 @@ Status inspect_parquet_file(Candidate& candidate,
   candidate.header.is_empty = header.row_count == 0;
   if (candidate.header.is_empty) return {};
   candidate.header.layout = header.layout;
+  candidate.column_kinds = header.column_kinds;
   candidate.header.location = object_store::redact_location(file.location());
   const Status status = resolve_table_format(header.layout.column_names(), schema);
   return status.ok()
@@ -162,10 +169,12 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
   for (const Candidate& candidate : candidates) {
     const pb::InputSchema& schema = candidate.binary_schema;
     if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
-    const Status status = first_schema == nullptr
-                              ? apply_binary_schema(schema, given_schema, options)
-                              : check_same_conversion(*first_schema, schema);
+    Status status = first_schema == nullptr ? apply_binary_schema(schema, given_schema, options)
+                                            : check_same_conversion(*first_schema, schema);
     if (first_schema == nullptr) first_schema = &schema;
+    if (status.ok() && options.uses_field_indexes) {
+      status = check_same_field_indexes(options.model_schema.value_or(*first_schema), schema);
+    }
     if (status.ok()) continue;
     return make_error(ErrorCode::kInvalidArgument, "{} was converted with other options: {}{}",
                       object_store::redact_location(candidate.result.file.location()),
@@ -188,7 +197,35 @@ std::vector<const Candidate*> select_distinct_layouts(const std::vector<Candidat
   return selection;
 }
 
-// Returns files at even steps through the input's bytes, and a file of each layout.
+// Adds the first file that stores each column as each kind, such as a list or a double.
+void select_distinct_kinds(const std::vector<Candidate>& candidates,
+                           std::vector<const Candidate*>& selection) {
+  absl::flat_hash_set<std::pair<std::string_view, StoredKind>> kinds;
+  for (const Candidate& candidate : candidates) {
+    const size_t previous_count = kinds.size();
+    for (size_t index = 0; index < candidate.column_kinds.size(); ++index) {
+      if (const std::optional<StoredKind> kind = candidate.column_kinds[index]) {
+        kinds.emplace(candidate.header.layout.column_names(index), *kind);
+      }
+    }
+    if (kinds.size() > previous_count) selection.push_back(&candidate);
+  }
+}
+
+// Returns the first file in which each column is null throughout.
+std::map<std::string, std::string> find_empty_columns(const std::vector<Candidate>& candidates) {
+  std::map<std::string, std::string> locations;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.result.binary_row_count < kMinEmptyColumnRowCount) continue;
+    for (size_t index = 0; index < candidate.column_kinds.size(); ++index) {
+      if (candidate.column_kinds[index]) continue;
+      locations.try_emplace(candidate.header.layout.column_names(index), candidate.header.location);
+    }
+  }
+  return locations;
+}
+
+// Returns files at even steps through the input's bytes, and a file of each layout and kind.
 std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& candidates) {
   const auto get_size = [](const Candidate& candidate) {
     return candidate.has_named_columns() ? candidate.result.file.byte_count() : 0;
@@ -197,6 +234,7 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
   for (const Candidate& candidate : candidates) total_size += get_size(candidate);
   const uint64_t step = std::max<uint64_t>(total_size / kCellSampleFileCount, 1);
   std::vector<const Candidate*> selection = select_distinct_layouts(candidates);
+  select_distinct_kinds(candidates, selection);
   uint64_t offset = 0;
   for (const Candidate& candidate : candidates) {
     const uint64_t begin = std::exchange(offset, offset + get_size(candidate));
@@ -237,11 +275,8 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
         file.format() == pb::FORMAT_PARQUET
             ? sample_parquet_cells(file, candidate.header.layout, options, size)
             : sample_text_cells(file, candidate.header, options.schema, size, reservoir));
-    return base::Completion([&sample, part = std::move(part)]() mutable {
-      for (auto& [name, column] : part) {
-        sample[name].is_list |= column.is_list;
-        std::ranges::move(column.cells, std::back_inserter(sample[name].cells));
-      }
+    return base::Completion([&sample, &file, part = std::move(part)]() mutable {
+      append_file_sample(object_store::redact_location(file.location()), std::move(part), sample);
       return Status();
     });
   };
@@ -257,8 +292,9 @@ Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& op
     headers.push_back({candidate->header.location, layout});
   }
   if (options.schema.format() == pb::FORMAT_LIBSVM) return {};
-  return resolve_columns(
-      headers, [&] { return sample_cells(candidates, options); }, options);
+  RETURN_IF_ERROR(resolve_columns(
+      headers, [&] { return sample_cells(candidates, options); }, options));
+  return check_empty_columns(find_empty_columns(candidates), options);
 }
 
 Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions& options,

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "data/features/columns.h"
+#include "data/features/field_coverage.h"
 #include "data/file_inspection.h"
 #include "data/input_files.h"
 #include "data/parallel_scan.h"
@@ -39,15 +40,22 @@ struct SampleTotals {
   uint32_t field_count = 0;
   bool has_values = false;
   bool lacks_fields = false;
+  FieldCoverage coverage;
 };
+
+uint32_t count_schema_fields(const pb::InputSchema& schema) {
+  return schema.format() == pb::FORMAT_DETECT ? 0 : list_field_names(schema).size();
+}
 
 Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size) {
   SampleTotals totals;
+  totals.coverage = FieldCoverage(count_schema_fields(manifest.schema()));
   totals.position_count = manifest.position_count() / stride * size +
                           std::min(manifest.position_count() % stride, size);
   std::mutex mutex;
   const auto add_batch = [&](const ExampleBatch& batch) {
     const std::lock_guard lock(mutex);
+    totals.coverage.add_batch(batch);
     totals.feature_count += batch.keys.size();
     totals.has_values |= !batch.values.empty();
     totals.lacks_fields |= batch.fields.size() != batch.keys.size();
@@ -66,14 +74,9 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride,
   return totals;
 }
 
-uint32_t count_schema_fields(const pb::InputSchema& schema) {
-  if (schema.format() == pb::FORMAT_DETECT) return 0;
-  return make_feature_columns(schema).size() + schema.crosses_size();
-}
-
 // Enlarges the samples until they have enough rows or cover the input. The estimated row count is
 // 0 only if the input has no rows.
-Status estimate_statistics(pb::Manifest& manifest) {
+Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
   uint64_t size = std::ranges::any_of(manifest.files(), is_text_file) ? kFirstSampleByteCount
                                                                       : kFirstSampleRowCount;
   SampleTotals totals;
@@ -84,7 +87,7 @@ Status estimate_statistics(pb::Manifest& manifest) {
     size *= 8;
   }
   const double row_count = totals.counts.row_count;
-  if (row_count == 0) return {};
+  if (row_count == 0) return totals.coverage;
   manifest.set_estimated_row_count(
       std::llround(row_count * manifest.position_count() / totals.position_count));
   manifest.set_mean_feature_count(totals.feature_count / row_count);
@@ -96,7 +99,7 @@ Status estimate_statistics(pb::Manifest& manifest) {
   if (!totals.lacks_fields)
     manifest.set_field_count(std::max(totals.field_count, count_schema_fields(manifest.schema())));
   manifest.set_has_values(totals.has_values);
-  return {};
+  return totals.coverage;
 }
 
 void assign_positions(const std::vector<SplittableFile>& files, uint32_t positions_per_binary_row,
@@ -118,7 +121,7 @@ Result<uint32_t> choose_positions_per_binary_row(const std::vector<SplittableFil
                                                  pb::Manifest text_manifest) {
   if (std::ranges::none_of(files, &SplittableFile::binary_row_count)) return 1;
   assign_positions(files, 0, text_manifest);
-  RETURN_IF_ERROR(estimate_statistics(text_manifest));
+  RETURN_IF_ERROR(estimate_statistics(text_manifest).status());
   if (text_manifest.estimated_row_count() == 0) return 1;
   return std::clamp<uint64_t>(text_manifest.position_count() / text_manifest.estimated_row_count(),
                               1, 1 << 20);
@@ -175,7 +178,10 @@ Result<pb::Manifest> make_manifest(const InputOptions& options,
   } else {
     RETURN_IF_ERROR(add_files(options, scratch_directory, manifest));
   }
-  RETURN_IF_ERROR(estimate_statistics(manifest));
+  ASSIGN_OR_RETURN(FieldCoverage coverage, estimate_statistics(manifest));
+  if (!options.is_scoring && manifest.has_schema()) {
+    RETURN_IF_ERROR(coverage.check_and_record(options.model_schema, *manifest.mutable_schema()));
+  }
   if (manifest.estimated_row_count() > 0) return manifest;
   return make_error(
       ErrorCode::kInvalidArgument, "{} has no usable rows",

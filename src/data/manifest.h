@@ -23,6 +23,8 @@ struct InputOptions {
   // Small remote compressed files are left to the workers. A single process is faster if it
   // converts.
   bool is_read_by_workers = false;
+  // The model depends on the field indexes, so a binary file must have those of model_schema.
+  bool uses_field_indexes = false;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

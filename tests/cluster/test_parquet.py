@@ -5,7 +5,6 @@ import datetime
 import decimal
 import itertools
 import os
-import pickle
 import random
 import shutil
 import signal
@@ -17,9 +16,10 @@ from pathlib import Path
 import pytest
 
 import spotps
-from harness import REPOSITORY_DIRECTORY, make_command, read_export, run_spotps
+from harness import make_command, read_export, run_spotps
 from input_files import (check_feature_counts, compute_criteo_key, compute_csv_key, count_features,
                          generate_criteo_text)
+from parquet_files import write_parquet_files
 from storage_server import StorageServer, make_environment
 
 PROGRAM_PATH = Path(make_command([])[0])
@@ -43,18 +43,7 @@ WRITER_OPTIONS = [
 @pytest.fixture(scope="module")
 def write_files():
     """write_files((path, columns, options), ...) writes Parquet files."""
-    prefix = subprocess.run([REPOSITORY_DIRECTORY / "tools" / "conda-environment", "find",
-                             "pyarrow"], capture_output=True, text=True).stdout.strip()
-    if not prefix or not (PROGRAM_PATH.parent / "parquet" / "libspotps_parquet.so").exists():
-        pytest.skip("requires `make install-optional`")
-
-    def write(*files):
-        for path, _, _ in files:
-            path.parent.mkdir(parents=True, exist_ok=True)
-        subprocess.run([f"{prefix}/bin/python", "-I", Path(__file__).parent / "write_parquet.py"],
-                       input=pickle.dumps([(str(path), *rest) for path, *rest in files]),
-                       check=True)
-    return write
+    return write_parquet_files
 
 
 def make_typed_columns(row_count):

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "data/features/column_names.h"
 #include "data/text/tokens.h"
@@ -42,6 +43,24 @@ std::string_view take_array_element(std::string_view& text, char separator) {
   return !is_quoted && element == "None" ? std::string_view() : element;
 }
 
+// A DECIMAL zero with a scale above 6, as Arrow, Java and Python write it: "0E-9".
+bool is_decimal_zero(std::string_view cell) {
+  return cell.size() > 3 && cell.starts_with("0E-") &&
+         absl::c_all_of(cell.substr(3), absl::ascii_isdigit);
+}
+
+// Returns nullopt unless cell is a JSON array of scalars.
+std::optional<std::vector<std::string>> parse_json_array(std::string_view cell) {
+  const auto json = nlohmann::json::parse(cell, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_array()) return std::nullopt;
+  std::vector<std::string> elements;
+  for (const nlohmann::json& element : json) {
+    if (element.is_structured()) return std::nullopt;
+    elements.push_back(element.is_string() ? element.get<std::string>() : element.dump());
+  }
+  return elements;
+}
+
 }  // namespace
 
 const BooleanSpelling* find_boolean_spelling(std::string_view text) {
@@ -62,6 +81,7 @@ std::string_view normalize_category(std::string_view cell, uint32_t reading_vers
     if (absl::c_linear_search(kNullSpellings, cell)) return {};
     if (equals_ignoring_case(cell, "true")) return "true";
     if (equals_ignoring_case(cell, "false")) return "false";
+    if (reading_version >= 2 && is_decimal_zero(cell)) return "0";
   }
   return remove_zero_fraction(cell, cell.size());
 }
@@ -96,14 +116,39 @@ std::optional<float> parse_fractional_number(std::string_view cell, bool has_dec
   return parse_cell_number(cell, has_decimal_comma);
 }
 
+std::optional<double> parse_double(std::string_view cell) {
+  double number = 0;
+  return absl::SimpleAtod({cell.data(), cell.size()}, &number) ? std::optional(number)
+                                                               : std::nullopt;
+}
+
+std::optional<double> parse_scientific_number(std::string_view cell) {
+  const size_t point_index = cell.starts_with('-') + 1;
+  if (cell.size() <= point_index || cell[point_index] != '.' ||
+      cell.find_first_of("eE") == kNotFound) {
+    return std::nullopt;
+  }
+  return parse_double(cell);
+}
+
+std::string_view remove_leading_zeros(std::string_view cell) {
+  if (!cell.starts_with('0') || !absl::c_all_of(cell, absl::ascii_isdigit)) return cell;
+  return cell.substr(std::min(cell.find_first_not_of('0'), cell.size() - 1));
+}
+
 bool is_array_literal(std::string_view cell) {
   return (cell.starts_with('[') && cell.ends_with(']')) ||
          (cell.starts_with('{') && cell.ends_with('}'));
 }
 
-Status split_list(std::string_view cell, char separator,
+Status split_list(std::string_view cell, char separator, uint32_t reading_version,
                   absl::FunctionRef<Status(std::string_view)> callback) {
   if (is_array_literal(cell)) {
+    const bool has_escapes = reading_version >= 2 && cell.find('\\') != kNotFound;
+    if (const auto elements = has_escapes ? parse_json_array(cell) : std::nullopt) {
+      for (const std::string& element : *elements) RETURN_IF_ERROR(callback(element));
+      return {};
+    }
     for (cell = cell.substr(1, cell.size() - 2); !cell.empty();) {
       RETURN_IF_ERROR(callback(take_array_element(cell, separator)));
     }

@@ -14,7 +14,7 @@
 namespace spotps::data {
 
 // The InputSchema::reading_version of new models.
-inline constexpr uint32_t kReadingVersion = 1;
+inline constexpr uint32_t kReadingVersion = 2;
 
 struct BooleanSpelling {
   std::string_view true_text;
@@ -30,10 +30,10 @@ std::string_view normalize_category(std::string_view cell, uint32_t reading_vers
 // A test without branches that most cells pass: whether cell has no surrounding blanks and
 // normalize_category certainly returns it. Requires !cell.empty().
 inline bool is_normal_category(std::string_view cell) {
-  // By first character, the size from which a cell is no null or boolean.
+  // By first character, the size from which a cell is no null, boolean or decimal zero.
   static constexpr auto kMinSizes = [] {
     std::array<uint32_t, 256> sizes{};
-    for (const char initial : std::string_view("\\NnTtFf")) sizes[initial] = 6;
+    for (const char initial : std::string_view("\\NnTtFf0")) sizes[initial] = 6;
     sizes[' '] = sizes['\t'] = UINT32_MAX;
     return sizes;
   }();
@@ -80,11 +80,19 @@ std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_c
 // As parse_cell_number, but returns nullopt for a whole number.
 std::optional<float> parse_fractional_number(std::string_view cell, bool has_decimal_comma);
 
+std::optional<double> parse_double(std::string_view cell);
+
+// Returns nullopt unless cell is a double as exporters write a large one, such as "1.2345678E7".
+std::optional<double> parse_scientific_number(std::string_view cell);
+
+// Returns cell unless it consists of digits.
+std::string_view remove_leading_zeros(std::string_view cell);
+
 // Whether cell is an array as JSON, Python or PostgreSQL write it: [a, b], ['a', 'b'] or {a,b}.
 bool is_array_literal(std::string_view cell);
 
 // Passes each element of an array literal, or each part between separators, to callback.
-Status split_list(std::string_view cell, char separator,
+Status split_list(std::string_view cell, char separator, uint32_t reading_version,
                   absl::FunctionRef<Status(std::string_view)> callback);
 
 }  // namespace spotps::data

@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 
 #include "data/features/column_alphabet.h"
+#include "data/features/column_contract.h"
+#include "data/features/column_selection.h"
 #include "data/features/feature_encoder.h"
 #include "data/text/tokens.h"
 
@@ -59,6 +61,39 @@ Status check_ascending_names(const TableHeader& header) {
   return {};
 }
 
+// Spark ML stores a vector as a struct of these fields. Returns the columns of name's struct, if it
+// is one.
+std::vector<std::string> find_vector_columns(const TableHeader& header, std::string_view name) {
+  if (!name.ends_with(".values")) return {};
+  const NameSet header_names(header.layout.column_names());
+  std::vector<std::string> names;
+  for (const char* field : {"type", "size", "indices", "values"}) {
+    names.push_back(fmt::format("{}.{}", name.substr(0, name.rfind('.')), field));
+    if (!header_names.contains(names.back())) return {};
+  }
+  return names;
+}
+
+Status make_vector_error(const TableHeader& header, const std::string& name) {
+  const std::vector<std::string> names = find_vector_columns(header, name);
+  return make_column_error(
+      header,
+      fmt::format(
+          "column {} is {}, whose values would lose their positions in a list; write one "
+          "column for each position or LIBSVM text, or pass --ignore-columns {} to skip it, "
+          "or --list-columns {} if the order has no meaning",
+          quote_text(names.empty() ? name : name.substr(0, name.rfind('.'))),
+          names.empty() ? "an array of fractional numbers" : "a Spark ML vector",
+          names.empty() ? name : absl::StrJoin(names, ","), name));
+}
+
+bool is_partition_column(std::span<const TableHeader> headers, const std::string& name) {
+  return absl::c_any_of(headers, [&](const TableHeader& header) {
+    const auto end = header.layout.column_names().end();
+    return std::find(end - header.layout.partition_column_count(), end, name) != end;
+  });
+}
+
 class ColumnResolver {
  public:
   ColumnResolver(std::span<const TableHeader> headers,
@@ -77,20 +112,22 @@ class ColumnResolver {
   }
 
  private:
-  Result<const ColumnSample*> get_sample(const std::string& name) {
+  Result<TableSample*> get_table_sample() {
     if (!sample_) {
       ASSIGN_OR_RETURN(sample_, read_sample_());
     }
-    return &(*sample_)[convert_to_lowercase(name)];
+    return &*sample_;
+  }
+
+  Result<const ColumnSample*> get_sample(const std::string& name) {
+    ASSIGN_OR_RETURN(TableSample* const sample, get_table_sample());
+    return &(*sample)[convert_to_lowercase(name)];
   }
 
   // Returns the columns to which an option gives a type or a role.
   NameSet get_assigned_names() const {
-    NameSet names(schema_.ignored_columns());
-    names.insert_all(schema_.categorical_columns());
-    names.insert_all(schema_.numeric_columns());
-    names.insert_all(schema_.real_columns());
-    names.insert_all(schema_.list_columns());
+    NameSet names = get_typed_names(schema_);
+    names.insert_all(schema_.ignored_columns());
     names.insert(schema_.weight_column());
     return names;
   }
@@ -98,7 +135,8 @@ class ColumnResolver {
   // Of several customary names, the label is the only one whose cells are labels.
   Result<std::string> choose_label_column(const TableHeader& header) {
     std::vector<std::string> names = find_label_candidates(header.layout.column_names(), schema_);
-    const NameSet assigned_names = get_assigned_names();
+    NameSet assigned_names = get_assigned_names();
+    if (names.size() > 1) assigned_names.insert_all(schema_.selected_columns());
     std::erase_if(names, [&](const std::string& name) { return assigned_names.contains(name); });
     if (names.empty()) return "";
     if (names.size() == 1 || options_.label_type == pb::LABEL_IGNORED) return names[0];
@@ -192,15 +230,26 @@ class ColumnResolver {
     RETURN_IF_ERROR(resolve_label_column(headers_.front()));
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_label_column(header));
     RETURN_IF_ERROR(check_feature_columns(headers_.front()));
-    RETURN_IF_ERROR(report_respelled_columns());
     if (!options_.is_scoring || schema_.feature_columns().empty()) {
       RETURN_IF_ERROR(check_column_options());
+      mark_unused_columns(headers_, options_);
       RETURN_IF_ERROR(add_new_columns());
       RETURN_IF_ERROR(resolve_list_separator());
     }
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_feature_columns(header));
-    if (!schema_.feature_columns().empty()) return {};
+    if (!schema_.feature_columns().empty()) return check_sampled_cells();
     return make_header_error(headers_.front(), "found no feature column (is --separator needed?)");
+  }
+
+  // The cells must fit the model's profiles, and then those of the input's other files.
+  Status check_sampled_cells() {
+    if (!options_.is_scoring) {
+      ASSIGN_OR_RETURN(const TableSample* sample, get_table_sample());
+      RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
+      update_column_profiles(*sample, schema_);
+      RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
+    }
+    return report_respelled_columns();
   }
 
   // Each column that an option names must exist, and must have one type or role.
@@ -210,13 +259,17 @@ class ColumnResolver {
     if (const auto& model_schema = options_.model_schema) {
       known_names.insert_all(model_schema->feature_columns());
       known_names.insert_all(model_schema->ignored_columns());
+      known_names.insert_all(model_schema->unused_columns());
+      known_names.insert_all(model_schema->optional_columns());
       known_names.insert(model_schema->weight_column());
     }
     NameSet assigned_names;
     assigned_names.insert(schema_.label_column());
     assigned_names.insert(schema_.weight_column());
     for (const auto& [option, names] :
-         {std::pair("--ignore-columns", &schema_.ignored_columns()),
+         {std::pair("--feature-columns", &schema_.selected_columns()),
+          std::pair("--accept-column-changes", &schema_.changed_columns()),
+          std::pair("--ignore-columns", &schema_.ignored_columns()),
           std::pair("--list-columns", &schema_.list_columns()),
           std::pair("--categorical-columns", &schema_.categorical_columns()),
           std::pair("--numeric-columns", &schema_.numeric_columns()),
@@ -230,20 +283,25 @@ class ColumnResolver {
         return make_column_error(headers_.front(),
                                  subject + " the label or is named by another option");
       }
-      // The elements of a list may have any type.
-      if (names != &schema_.list_columns()) assigned_names.insert_all(*names);
+      // These options give no type; the elements of a list may have any.
+      if (names != &schema_.list_columns() && names != &schema_.selected_columns() &&
+          names != &schema_.changed_columns()) {
+        assigned_names.insert_all(*names);
+      }
     }
     return {};
   }
 
   Status add_new_columns() {
     NameSet known_names(schema_.ignored_columns());
+    known_names.insert_all(schema_.unused_columns());
     known_names.insert_all(schema_.feature_columns());
     known_names.insert_all(schema_.optional_columns());
     for (const std::string& name : {schema_.label_column(), schema_.weight_column(), {}}) {
       known_names.insert(name);
     }
     const NameSet assigned_names = get_assigned_names();
+    const NameSet list_names(schema_.list_columns());
     // A model that lacks its list of columns read them all as categories.
     const bool infers_types = schema_.reading_version() > 0 || !schema_.feature_columns().empty();
     for (const TableHeader& header : headers_) {
@@ -251,6 +309,7 @@ class ColumnResolver {
         if (!known_names.insert(name)) continue;
         *(&header == headers_.data() ? schema_.add_feature_columns()
                                      : schema_.add_optional_columns()) = name;
+        if (!list_names.contains(name)) RETURN_IF_ERROR(check_is_no_vector(header, name));
         if (infers_types && !assigned_names.contains(name)) {
           RETURN_IF_ERROR(infer_type(header, name));
         }
@@ -263,9 +322,16 @@ class ColumnResolver {
     return {};
   }
 
+  Status check_is_no_vector(const TableHeader& header, const std::string& name) {
+    ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
+    const bool is_vector =
+        std::ranges::count(sample->files, StoredKind::kFractionList, &SampledFile::kind) > 0;
+    return is_vector ? make_vector_error(header, name) : Status();
+  }
+
   Status infer_type(const TableHeader& header, const std::string& name) {
     ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
-    if (sample->is_list) {
+    if (sample->is_list()) {
       schema_.add_list_columns(name);
       return {};
     }
@@ -288,6 +354,8 @@ class ColumnResolver {
     }
     if (!column) return {};
     if (column->mantissa_bit_count() > 0) numeric_names_.push_back(name);
+    column->set_ignores_leading_zeros(column->buckets_fractions() &&
+                                      is_partition_column(headers_, name));
     column->set_name(name);
     *schema_.add_inferred_columns() = *std::move(column);
     return {};
@@ -315,7 +383,7 @@ class ColumnResolver {
     for (const std::string& name : schema_.list_columns()) {
       if (model_lists.contains(name)) return {};
       ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
-      if (!sample->is_list) cells.insert(cells.end(), sample->cells.begin(), sample->cells.end());
+      if (!sample->is_list()) cells.insert(cells.end(), sample->cells.begin(), sample->cells.end());
     }
     const Result<std::string> separator = detect_list_separator(cells);
     if (!separator.ok()) return make_column_error(headers_.front(), separator.status().message());
@@ -326,6 +394,7 @@ class ColumnResolver {
   Status check_feature_columns(const TableHeader& header) const {
     NameSet names(header.layout.column_names());
     names.insert_all(schema_.ignored_columns());
+    names.insert_all(schema_.unused_columns());
     for (const std::string& name : schema_.feature_columns()) {
       if (names.contains(name)) continue;
       return make_header_error(
@@ -342,7 +411,10 @@ class ColumnResolver {
         if (encoder.find_column(name)) continue;
         return make_column_error(
             headers_.front(),
-            fmt::format("--cross names {}, which is not a feature column", quote_text(name)));
+            fmt::format("--cross names {}, which is not a feature column{}", quote_text(name),
+                        NameSet(schema_.unused_columns()).contains(name)
+                            ? " (--feature-columns adds one)"
+                            : ""));
       }
     }
     return {};
@@ -350,7 +422,7 @@ class ColumnResolver {
 
   std::span<const TableHeader> headers_;
   absl::FunctionRef<Result<TableSample>()> read_sample_;
-  const InputOptions& options_;
+  InputOptions& options_;
   pb::InputSchema& schema_;
   std::optional<TableSample> sample_;
   std::vector<std::string> numeric_names_;

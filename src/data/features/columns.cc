@@ -1,7 +1,9 @@
 #include "data/features/columns.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_join.h>
+
+#include <set>
 
 namespace spotps::data {
 namespace {
@@ -79,9 +81,12 @@ std::vector<Column> make_criteo_columns(const pb::InputSchema& schema,
   return table.take_columns();
 }
 
-void apply_inferred_type(const pb::InferredColumn& inferred, Column& column) {
+void apply_inferred_type(const pb::InferredColumn& inferred, uint32_t reading_version,
+                         Column& column) {
   column.boolean_spelling = find_boolean_spelling(inferred.true_text());
   column.buckets_fractions = inferred.buckets_fractions();
+  column.has_times = reading_version >= 2 && inferred.has_times();
+  column.ignores_leading_zeros = reading_version >= 2 && inferred.ignores_leading_zeros();
   if (inferred.mantissa_bit_count() == 0) return;
   column.type = ColumnType::kNumeric;
   column.is_inferred = true;
@@ -93,19 +98,24 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
   // Version 0 does not record the columns that only later files have.
   ColumnTable table(
       names, schema.reading_version() == 0 ? ColumnType::kCategorical : ColumnType::kIgnored);
-  uint32_t field_index = 0;
-  for (const NameList* features : {&schema.feature_columns(), &schema.optional_columns()}) {
-    table.set_types(*features, ColumnType::kCategorical);
-    for (const std::string& name : *features) table.get_column(name).field_index = field_index++;
-  }
+  table.set_types(schema.feature_columns(), ColumnType::kCategorical);
+  table.set_types(schema.optional_columns(), ColumnType::kCategorical);
+  for (const auto& [name, index] : map_field_indexes(schema))
+    table.get_column(name).field_index = index;
   table.set_types(schema.real_columns(), ColumnType::kReal);
   table.set_types(schema.numeric_columns(), ColumnType::kNumeric);
   for (const pb::InferredColumn& inferred : schema.inferred_columns()) {
-    apply_inferred_type(inferred, table.get_column(inferred.name()));
+    apply_inferred_type(inferred, schema.reading_version(), table.get_column(inferred.name()));
+  }
+  for (const pb::ColumnProfile& profile : schema.profiles()) {
+    Column& column = table.get_column(profile.name());
+    column.integer_bit_count = profile.integer_bit_count();
+    column.unused_separators = profile.unused_separators();
   }
   for (const std::string& name : schema.list_columns()) table.get_column(name).is_list = true;
   table.get_column(schema.weight_column()).type = ColumnType::kWeight;
   table.set_types(schema.ignored_columns(), ColumnType::kIgnored);
+  table.set_types(schema.unused_columns(), ColumnType::kIgnored);
   // Before the schema is resolved, the preferred candidate stands for the label.
   const std::vector<std::string> label_names = find_label_candidates(names, schema);
   if (!label_names.empty() &&
@@ -128,6 +138,49 @@ std::vector<Column> make_feature_columns(const pb::InputSchema& schema) {
   *layout.mutable_column_names() = schema.feature_columns();
   layout.mutable_column_names()->MergeFrom(schema.optional_columns());
   return make_columns(schema, layout);
+}
+
+std::vector<std::string> list_field_names(const pb::InputSchema& schema) {
+  if (schema.format() == pb::FORMAT_LIBSVM) return {};
+  std::vector<std::string> names;
+  NameSet distinct_names;
+  const auto add_name = [&](const std::string& name) {
+    if (distinct_names.insert(name)) names.push_back(name);
+  };
+  if (schema.format() != pb::FORMAT_CSV) absl::c_for_each(get_criteo_field_names(), add_name);
+  absl::c_for_each(schema.inherited_fields(), add_name);
+  if (schema.format() == pb::FORMAT_CSV) {
+    absl::c_for_each(schema.feature_columns(), add_name);
+    absl::c_for_each(schema.optional_columns(), add_name);
+  }
+  for (const pb::ColumnCross& cross : schema.crosses()) add_name(describe_cross(cross));
+  return names;
+}
+
+absl::flat_hash_map<std::string, uint32_t> map_field_indexes(const pb::InputSchema& schema) {
+  absl::flat_hash_map<std::string, uint32_t> indexes;
+  for (const std::string& name : list_field_names(schema)) {
+    indexes.emplace(convert_to_lowercase(name), indexes.size());
+  }
+  return indexes;
+}
+
+std::string describe_cross(const pb::ColumnCross& cross) {
+  std::set<std::string> names;
+  for (const std::string& name : cross.columns()) names.insert(convert_to_lowercase(name));
+  return absl::StrJoin(names, ",");
+}
+
+NameSet get_typed_names(const pb::InputSchema& schema) {
+  NameSet names(schema.categorical_columns());
+  names.insert_all(schema.numeric_columns());
+  names.insert_all(schema.real_columns());
+  names.insert_all(schema.list_columns());
+  return names;
+}
+
+char get_list_separator(const pb::InputSchema& schema) {
+  return schema.list_separator().empty() ? '|' : schema.list_separator().front();
 }
 
 bool is_published_criteo_order(const std::vector<Column>& columns) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -36,18 +38,38 @@ struct Column {
   const BooleanSpelling* boolean_spelling = nullptr;
   // kCategorical. A number with a fraction is read as in a kNumeric column.
   bool buckets_fractions = false;
+  // kCategorical. See pb::InferredColumn and pb::ColumnProfile.
+  bool has_times = false;
+  bool ignores_leading_zeros = false;
+  uint32_t integer_bit_count = 0;
+  std::string unused_separators = {};
 
   bool is_feature() const { return type > ColumnType::kIgnored; }
+  bool has_value_checks() const { return integer_bit_count > 0 || !unused_separators.empty(); }
 };
 
 // Returns one Column for each cell of a row. Criteo columns are taken by name if layout names every
 // field, else by position.
 std::vector<Column> make_columns(const pb::InputSchema& schema, const pb::TextLayout& layout);
 
-// Returns the feature columns of a resolved schema, in the order of their field indexes; none for
-// LIBSVM. A schema without a format, as of synthetic data, has the Criteo columns. The field
-// indexes of the crosses follow those of the columns.
+// Returns the feature columns of a resolved schema; none for LIBSVM. A schema without a format, as
+// of synthetic data, has the Criteo columns.
 std::vector<Column> make_feature_columns(const pb::InputSchema& schema);
+
+// Returns the name of each field, by index: the inherited fields, then the other feature columns,
+// then the other crosses.
+std::vector<std::string> list_field_names(const pb::InputSchema& schema);
+
+// Returns the index of each field, by its lowercase name.
+absl::flat_hash_map<std::string, uint32_t> map_field_indexes(const pb::InputSchema& schema);
+
+// Returns the name of a cross's field: its columns in lowercase, sorted and joined by commas.
+std::string describe_cross(const pb::ColumnCross& cross);
+
+// Returns the columns to which an option gives a type.
+NameSet get_typed_names(const pb::InputSchema& schema);
+
+char get_list_separator(const pb::InputSchema& schema);
 
 // Whether columns are the label and then the Criteo fields 1 to 39.
 bool is_published_criteo_order(const std::vector<Column>& columns);

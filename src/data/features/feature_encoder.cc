@@ -6,6 +6,8 @@
 #include <limits>
 
 #include "data/features/text_key.h"
+#include "data/features/time_text.h"
+#include "data/features/value_changes.h"
 #include "data/text/separator_scan.h"
 #include "data/text/tokens.h"
 
@@ -55,6 +57,19 @@ bool is_typed_fraction(const Cell& cell) {
   return number != nullptr && *number != std::trunc(*number);
 }
 
+// Python, and a table whose type is promoted, turn the float 0.1 into the double 0.10000000149.
+Cell narrow_widened_float(const Cell& cell) {
+  const auto* number = std::get_if<double>(&cell);
+  if (number == nullptr || std::abs(*number) > 0x1p24 || static_cast<float>(*number) != *number) {
+    return cell;
+  }
+  // A short double, such as 1234567.25, is what its writer meant.
+  constexpr size_t kMaxShortSize = 12;
+  NumberBuffer buffer;
+  if (format_value(*number, buffer).size() <= kMaxShortSize) return cell;
+  return static_cast<float>(*number);
+}
+
 constexpr uint8_t kInvalidDigit = 16;
 constexpr auto kHexadecimalDigits = [] {
   std::array<uint8_t, 256> values{};
@@ -87,15 +102,6 @@ inline std::string_view get_category_text(const Column& column, std::string_view
   return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
 }
 
-inline uint64_t make_category_key(const Column& column, std::string_view text,
-                                  bool has_decimal_comma) {
-  if (column.buckets_fractions && !lacks_fraction_characters(text)) {
-    const std::optional<float> number = parse_fractional_number(text, has_decimal_comma);
-    if (number) return make_bucket_key(column.seed, *number);
-  }
-  return make_text_key(column.seed, text);
-}
-
 Status make_number_error(const Column& column, std::string_view text, bool has_decimal_comma) {
   std::string expectation = fmt::format("a finite number such as 1234{}5, or an empty cell",
                                         has_decimal_comma ? ',' : '.');
@@ -123,7 +129,7 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
       is_crossed_(columns_.size()),
       label_type_(label_type),
       reading_version_(schema.reading_version()),
-      list_separator_(schema.list_separator().empty() ? '|' : schema.list_separator().front()),
+      list_separator_(get_list_separator(schema)),
       has_decimal_comma_(schema.decimal_separator() == ","),
       crossed_features_(columns_.size()) {
   for (size_t index = 0; index < columns_.size(); ++index) {
@@ -141,16 +147,18 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
   for (size_t index = 0; index < columns_.size(); ++index) {
     const Column& column = columns_[index];
     const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical &&
-                          column.boolean_spelling == nullptr;
-    plain_seeds_.push_back(is_plain && !column.buckets_fractions ? column.seed : 0);
-    integer_seeds_.push_back(is_plain && column.buckets_fractions ? column.seed : 0);
+                          column.boolean_spelling == nullptr && !column.has_times &&
+                          !column.ignores_leading_zeros && column.unused_separators.empty();
+    const bool has_integers = column.buckets_fractions || column.integer_bit_count > 0;
+    plain_seeds_.push_back(is_plain && !has_integers ? column.seed : 0);
+    integer_seeds_.push_back(is_plain && has_integers ? column.seed : 0);
   }
 }
 
 void FeatureEncoder::resolve_crosses(const pb::InputSchema& schema) {
-  uint32_t field_index = make_feature_columns(schema).size();
+  auto field_indexes = map_field_indexes(schema);
   for (const pb::ColumnCross& names : schema.crosses()) {
-    Cross cross = {{}, field_index++};
+    Cross cross = {{}, field_indexes[describe_cross(names)]};
     for (const std::string& name : names.columns()) {
       if (const auto index = find_column(name)) cross.column_indexes.push_back(*index);
     }
@@ -239,9 +247,10 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
   const Column& column = columns_[column_index];
   if (column.type == ColumnType::kLabel && (cell == "0" || cell == "1")) {
     label_ = cell.front() - '0';
-  } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index)) {
+  } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index) &&
+             !column.has_value_checks()) {
     const std::string_view text = get_category_text(column, cell, reading_version_);
-    if (!text.empty()) builder.add_feature(make_category_key(column, text, has_decimal_comma_));
+    if (!text.empty()) builder.add_feature(make_category_key(column, text));
     builder.assign_field(column.field_index);
   } else if (column.type != ColumnType::kIgnored) {
     Status status = add_cell(column_index, cell, builder);
@@ -281,10 +290,12 @@ Status FeatureEncoder::encode_cell(size_t column_index, const Cell& cell,
   const Column& column = columns_[column_index];
   const auto* text = std::get_if<std::string_view>(&cell);
   if (text == nullptr) return encode_element(column_index, cell, features);
+  RETURN_IF_ERROR(check_list_text(column, trim_blanks(*text), list_separator_));
   if (!column.is_list) return encode_text(column, trim_blanks(*text), features);
-  return split_list(trim_blanks(*text), list_separator_, [&](std::string_view element) {
-    return encode_text(column, trim_blanks(element), features);
-  });
+  return split_list(trim_blanks(*text), list_separator_, reading_version_,
+                    [&](std::string_view element) {
+                      return encode_text(column, trim_blanks(element), features);
+                    });
 }
 
 Status FeatureEncoder::encode_element(size_t column_index, const Cell& element,
@@ -296,9 +307,11 @@ Status FeatureEncoder::encode_element(size_t column_index, const Cell& element,
     features.push_back({make_bucket_key(column.seed, *number), 1});
     return {};
   }
+  if (column.integer_bit_count > 0) RETURN_IF_ERROR(check_exact_integer(column, element));
   NumberBuffer buffer;
   return encode_text(column,
-                     std::visit([&](auto value) { return format_value(value, buffer); }, element),
+                     std::visit([&](auto value) { return format_value(value, buffer); },
+                                reading_version_ >= 2 ? narrow_widened_float(element) : element),
                      features);
 }
 
@@ -316,6 +329,24 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
   }
 }
 
+// The key of every categorical value, whatever its format and type. text is not empty.
+uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_view text) const {
+  if (column.has_times) {
+    std::string buffer;
+    return make_text_key(column.seed, normalize_time(text, buffer).value_or(text));
+  }
+  if (column.ignores_leading_zeros) text = remove_leading_zeros(text);
+  if (column.buckets_fractions && !lacks_fraction_characters(text)) {
+    const std::optional<float> fraction = parse_fractional_number(text, has_decimal_comma_);
+    if (fraction) return make_bucket_key(column.seed, *fraction);
+    if (const auto number = parse_scientific_number(text); number && reading_version_ >= 2) {
+      NumberBuffer buffer;
+      return make_text_key(column.seed, format_value(*number, buffer));
+    }
+  }
+  return make_text_key(column.seed, text);
+}
+
 Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
                                    std::vector<Feature>& features) const {
   if (text.empty()) return {};
@@ -325,7 +356,8 @@ Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
     case ColumnType::kCategorical:
       text = get_category_text(column, text, reading_version_);
       if (text.empty()) return {};
-      features.push_back({make_category_key(column, text, has_decimal_comma_), 1});
+      if (column.integer_bit_count > 0) RETURN_IF_ERROR(check_exact_integer(column, text));
+      features.push_back({make_category_key(column, text), 1});
       return {};
     case ColumnType::kCriteoCategorical:
       features.push_back({make_criteo_categorical_key(column.seed, text), 1});

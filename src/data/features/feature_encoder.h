@@ -21,6 +21,8 @@ std::string format_cell(const Cell& cell);
 struct Feature {
   uint64_t key;
   float value;
+
+  bool operator==(const Feature&) const = default;
 };
 
 // Turns the cells of a table's rows into labels, weights and features. It is the one definition of
@@ -44,6 +46,7 @@ class FeatureEncoder {
       : FeatureEncoder(schema, make_feature_columns(schema), pb::LABEL_IGNORED) {}
 
   const std::vector<Column>& get_columns() const { return columns_; }
+  uint32_t get_reading_version() const { return reading_version_; }
 
   // Returns the index of the column with this name, in any letter case.
   std::optional<size_t> find_column(std::string_view name) const;
@@ -87,6 +90,7 @@ class FeatureEncoder {
   bool add_text_cell(size_t column_index, std::string_view cell, BatchBuilder& builder,
                      Status& error);
   void resolve_crosses(const pb::InputSchema& schema);
+  uint64_t make_category_key(const Column& column, std::string_view text) const;
   Status encode_text(const Column& column, std::string_view text,
                      std::vector<Feature>& features) const;
   Status encode_number_text(const Column& column, std::string_view text,
@@ -99,7 +103,7 @@ class FeatureEncoder {
   std::vector<Cross> crosses_;
   std::vector<uint8_t> is_crossed_;      // By column index.
   std::vector<uint64_t> plain_seeds_;    // 0 unless a column's cell is only normalized and hashed.
-  std::vector<uint64_t> integer_seeds_;  // Replaces plain_seeds_ if a column buckets fractions.
+  std::vector<uint64_t> integer_seeds_;  // Replaces plain_seeds_ in a column of integers.
   pb::LabelType label_type_;
   uint32_t reading_version_;
   char list_separator_;

@@ -8,7 +8,7 @@ namespace {
 bool has_type_options(const pb::InputSchema& schema) {
   return !schema.ignored_columns().empty() || !schema.categorical_columns().empty() ||
          !schema.numeric_columns().empty() || !schema.real_columns().empty() ||
-         !schema.list_columns().empty();
+         !schema.list_columns().empty() || !schema.selected_columns().empty();
 }
 
 }  // namespace
@@ -47,8 +47,8 @@ Status resolve_table_format(const NameList& names, pb::InputSchema& schema) {
 Status check_format_options(const pb::InputSchema& schema) {
   if (schema.format() != pb::FORMAT_CSV && has_type_options(schema)) {
     return {ErrorCode::kInvalidArgument,
-            "--ignore-columns, --categorical-columns, --numeric-columns, --real-columns and "
-            "--list-columns require --format csv"};
+            "--feature-columns, --ignore-columns, --categorical-columns, --numeric-columns, "
+            "--real-columns and --list-columns require --format csv"};
   }
   if (schema.format() != pb::FORMAT_LIBSVM) return {};
   if (!schema.label_column().empty() || !schema.headerless_columns().empty() ||

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 #include <set>
@@ -26,10 +27,6 @@ std::set<std::string> get_lowercase_names(const NameList& names) {
   std::set<std::string> lowercase_names;
   for (const std::string& name : names) lowercase_names.insert(convert_to_lowercase(name));
   return lowercase_names;
-}
-
-std::string describe_cross(const pb::ColumnCross& cross) {
-  return absl::StrJoin(get_lowercase_names(cross.columns()), ",");
 }
 
 std::set<std::string> describe_crosses(const pb::InputSchema& schema) {
@@ -60,6 +57,7 @@ std::map<std::string, std::set<std::string>> describe_options(const pb::InputSch
       {"--negative-sampling-rate", {describe_rate(schema.negative_sampling_rate())}},
       {"--validation-negative-sampling-rate",
        {describe_rate(schema.validation_negative_sampling_rate())}},
+      {"--feature-columns", get_lowercase_names(schema.selected_columns())},
       {"--ignore-columns", get_lowercase_names(schema.ignored_columns())},
       {"--categorical-columns", get_lowercase_names(schema.categorical_columns())},
       {"--numeric-columns", get_lowercase_names(schema.numeric_columns())},
@@ -117,11 +115,28 @@ void remove_elements(Elements& elements, Predicate is_removed) {
   elements.erase(std::remove_if(elements.begin(), elements.end(), is_removed), elements.end());
 }
 
+// Returns the model's feature columns that given_schema's --feature-columns omits.
+NameList list_unselected_columns(const pb::InputSchema& model_schema,
+                                 const pb::InputSchema& given_schema) {
+  NameList names;
+  if (given_schema.selected_columns().empty() || model_schema.format() != pb::FORMAT_CSV)
+    return names;
+  const NameSet selected_names(given_schema.selected_columns());
+  for (const Column& column : make_feature_columns(model_schema)) {
+    if (!selected_names.contains(column.name) &&
+        !equals_ignoring_case(column.name, given_schema.weight_column())) {
+      *names.Add() = column.name;
+    }
+  }
+  return names;
+}
+
 // Returns the part of a model's schema that determines the keys of the columns that given_schema
 // keeps as features.
 pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
                                       const pb::InputSchema& given_schema) {
   NameSet dropped_names(given_schema.ignored_columns());
+  dropped_names.insert_all(given_schema.unused_columns());
   dropped_names.insert(given_schema.label_column());
   dropped_names.insert(given_schema.weight_column());
   const auto is_dropped = [&](const std::string& name) { return dropped_names.contains(name); };
@@ -131,14 +146,19 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
                           schema.mutable_real_columns(), schema.mutable_list_columns()}) {
     remove_elements(*names, is_dropped);
   }
-  remove_elements(*schema.mutable_inferred_columns(),
-                  [&](const pb::InferredColumn& column) { return is_dropped(column.name()); });
+  const auto has_dropped_name = [&](const auto& column) { return is_dropped(column.name()); };
+  remove_elements(*schema.mutable_inferred_columns(), has_dropped_name);
+  remove_elements(*schema.mutable_alphabets(), has_dropped_name);
+  remove_elements(*schema.mutable_profiles(), has_dropped_name);
+  const std::vector<std::string> field_names = list_field_names(model_schema);
+  schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
   remove_elements(*schema.mutable_crosses(), [&](const pb::ColumnCross& cross) {
     return absl::c_any_of(cross.columns(), is_dropped);
   });
   if (is_dropped(schema.weight_column())) schema.clear_weight_column();
   schema.clear_label_column();
   schema.clear_ignored_columns();
+  schema.clear_unused_columns();
   schema.clear_multiline_rows();
   schema.clear_negative_sampling_rate();
   schema.clear_validation_negative_sampling_rate();
@@ -165,9 +185,9 @@ Status check_given_types(const pb::InputSchema& model_schema, const pb::InputSch
 }
 
 void remove_duplicates(pb::InputSchema& schema) {
-  for (NameList* names : {schema.mutable_ignored_columns(), schema.mutable_categorical_columns(),
-                          schema.mutable_numeric_columns(), schema.mutable_real_columns(),
-                          schema.mutable_list_columns()}) {
+  for (NameList* names : {schema.mutable_selected_columns(), schema.mutable_ignored_columns(),
+                          schema.mutable_categorical_columns(), schema.mutable_numeric_columns(),
+                          schema.mutable_real_columns(), schema.mutable_list_columns()}) {
     NameSet distinct_names;
     remove_elements(*names, [&](const std::string& name) { return !distinct_names.insert(name); });
   }
@@ -182,6 +202,7 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
   const FeatureEncoder input(input_schema);
   NameSet optional_names(model_schema.optional_columns());
   optional_names.insert_all(input_schema.ignored_columns());
+  optional_names.insert_all(input_schema.unused_columns());
   optional_names.insert(input_schema.label_column());
   optional_names.insert(input_schema.weight_column());
   for (const Column& expected : make_feature_columns(model_schema)) {
@@ -224,18 +245,62 @@ Status check_same_fraction_keys(const pb::InputSchema& model_schema,
   return {};
 }
 
+// Returns the columns of schema that have other keys in other_version than in its own.
+std::vector<std::string> list_version_dependent_columns(const pb::InputSchema& schema,
+                                                        uint32_t other_version) {
+  std::vector<std::string> names;
+  if (schema.reading_version() == other_version) return names;
+  const bool has_version_0 = schema.reading_version() == 0 || other_version == 0;
+  for (const pb::InferredColumn& column : schema.inferred_columns()) {
+    if (has_version_0 && column.depends_on_reading_version()) names.push_back(column.name());
+  }
+  for (const pb::ColumnProfile& profile : schema.profiles()) {
+    if (profile.has_version_2_keys()) names.push_back(profile.name());
+  }
+  return names;
+}
+
 Status check_same_normalization(const pb::InputSchema& model_schema,
                                 const pb::InputSchema& input_schema) {
-  if (model_schema.reading_version() == input_schema.reading_version()) return {};
-  for (const pb::InputSchema* schema : {&model_schema, &input_schema}) {
-    for (const pb::InferredColumn& column : schema->inferred_columns()) {
-      if (!column.depends_on_reading_version()) continue;
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "column {} has the keys of reading version {}; the model expects version {}",
-          quote_text(column.name()), input_schema.reading_version(),
-          model_schema.reading_version());
-    }
+  for (const auto& names :
+       {list_version_dependent_columns(model_schema, input_schema.reading_version()),
+        list_version_dependent_columns(input_schema, model_schema.reading_version())}) {
+    if (names.empty()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column {} has the keys of reading version {}; the model expects version {}",
+                      quote_text(names.front()), input_schema.reading_version(),
+                      model_schema.reading_version());
+  }
+  return {};
+}
+
+// The features of a binary file cannot be ignored, so each must be requested.
+Status check_converted_columns(const pb::InputSchema& binary_schema,
+                               const pb::InputSchema& given_schema,
+                               const std::optional<pb::InputSchema>& model_schema) {
+  NameList names;
+  for (const Column& column : make_feature_columns(binary_schema)) *names.Add() = column.name;
+  if (const NameList& selected_names = given_schema.selected_columns(); !selected_names.empty()) {
+    if (NameSet(names) == NameSet(selected_names)) return {};
+    return make_option_error("--feature-columns", get_lowercase_names(names),
+                             get_lowercase_names(selected_names));
+  }
+  if (!model_schema || model_schema->feature_columns().empty() ||
+      !binary_schema.selected_columns().empty()) {
+    return {};
+  }
+  const FeatureEncoder model(*model_schema);
+  NameSet added_names = get_typed_names(given_schema);
+  // `convert --model` has added only what its options named.
+  if (!binary_schema.inherited_fields().empty()) added_names = get_typed_names(binary_schema);
+  if (model_schema->reading_version() == 0)
+    added_names.insert_all(binary_schema.optional_columns());
+  for (const std::string& name : names) {
+    if (model.find_column(name) || added_names.contains(name)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it has the feature column {}, which the model lacks and only "
+                      "--feature-columns adds",
+                      quote_text(name));
   }
   return {};
 }
@@ -257,7 +322,12 @@ Status apply_model_schema(InputOptions& options) {
   const pb::InputSchema& model_schema = *options.model_schema;
   RETURN_IF_ERROR(check_reading_version(model_schema));
   RETURN_IF_ERROR(check_given_types(model_schema, schema));
-  const pb::InputSchema given_schema = schema;
+  pb::InputSchema given_schema = schema;
+  *given_schema.mutable_unused_columns() = list_unselected_columns(model_schema, schema);
+  if (!given_schema.unused_columns().empty()) {
+    spdlog::warn("--feature-columns drops these columns of the model: {}",
+                 quote_text(absl::StrJoin(given_schema.unused_columns(), ", ")));
+  }
   if (options.is_scoring) {
     schema = model_schema;
     schema.set_negative_sampling_rate(model_schema.validation_negative_sampling_rate());
@@ -265,6 +335,12 @@ Status apply_model_schema(InputOptions& options) {
     schema = get_warm_start_schema(model_schema, given_schema);
   }
   if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
+  schema.clear_selected_columns();
+  schema.clear_changed_columns();
+  const NameSet changed_names(given_schema.changed_columns());
+  remove_elements(*schema.mutable_profiles(), [&](const pb::ColumnProfile& profile) {
+    return changed_names.contains(profile.name());
+  });
   schema.MergeFrom(given_schema);
   if (!is_text_format(schema.format())) schema.set_format(model_schema.format());
   remove_duplicates(schema);
@@ -283,10 +359,12 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
   // The rate is applied when rows are read, so it may be given at training.
   const double rate = binary_schema.negative_sampling_rate();
   if (rate == 0) key_options.clear_negative_sampling_rate();
+  key_options.clear_selected_columns();
   RETURN_IF_ERROR(check_same_options(key_options, binary_schema));
   pb::InputSchema& schema = options.schema;
   if (options.model_schema) RETURN_IF_ERROR(check_same_keys(*options.model_schema, binary_schema));
   if (!options.is_scoring && is_text_format(binary_schema.format())) {
+    RETURN_IF_ERROR(check_converted_columns(binary_schema, given_schema, options.model_schema));
     const pb::InputFormat format = schema.format();
     schema = binary_schema;
     schema.MergeFrom(given_schema);
@@ -302,8 +380,8 @@ Status check_same_conversion(const pb::InputSchema& first_schema, const pb::Inpu
   RETURN_IF_ERROR(check_reading_version(schema));
   auto options = describe_options(schema);
   auto first_options = describe_options(first_schema);
-  for (const char* option : {"--label-column", "--ignore-columns", "--cross", "--weight-column",
-                             "--negative-sampling-rate"}) {
+  for (const char* option : {"--label-column", "--feature-columns", "--ignore-columns", "--cross",
+                             "--weight-column", "--negative-sampling-rate"}) {
     if (options[option] == first_options[option]) continue;
     return make_option_error(option, first_options[option], options[option]);
   }
@@ -335,7 +413,8 @@ Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchem
                       get_format_name(input_schema.format()),
                       get_format_name(model_schema.format()));
   }
-  const NameSet ignored_names(input_schema.ignored_columns());
+  NameSet ignored_names(input_schema.ignored_columns());
+  ignored_names.insert_all(input_schema.unused_columns());
   const std::set<std::string> input_crosses = describe_crosses(input_schema);
   for (const pb::ColumnCross& cross : model_schema.crosses()) {
     const auto is_ignored = [&](const std::string& name) { return ignored_names.contains(name); };
@@ -349,6 +428,18 @@ Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchem
   RETURN_IF_ERROR(check_same_column_types(model_schema, input_schema));
   RETURN_IF_ERROR(check_same_fraction_keys(model_schema, input_schema));
   return check_same_normalization(model_schema, input_schema);
+}
+
+Status check_same_field_indexes(const pb::InputSchema& model_schema,
+                                const pb::InputSchema& input_schema) {
+  if (!is_text_format(model_schema.format()) || !is_text_format(input_schema.format())) return {};
+  const std::vector<std::string> expected_names = list_field_names(model_schema);
+  const std::vector<std::string> actual_names = list_field_names(input_schema);
+  const auto [expected, actual] =
+      std::ranges::mismatch(expected_names, actual_names, equals_ignoring_case);
+  if (expected == expected_names.end() || actual == actual_names.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "field {} is {}; expected {}",
+                    actual - actual_names.begin(), quote_text(*actual), quote_text(*expected));
 }
 
 Status check_same_options(const pb::InputSchema& given_schema,

@@ -28,6 +28,11 @@ Status check_sampling_rate_is_given(const InputOptions& options);
 // model or gives it other keys. Both schemas are resolved.
 Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchema& input_schema);
 
+// Returns kInvalidArgument if a field of the model has another index in input_schema, as it may in
+// a binary file.
+Status check_same_field_indexes(const pb::InputSchema& model_schema,
+                                const pb::InputSchema& input_schema);
+
 // Returns kInvalidArgument, naming the option and both values, if given_schema sets an option to
 // another value than the resolved stored_schema has.
 Status check_same_options(const pb::InputSchema& given_schema,

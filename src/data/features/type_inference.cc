@@ -9,6 +9,7 @@
 
 #include "data/feature_keys.h"
 #include "data/features/cell_text.h"
+#include "data/features/time_text.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -137,7 +138,22 @@ const BooleanSpelling* infer_boolean_spelling(Cells cells) {
       ->first;
 }
 
+bool are_times(Cells cells) {
+  std::string buffer;
+  const size_t time_count = absl::c_count_if(
+      cells, [&](const std::string& cell) { return normalize_time(cell, buffer).has_value(); });
+  return time_count > 0 && is_dominant(time_count, absl::c_count_if(cells, contains_digit));
+}
+
 }  // namespace
+
+void append_file_sample(const std::string& location, TableSample file_sample, TableSample& sample) {
+  for (auto& [name, part] : file_sample) {
+    ColumnSample& column = sample[name];
+    column.files.push_back({location, part.file_kind, part.cells.size()});
+    std::ranges::move(part.cells, std::back_inserter(column.cells));
+  }
+}
 
 std::optional<pb::InferredColumn> infer_column_type(Cells cells, bool has_decimal_comma) {
   pb::InferredColumn column;
@@ -147,9 +163,10 @@ std::optional<pb::InferredColumn> infer_column_type(Cells cells, bool has_decima
     column.set_mantissa_bit_count(infer_mantissa_bit_count(cells, has_decimal_comma));
   }
   column.set_buckets_fractions(are_whole_numbers(cells, has_decimal_comma));
+  column.set_has_times(are_times(cells));
   column.set_depends_on_reading_version(
       column.mantissa_bit_count() == 0 && absl::c_any_of(cells, [](const std::string& cell) {
-        return normalize_category(cell, 0) != normalize_category(cell, kReadingVersion);
+        return normalize_category(cell, 0) != normalize_category(cell, 1);
       }));
   return column.ByteSizeLong() == 0 ? std::nullopt : std::optional(column);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <span>
@@ -7,18 +8,43 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "data/features/cell.h"
 #include "data/manifest.pb.h"
 
 // Reads a column's type from a sample of its cells. See journal/reading-input.md.
 namespace spotps::data {
 
+struct SampledFile {
+  std::string location;
+  StoredKind kind;
+  size_t cell_count;
+
+  bool is_list() const { return kind == StoredKind::kList || kind == StoredKind::kFractionList; }
+};
+
 struct ColumnSample {
-  std::vector<std::string> cells;  // Without the empty ones.
-  bool is_list = false;            // The file's type is a list, and cells are its elements.
+  std::vector<std::string> cells;  // Without the empty ones. A stored list gives its elements.
+  StoredKind file_kind = StoredKind::kScalar;  // In the sample of one file.
+  std::vector<SampledFile> files;              // Set by append_file_sample, in the order of cells.
+
+  bool is_list() const { return std::ranges::any_of(files, &SampledFile::is_list); }
+
+  // Calls visit(file, its cells) for each file.
+  template <typename Visitor>
+  void visit_files(Visitor visit) const {
+    size_t offset = 0;
+    for (const SampledFile& file : files) {
+      visit(file, std::span(cells).subspan(offset, file.cell_count));
+      offset += file.cell_count;
+    }
+  }
 };
 
 // By lowercase column name.
 using TableSample = std::map<std::string, ColumnSample>;
+
+// Appends file_sample, whose cells are all from the file at location, to sample.
+void append_file_sample(const std::string& location, TableSample file_sample, TableSample& sample);
 
 // Returns the type of a column, without its name, or nullopt for plain categories.
 std::optional<pb::InferredColumn> infer_column_type(std::span<const std::string> cells,

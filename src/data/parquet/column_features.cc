@@ -33,7 +33,7 @@ Status ColumnFeatures::read_keys(ColumnCursor& cursor, size_t row_count, RowErro
 void ColumnFeatures::encode_value(ColumnCursor& cursor, size_t row, size_t index,
                                   RowErrors& errors) {
   const size_t previous_count = features_.size();
-  const Cell value = cursor.get_chunk().get_value(index);
+  const Cell value = cursor.get_chunk().get_value(index, encoder_.get_reading_version());
   Status status = has_elements_ ? encoder_.encode_element(column_index_, value, features_)
                                 : encoder_.encode_cell(column_index_, value, features_);
   if (!status.ok()) {

@@ -20,6 +20,11 @@ struct ParquetColumn {
   bool is_list = false;
   bool is_map = false;
   int16_t max_definition_level = 0;
+  StoredKind kind = StoredKind::kScalar;
+  bool has_only_nulls = false;    // According to the footer.
+  bool is_unnamed_index = false;  // According to pandas' metadata.
+  // Omits the only field of a struct in a legacy list, as release 0.2.0 did.
+  std::string version_1_name = {};
 };
 
 struct ByteRange {
@@ -58,7 +63,7 @@ class ColumnChunk {
 
   // Returns a value of the dictionary, if the last batch has one, else of that batch. Text is valid
   // until the next call.
-  virtual Cell get_value(size_t index) = 0;
+  virtual Cell get_value(size_t index, uint32_t reading_version) = 0;
 };
 
 class ParquetFile {
@@ -79,6 +84,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_1";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_2";
 
 }  // namespace spotps::data

@@ -13,13 +13,23 @@ NameSet get_named_columns(const pb::InputSchema& schema) {
   NameSet names;
   for (const NameList* list :
        {&schema.feature_columns(), &schema.optional_columns(), &schema.ignored_columns(),
-        &schema.categorical_columns(), &schema.numeric_columns(), &schema.real_columns()}) {
+        &schema.selected_columns(), &schema.categorical_columns(), &schema.numeric_columns(),
+        &schema.real_columns()}) {
     names.insert_all(*list);
   }
   for (const pb::ColumnCross& cross : schema.crosses()) names.insert_all(cross.columns());
   names.insert(schema.label_column());
   names.insert(schema.weight_column());
   return names;
+}
+
+// pandas' index is an unnamed column, as in its CSV files. An option or a model may name a column
+// as release 0.2.0 did.
+std::string choose_column_name(const ParquetColumn& column, const NameSet& named_columns) {
+  if (column.name.starts_with("__index_level_")) return "";
+  if (named_columns.contains(column.name)) return column.name;
+  if (named_columns.contains(column.version_1_name)) return column.version_1_name;
+  return column.is_unnamed_index ? "" : column.name;
 }
 
 Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
@@ -29,7 +39,7 @@ Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
     for (size_t index = 0; index < samples.size(); ++index) {
       ColumnCursor& cursor = table.get_cursors()[index];
       RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t /*row*/, size_t value_index) {
-        std::string text = format_cell(cursor.get_chunk().get_value(value_index));
+        std::string text = format_cell(cursor.get_chunk().get_value(value_index, kReadingVersion));
         if (!text.empty()) samples[index]->cells.push_back(std::move(text));
       }));
     }
@@ -49,13 +59,15 @@ Result<ParquetHeader> read_parquet_header(const pb::InputFile& file, const pb::I
   ParquetHeader header = {{}, table->get_row_count()};
   pb::TextLayout& layout = header.layout;
   NameSet names;
-  for (const ParquetColumn& column : table->get_columns()) {
-    // pandas' index is an unnamed column, as in its CSV files. A map has several leaf columns.
-    const bool is_new = names.insert(column.name);
-    const bool is_unnamed = column.name.starts_with("__index_level_") || (column.is_map && !is_new);
-    layout.add_column_names(is_unnamed ? "" : column.name);
-  }
   const NameSet named_columns = get_named_columns(schema);
+  for (const ParquetColumn& column : table->get_columns()) {
+    const std::string name = choose_column_name(column, named_columns);
+    // A map has several leaf columns.
+    const bool is_new = names.insert(name);
+    layout.add_column_names(column.is_map && !is_new ? "" : name);
+    header.column_kinds.push_back(column.has_only_nulls ? std::nullopt
+                                                        : std::optional(column.kind));
+  }
   for (const HivePartition& partition : parse_hive_partitions(file.location())) {
     if (std::ranges::count(selecting_partitions, partition) > 0 &&
         !named_columns.contains(partition.name)) {
@@ -72,7 +84,8 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
                                          const InputOptions& options, uint64_t sample_size) {
   ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file));
   const std::vector<ParquetColumn>& columns = table->get_columns();
-  const NameSet ignored_names(options.schema.ignored_columns());
+  NameSet ignored_names(options.schema.ignored_columns());
+  ignored_names.insert_all(options.schema.unused_columns());
   const NameSet model_names = get_named_columns(options.schema);
   const bool needs_only_model_columns = options.is_scoring && options.model_schema;
   TableSample sample;
@@ -87,7 +100,7 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
       std::string value = find_partition_value(file.location(), name);
       if (!value.empty()) column_sample.cells.push_back(std::move(value));
     } else if (!columns[index].is_map) {
-      column_sample.is_list = columns[index].is_list;
+      column_sample.file_kind = columns[index].kind;
       indexes.push_back(index);
       samples.push_back(&column_sample);
     }

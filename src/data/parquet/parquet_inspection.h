@@ -16,6 +16,8 @@ bool has_parquet_signature(std::string_view prefix);
 struct ParquetHeader {
   pb::TextLayout layout;
   uint64_t row_count = 0;
+  // For each stored column; nullopt if it has only nulls.
+  std::vector<std::optional<StoredKind>> column_kinds = {};
 };
 
 Result<ParquetHeader> read_parquet_header(const pb::InputFile& file, const pb::InputSchema& schema,

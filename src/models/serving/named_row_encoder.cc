@@ -35,6 +35,15 @@ void add_unlisted_category(const NamedRowEncoder::Cell& cell, data::BatchBuilder
                                           data::normalize_category(text, 0)));
 }
 
+bool is_null(const NamedRowEncoder::Cell& cell) {
+  return cell.elements.empty() && std::holds_alternative<std::monostate>(cell.value);
+}
+
+bool is_struct_member(std::string_view column_name, std::string_view struct_name) {
+  return column_name.size() > struct_name.size() && column_name[struct_name.size()] == '.' &&
+         data::equals_ignoring_case(column_name.substr(0, struct_name.size()), struct_name);
+}
+
 }  // namespace
 
 NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema)
@@ -44,6 +53,13 @@ NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema)
       unused_names_(schema.ignored_columns()) {
   for (const std::string& name : {schema.label_column(), schema.weight_column(), {}})
     unused_names_.insert(name);
+  unused_names_.insert_all(schema.unused_columns());
+  const bool has_criteo_names = format_ == pb::FORMAT_CRITEO && !schema.feature_columns().empty();
+  if (has_criteo_names) {
+    column_names_.assign(schema.feature_columns().begin(), schema.feature_columns().end());
+    return;
+  }
+  for (const data::Column& column : encoder_.get_columns()) column_names_.push_back(column.name);
 }
 
 Status NamedRowEncoder::add_row(std::span<const Cell> row, data::BatchBuilder& builder) {
@@ -59,7 +75,7 @@ Status NamedRowEncoder::add_row(std::span<const Cell> row, data::BatchBuilder& b
     } else if (const ResolvedName& name = resolve_name(cell_index, cell.column);
                name.column_index) {
       RETURN_IF_ERROR(add_column_cell(*name.column_index, cell, builder));
-    } else if (!name.is_known) {
+    } else if (!name.is_known && (name.member_indexes.empty() || !is_null(cell))) {
       unknown_name = cell.column;
       if (is_version_0_csv_) add_unlisted_category(cell, builder);
     }
@@ -75,8 +91,13 @@ const NamedRowEncoder::ResolvedName& NamedRowEncoder::resolve_name(size_t cell_i
   if (resolved.name == name) return resolved;
   resolved.name = name;
   resolved.column_index = encoder_.find_column(name);
-  resolved.is_known =
-      resolved.column_index || unused_names_.contains(name) || data::is_customary_label_name(name);
+  resolved.member_indexes.clear();
+  for (size_t index = 0; index < column_names_.size() && !resolved.column_index; ++index) {
+    if (is_struct_member(column_names_[index], name)) resolved.member_indexes.push_back(index);
+  }
+  resolved.is_known = resolved.column_index || unused_names_.contains(name) ||
+                      unused_names_.contains(name.substr(0, name.find('.', 1))) ||
+                      data::is_customary_label_name(name);
   return resolved;
 }
 
@@ -105,8 +126,10 @@ Status NamedRowEncoder::check_no_column_is_omitted(std::span<const Cell> row,
   std::vector<bool> is_present(columns.size());
   for (size_t index = 0; index < std::min(row.size(), previous_names_.size()); ++index) {
     const ResolvedName& resolved = previous_names_[index];
-    if (resolved.column_index && resolved.name == row[index].column)
-      is_present[*resolved.column_index] = true;
+    if (resolved.name != row[index].column) continue;
+    if (resolved.column_index) is_present[*resolved.column_index] = true;
+    if (!is_null(row[index])) continue;
+    for (const size_t member_index : resolved.member_indexes) is_present[member_index] = true;
   }
   const auto omitted = std::ranges::find(is_present, false);
   if (omitted == is_present.end()) return {};

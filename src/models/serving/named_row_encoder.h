@@ -18,6 +18,8 @@ class NamedRowEncoder {
 
   explicit NamedRowEncoder(const pb::InputSchema& schema);
 
+  const std::vector<std::string>& get_column_names() const { return column_names_; }
+
   // After an error, builder has an unfinished row.
   Status add_row(std::span<const Cell> row, data::BatchBuilder& builder);
 
@@ -25,6 +27,7 @@ class NamedRowEncoder {
   struct ResolvedName {
     std::string name;
     std::optional<size_t> column_index;
+    std::vector<size_t> member_indexes;  // If name is a struct, the columns of its fields.
     bool is_known = true;
   };
 
@@ -33,6 +36,7 @@ class NamedRowEncoder {
   Status check_no_column_is_omitted(std::span<const Cell> row, std::string_view unknown_name) const;
 
   data::FeatureEncoder encoder_;
+  std::vector<std::string> column_names_;
   pb::InputFormat format_;
   bool is_version_0_csv_;
   data::NameSet unused_names_;

@@ -12,6 +12,8 @@ class Predictor::Model {
   explicit Model(const models::StoredModel& model)
       : scorer_(model), encoder_(model.get_metadata().input_schema()) {}
 
+  const models::NamedRowEncoder& get_encoder() const { return encoder_; }
+
   template <typename Rows>
   Result<std::vector<float>> predict_rows(const Rows& rows) {
     std::unique_ptr<Workspace> workspace = take_workspace();
@@ -73,6 +75,10 @@ Result<Predictor> Predictor::open(const std::string& model_location) {
                       "{} does not list its columns; a warm start from it does", model_location);
   }
   return Predictor(std::make_shared<Model>(model));
+}
+
+std::vector<std::string> Predictor::list_columns() const {
+  return model_->get_encoder().get_column_names();
 }
 
 Result<float> Predictor::predict(std::span<const Cell> row) const {

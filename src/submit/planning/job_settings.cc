@@ -43,7 +43,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("l1", options.l1, ftrl, 0, 1e12);
   visit("l2", options.l2, ftrl, 0, 1e12);
   visit("admission-count", options.admission_count, trained, 1, protocol::kMaxAdmissionCount);
-  visit("expiry-runs", options.expiry_run_count, trained, 1, protocol::kMaxExpiryRunCount);
+  visit("expiry-runs", options.expiry_run_count, trained, 0, protocol::kMaxExpiryRunCount);
   visit("factors", options.factor_count, factorized, 1, models::kMaxFactorCount);
   visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
   visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
@@ -141,6 +141,11 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
     pb::InputSchema schema = workload.manifest().schema();
     schema.clear_inferred_columns();
     schema.clear_alphabets();
+    schema.clear_unused_columns();
+    schema.clear_inherited_fields();
+    schema.clear_profiles();
+    schema.clear_filled_fractions();
+    schema.clear_partly_empty_columns();
     settings["format"] = schema.ShortDebugString();
   }
   return settings;

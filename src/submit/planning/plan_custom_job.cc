@@ -75,6 +75,7 @@ Status add_manifest(const JobOptions& options, const std::string& scratch_direct
                     pb::Workload& workload) {
   data::InputOptions input = options.input;
   input.is_read_by_workers = true;
+  input.uses_field_indexes = true;
   const auto make_manifest = [&](pb::LabelType label_type) {
     input.label_type = label_type;
     return data::make_manifest(input, scratch_directory);

@@ -380,7 +380,7 @@ TEST_F(FeaturesTest, AModelSuppliesItsReading) {
   EXPECT_THAT(get_text_error(text), HasSubstr("trained with \"count\" as numeric"));
 }
 
-TEST_F(FeaturesTest, AWarmStartAddsColumnsAndDropsOnlyIgnoredOnes) {
+TEST_F(FeaturesTest, AWarmStartAddsAndDropsOnlyTheColumnsThatOptionsName) {
   add_cross({"ad_id", "site"});
   train_on("label,ad_id,site\n1,7,a\n");
   const std::string text = "label,adid,site,count\n1,7,a,3\n";
@@ -389,7 +389,8 @@ TEST_F(FeaturesTest, AWarmStartAddsColumnsAndDropsOnlyIgnoredOnes) {
   options_.schema.add_numeric_columns("count");
   for (int run = 0; run < 2; ++run) {
     options_.model_schema = get_manifest({write_file("input", text)}).schema();
-    EXPECT_THAT(options_.model_schema->feature_columns(), ElementsAre("site", "adid", "count"));
+    EXPECT_THAT(options_.model_schema->feature_columns(), ElementsAre("site", "count"));
+    EXPECT_THAT(options_.model_schema->unused_columns(), ElementsAre("adid"));
     EXPECT_THAT(options_.model_schema->numeric_columns(), ElementsAre("count"));
     EXPECT_THAT(options_.model_schema->crosses(), IsEmpty());
   }

@@ -1,0 +1,122 @@
+#include "arrow_module/column_description.h"
+
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/schema.h>
+#include <parquet/statistics.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+namespace spotps::arrow_module {
+namespace {
+
+using parquet::schema::GroupNode;
+using parquet::schema::Node;
+
+bool is_list_node(const Node* node) { return node != nullptr && node->logical_type()->is_list(); }
+
+// A list is a group with one repeated child, which is the element or a group around it.
+bool is_list_wrapper(const Node& node) {
+  const auto* parent = static_cast<const GroupNode*>(node.parent());
+  return is_list_node(parent) || (is_list_node(parent->parent()) && parent->field_count() == 1);
+}
+
+// By the format's backward-compatibility rules, a repeated group with such a name is the element.
+bool is_legacy_element(const Node& node) {
+  return is_list_node(node.parent()) && !is_list_node(&node) &&
+         (node.name() == "array" || node.name() == node.parent()->name() + "_tuple");
+}
+
+void prepend_name(const std::string& parent_name, std::string& name) {
+  name.insert(0, name.empty() ? parent_name : parent_name + ".");
+}
+
+data::StoredKind get_stored_kind(const parquet::ColumnDescriptor& descriptor) {
+  const bool is_float =
+      descriptor.physical_type() == parquet::Type::FLOAT || descriptor.logical_type()->is_float16();
+  const bool is_double = descriptor.physical_type() == parquet::Type::DOUBLE;
+  if (descriptor.max_repetition_level() > 0) {
+    const bool has_scale = descriptor.logical_type()->is_decimal() && descriptor.type_scale() > 0;
+    return is_float || is_double || has_scale ? data::StoredKind::kFractionList
+                                              : data::StoredKind::kList;
+  }
+  if (is_float) return data::StoredKind::kFloat;
+  return is_double ? data::StoredKind::kDouble : data::StoredKind::kScalar;
+}
+
+data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor) {
+  data::ParquetColumn column = {.is_list = descriptor.max_repetition_level() > 0,
+                                .max_definition_level = descriptor.max_definition_level(),
+                                .kind = get_stored_kind(descriptor)};
+  for (const Node* node = descriptor.schema_node().get(); node->parent() != nullptr;
+       node = node->parent()) {
+    if (node->logical_type()->is_map()) {
+      column.is_map = true;
+      column.name = column.version_1_name = "";
+    }
+    const bool is_wrapper = is_list_wrapper(*node);
+    if (!is_wrapper) prepend_name(node->name(), column.version_1_name);
+    if (!is_wrapper || is_legacy_element(*node->parent())) prepend_name(node->name(), column.name);
+  }
+  return column;
+}
+
+// Returns false if a row group has no readable statistics.
+bool has_only_nulls(const parquet::FileMetaData& metadata, int column_index) try {
+  if (metadata.schema()->Column(column_index)->logical_type()->is_null()) return true;
+  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
+    const auto group = metadata.RowGroup(group_index);
+    const auto chunk = group->ColumnChunk(column_index);
+    const auto statistics = chunk->statistics();
+    if (!statistics || !statistics->HasNullCount() ||
+        statistics->null_count() != chunk->num_values()) {
+      return false;
+    }
+  }
+  return true;
+} catch (const parquet::ParquetException&) {
+  return false;
+}
+
+// For an unnamed index pyarrow records a null name; fastparquet and Dask record placeholders.
+std::set<std::string> find_unnamed_indexes(const std::string& pandas_metadata) {
+  std::set<std::string> unnamed_fields;
+  std::set<std::string> names;
+  try {
+    const auto json = nlohmann::json::parse(pandas_metadata);
+    for (const nlohmann::json& column : json.at("columns")) {
+      if (column.at("name").is_null()) unnamed_fields.insert(column.value("field_name", ""));
+    }
+    for (const nlohmann::json& index : json.at("index_columns")) {
+      if (!index.is_string()) continue;  // A range, which is not stored.
+      const std::string name = index;
+      const bool is_level = name.substr(0, name.find_last_not_of("0123456789") + 1) == "level_";
+      if (unnamed_fields.contains(name) || name == "index" || name == "__null_dask_index__" ||
+          is_level) {
+        names.insert(name);
+      }
+    }
+  } catch (const nlohmann::json::exception&) {
+    return {};  // pandas did not write this entry.
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<data::ParquetColumn> describe_columns(const parquet::FileMetaData& metadata) {
+  const auto& entries = metadata.key_value_metadata();
+  const int entry_index = entries ? entries->FindKey("pandas") : -1;
+  const std::set<std::string> index_names =
+      entry_index < 0 ? std::set<std::string>() : find_unnamed_indexes(entries->value(entry_index));
+  std::vector<data::ParquetColumn> columns(metadata.num_columns());
+  for (int index = 0; index < metadata.num_columns(); ++index) {
+    data::ParquetColumn& column = columns[index] =
+        describe_column(*metadata.schema()->Column(index));
+    column.is_unnamed_index = index_names.contains(column.name);
+    column.has_only_nulls = has_only_nulls(metadata, index);
+  }
+  return columns;
+}
+
+}  // namespace spotps::arrow_module

@@ -1,0 +1,140 @@
+#include "data/features/column_contract.h"
+
+#include <absl/algorithm/container.h>
+
+#include <bit>
+#include <charconv>
+
+#include "data/features/feature_encoder.h"
+#include "data/features/field_coverage.h"
+#include "data/features/value_changes.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+namespace {
+
+// A sparser column may well be null throughout one file.
+constexpr float kMinDenseFraction = 0.5F;
+
+// Returns 0 unless every cell with a digit is a number.
+uint32_t count_significant_bits(std::span<const std::string> cells) {
+  uint32_t bit_count = 0;
+  for (const std::string& cell : cells) {
+    const char* const end = cell.data() + cell.size();
+    uint64_t number = 0;
+    if (std::from_chars(cell.data() + cell.starts_with('-'), end, number).ptr != end) {
+      if (contains_digit(cell) && !parse_number(cell)) return 0;
+    } else if (number != 0) {
+      bit_count = std::max<uint32_t>(bit_count, std::bit_width(number >> std::countr_zero(number)));
+    }
+  }
+  return bit_count;
+}
+
+// Returns "" if no file stores the column as a list.
+std::string find_unused_separators(const ColumnSample& sample) {
+  if (!sample.is_list()) return "";
+  std::string separators = "|,; \t\x02";
+  sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+    if (!file.is_list()) return;
+    std::erase_if(separators, [&](char separator) {
+      return absl::c_any_of(
+          cells, [&](const std::string& cell) { return absl::StrContains(cell, separator); });
+    });
+  });
+  return separators;
+}
+
+// Returns the features of some evenly spaced cells; none for a malformed one.
+std::vector<Feature> encode_some_cells(const FeatureEncoder& encoder, size_t column_index,
+                                       std::span<const std::string> cells) {
+  constexpr size_t kMaxCellCount = 256;
+  std::vector<Feature> features;
+  for (size_t index = 0; index < cells.size(); index += cells.size() / kMaxCellCount + 1) {
+    static_cast<void>(encoder.encode_cell(column_index, cells[index], features));
+  }
+  return features;
+}
+
+Status check_sampled_cell(const Column& column, char list_separator, StoredKind kind,
+                          const std::string& cell) {
+  if (kind == StoredKind::kFloat)
+    return check_exact_integer(column, parse_number(cell).value_or(0));
+  if (kind == StoredKind::kDouble)
+    return check_exact_integer(column, parse_double(cell).value_or(0));
+  if (kind != StoredKind::kScalar) return {};
+  RETURN_IF_ERROR(check_list_text(column, cell, list_separator));
+  return check_exact_integer(column, cell);
+}
+
+}  // namespace
+
+Status check_column_profiles(const pb::InputSchema& schema, const TableSample& sample) {
+  Status error;
+  for (const Column& column : make_feature_columns(schema)) {
+    const auto entry = sample.find(convert_to_lowercase(column.name));
+    if (entry == sample.end() || !column.has_value_checks()) continue;
+    entry->second.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+      for (size_t index = 0; index < cells.size() && error.ok(); ++index) {
+        const Status status =
+            check_sampled_cell(column, get_list_separator(schema), file.kind, cells[index]);
+        if (!status.ok())
+          error = make_error(status.code(), "{}: {}", file.location, status.message());
+      }
+    });
+  }
+  return error;
+}
+
+void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) {
+  schema.clear_profiles();
+  pb::InputSchema version_1_schema = schema;
+  version_1_schema.set_reading_version(std::min(schema.reading_version(), 1U));
+  const FeatureEncoder encoder(schema);
+  const FeatureEncoder version_1_encoder(version_1_schema);
+  const NameSet changed_names(schema.changed_columns());
+  for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
+    const Column& column = encoder.get_columns()[index];
+    const auto entry = sample.find(convert_to_lowercase(column.name));
+    if (entry == sample.end()) continue;
+    const std::vector<std::string>& cells = entry->second.cells;
+    pb::ColumnProfile profile;
+    profile.set_has_version_2_keys(encode_some_cells(encoder, index, cells) !=
+                                   encode_some_cells(version_1_encoder, index, cells));
+    if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {
+      const uint32_t bit_count = count_significant_bits(cells);
+      if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);
+      profile.set_unused_separators(find_unused_separators(entry->second));
+    }
+    if (profile.ByteSizeLong() == 0) continue;
+    profile.set_name(column.name);
+    *schema.add_profiles() = std::move(profile);
+  }
+}
+
+Status check_empty_columns(const std::map<std::string, std::string>& locations_by_column,
+                           InputOptions& options) {
+  if (options.is_scoring) return {};
+  pb::InputSchema& schema = options.schema;
+  const pb::InputSchema model_schema = options.model_schema.value_or(pb::InputSchema());
+  const FilledFractions model_fractions(model_schema);
+  NameSet exempt_names(model_schema.partly_empty_columns());
+  exempt_names.insert_all(schema.changed_columns());
+  const FeatureEncoder encoder(schema);
+  schema.clear_partly_empty_columns();
+  for (const auto& [name, location] : locations_by_column) {
+    const std::optional<size_t> index = encoder.find_column(name);
+    if (!index) continue;
+    schema.add_partly_empty_columns(name);
+    const float fraction = model_fractions.get_fraction(encoder.get_columns()[*index].name);
+    if (fraction < kMinDenseFraction || exempt_names.contains(name)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: column {} is null in every row, and had a value in {:.0f}% of the rows "
+                      "that the model was last trained on; {}",
+                      location, quote_text(name), 100 * fraction,
+                      describe_change_options(name, schema.format()));
+  }
+  return {};
+}
+
+}  // namespace spotps::data

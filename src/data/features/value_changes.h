@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "data/features/cell.h"
+#include "data/features/columns.h"
+
+// Recognizes, from a single value, that its column has changed its type. These checks run on every
+// row, so they cover the files that planning did not sample. Errors are kInvalidArgument.
+namespace spotps::data {
+
+// Returns the ways to proceed after a change of this column, for the end of an error message.
+std::string describe_change_options(std::string_view column_name,
+                                    pb::InputFormat format = pb::FORMAT_CSV);
+
+// Fails if cell is a floating-point number that is too short for the column's integers.
+Status check_exact_integer(const Column& column, const Cell& cell);
+
+// Fails if the column was stored as a list, and text joins elements with another separator.
+Status check_list_text(const Column& column, std::string_view text, char list_separator);
+
+}  // namespace spotps::data

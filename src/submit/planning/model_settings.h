@@ -1,0 +1,21 @@
+#pragma once
+
+#include "models/store/model.pb.h"
+#include "submit/planning/plan_job.h"
+
+// On a warm start, the model's settings hold unless an option changes them.
+namespace spotps::submit {
+
+// Sets each model option that options leaves unset to the value that the model was trained with.
+// The options of one run, such as --epochs and --order, are not inherited.
+Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options);
+
+// Records which of spec's settings given_options left to the model.
+void mark_inherited_settings(JobOptions given_options, pb::JobSpec& spec);
+
+// Adds the settings that stored_spec inherited to those that a repeated command leaves unset. The
+// model may have been deleted since.
+void add_inherited_settings(const pb::JobSpec& stored_spec,
+                            google::protobuf::Map<std::string, std::string>& settings);
+
+}  // namespace spotps::submit
