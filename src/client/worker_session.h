@@ -18,6 +18,8 @@ struct Grant {
   protocol::AttemptId attempt_id = 0;
   protocol::UnitId unit;  // The first of a run of consecutive partitions.
   uint32_t unit_count = 1;
+  uint64_t in_flight_unit_count = 1;
+  uint64_t committed_unit_count = 0;
 
   protocol::UnitId get_unit(uint32_t index) const { return {unit.clock, unit.partition + index}; }
 };
@@ -105,6 +107,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     base::TimePoint phase_start_time;
     base::Duration compute_time{};  // Before the current phase.
     std::optional<uint64_t> read_progress;
+    bool has_retaining_pull = false;
+    std::vector<RetainedRead> retained_reads;
     PushCallback push_callback;
   };
 
