@@ -50,17 +50,17 @@ MUTATIONS = [
         "0",
     ),
     Mutation(
-        "row IDs: a snapshot's rows are inserted out of order",
+        "saving a row for a snapshot before its update",
         "src/table/shard_rows.cc",
-        "const PackedRows source{",
-        "modify_rows(table, PackedRows{packed_rows.last(stride).data(), stride, 1}, [](auto) {});"
-        "const PackedRows source{",
+        "snapshot->preserve_rows(batch);",
+        "snapshot->is_finished();",
     ),
     Mutation(
-        "syncing a checkpoint's keys",
-        "src/server/storage/key_file.cc",
-        "if (writer_) RETURN_IF_ERROR(writer_->sync_file());",
-        "",
+        "a task on the rows follows the sweep of the slices before it",
+        "src/server/replication/shard_executor.cc",
+        "    sweep_.finish();",
+        "    if (next != end) std::exchange(next->row_task, [](auto&) {})(*rows_);"
+        "sweep_.finish();",
     ),
     Mutation(
         "runs: a run is split while an attempt covers all of it",
@@ -101,8 +101,8 @@ MUTATIONS = [
     Mutation(
         "keeping an open window across a checkpoint or snapshot",
         "src/table/shard_rows.cc",
-        "if (schema_.find_window_optimizer(table) == nullptr) return;",
-        "if (!schema_.find_window_optimizer(table) || std::is_same_v<Source, PackedRows>) return;",
+        "  });\n  return {};",
+        "  });\n  tables_[table].window_hashes.clear();\n  return {};",
     ),
     Mutation(
         "fdatasync",
@@ -131,8 +131,8 @@ MUTATIONS = [
     Mutation(
         "a replica's tasks run in the order of its queue",
         "src/server/replication/shard_executor.cc",
-        "queued_tasks_.push_back(std::move(task));",
-        "queued_tasks_.insert(queued_tasks_.begin(), std::move(task));",
+        "queued_entries_.push_back(std::move(entry));",
+        "queued_entries_.insert(queued_entries_.begin(), std::move(entry));",
     ),
     Mutation(
         "a snapshot follows the batches that are queued on its replica",

@@ -12,8 +12,9 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       replicas_(context_, log, server_id, [this] { pulls_.answer_ready_pulls(); }),
       storage_(context_, replicas_, job_directory, std::move(on_log_conflict)),
       catch_up_(context_, transport, replicas_),
-      pulls_(context_, transport, replicas_),
-      stages_(transport, replicas_, storage_.get_wal()),
+      retained_pulls_(context.get_options().retained_pull_bytes),
+      pulls_(context_, transport, replicas_, retained_pulls_),
+      stages_(transport, replicas_, retained_pulls_, storage_.get_wal()),
       snapshots_(context_, transport, replicas_),
       exports_(context_, transport, replicas_) {
   storage_.start_recovery();
@@ -75,6 +76,7 @@ pb::ServerReport HostedJob::run_maintenance() {
   replicas_.start_sweeps();
   storage_.run_maintenance();
   pulls_.check_all_pulls();
+  retained_pulls_.drop_decided_attempts(log_);
   snapshots_.release_idle_sessions();
   exports_.run_maintenance();
 

@@ -44,6 +44,7 @@ class HostedJob {
   ReplicaSet replicas_;
   StorageManager storage_;
   CatchUp catch_up_;
+  RetainedPulls retained_pulls_;
   PullService pulls_;
   StageService stages_;
   SnapshotService snapshots_;

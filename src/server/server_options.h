@@ -63,6 +63,8 @@ struct ServerOptions {
   uint64_t wal_backlog_bytes = uint64_t{2} << 20;
   // The server reports overload while unapplied slices exceed this size.
   uint64_t staged_bytes_budget = uint64_t{2} << 30;
+  // Pulled keys up to this total size are kept for the stages of their attempts.
+  uint64_t retained_pull_bytes = uint64_t{256} << 20;
   // The size of a snapshot chunk and of a checkpoint block; at least one row is included.
   uint64_t snapshot_chunk_bytes = uint64_t{1} << 20;
   // Snapshots that one server installs at once.

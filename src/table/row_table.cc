@@ -104,7 +104,8 @@ void RowTable::extend_arena() {
   const size_t block_bytes = row_bytes_ > extent_bytes / 8
                                  ? row_bytes_
                                  : std::clamp<size_t>(arena_bytes_, row_bytes_, extent_bytes);
-  unused_arena_ = {arena_blocks_.emplace_back(pool_.allocate_bytes(block_bytes)).get(), block_bytes};
+  unused_arena_ = {arena_blocks_.emplace_back(pool_.allocate_bytes(block_bytes)).get(),
+                   block_bytes};
   arena_bytes_ += block_bytes;
 }
 

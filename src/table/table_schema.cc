@@ -49,12 +49,17 @@ Result<uint64_t> TableSchema::validate_read(const protocol::Slice& slice) const 
   return reply_bytes;
 }
 
-Status TableSchema::validate_update(const protocol::Slice& slice) const {
+Status TableSchema::validate_values(const protocol::Slice& slice) const {
   RETURN_IF_ERROR(protocol::verify_checksum(slice));
   for (const protocol::Block& block : slice.blocks) {
     RETURN_IF_ERROR(validate_table(block));
     RETURN_IF_ERROR(validate_block_values(block));
   }
+  return {};
+}
+
+Status TableSchema::validate_update(const protocol::Slice& slice) const {
+  RETURN_IF_ERROR(validate_values(slice));
   return validate_keys(slice);
 }
 

@@ -32,7 +32,10 @@ class TableSchema {
   // Checks the order and the shard of the keys. validate_read leaves this to its caller.
   Status validate_keys(const protocol::Slice& slice) const;
 
-  // Checks a staged slice's checksum, tables, row sizes, keys and values.
+  // Checks a staged slice's checksum, tables, row sizes and values.
+  Status validate_values(const protocol::Slice& slice) const;
+
+  // Both of the above.
   Status validate_update(const protocol::Slice& slice) const;
 
   // The remaining functions require a validated block. rows are those of its keys from first_index

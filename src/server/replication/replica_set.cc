@@ -232,7 +232,7 @@ void ReplicaSet::start_round(const std::vector<Replica*>& group,
                              std::span<const protocol::ShardId> shards) {
   const protocol::LogIndex applied_index = group.front()->get_applied_index();
   const auto round = std::make_shared<ApplyRound>(log_, staged_, applied_index, shards,
-                                                    context_.get_options().apply_quantum_bytes);
+                                                  context_.get_options().apply_quantum_bytes);
   deferred_bytes_ += round->get_shard_bytes();
   for (Replica* const replica : group) {
     replica->record_round(*round);

@@ -64,6 +64,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
       : connection_(request.connection),
         reply_(protocol::make_reply(request.message)),
         payload_(request.payload),
+        retaining_attempt_id_(request.message.pull_request().attempt_id()),
         deadline_(request.arrival_time + kRequestTimeout) {
     const pb::PullRequest& header = request.message.pull_request();
     const pb::JobSpec& spec = state.get_spec();
@@ -171,21 +172,31 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   void finish_part() override {
     if (--unfinished_count_ > 0) return;
     const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
-    if (invalid_read == reads_.end()) return send_reply(reply_, {std::move(values_)});
-    send_reply(protocol::make_refusal(reply_, invalid_read->status));
+    if (invalid_read != reads_.end()) {
+      return send_reply(protocol::make_refusal(reply_, invalid_read->status));
+    }
+    handle_->loop_runner([self = shared_from_this()] { self->send_values(); });
   }
 
-  void send_reply(const pb::Message& reply, std::vector<base::Buffer> payload_parts = {}) const {
-    handle_->loop_runner([service = handle_->service, connection = connection_,
-                          header = protocol::encode_message(reply),
-                          payload_parts = std::move(payload_parts)]() mutable {
-      service->transport_.send(connection, std::move(header), std::move(payload_parts));
+  // Call it on the event loop.
+  void send_values() {
+    PullService& service = *handle_->service;
+    reply_.mutable_pull_reply()->set_is_retained(
+        retaining_attempt_id_ != 0 &&
+        service.retained_pulls_.add_slices(retaining_attempt_id_, std::move(slices_)));
+    protocol::send_message(service.transport_, connection_, reply_, {std::move(values_)});
+  }
+
+  void send_reply(const pb::Message& reply) const {
+    handle_->loop_runner([service = handle_->service, connection = connection_, reply] {
+      protocol::send_message(service->transport_, connection, reply);
     });
   }
 
   const net::ConnectionId connection_;
   pb::Message reply_;
   const base::Buffer payload_;
+  const protocol::AttemptId retaining_attempt_id_;
   const base::TimePoint deadline_;
   ReadBound bound_;
   std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
@@ -201,8 +212,11 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
 };
 
 PullService::PullService(NodeContext& context, net::Transport& transport,
-                         const ReplicaSet& replicas)
-    : context_(context), transport_(transport), replicas_(replicas) {}
+                         const ReplicaSet& replicas, RetainedPulls& retained_pulls)
+    : context_(context),
+      transport_(transport),
+      replicas_(replicas),
+      retained_pulls_(retained_pulls) {}
 
 void PullService::handle_request(const Request& request) {
   start_or_hold_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));

@@ -5,6 +5,7 @@
 
 #include "server/replication/replica_set.h"
 #include "server/services/request.h"
+#include "server/services/retained_pulls.h"
 
 namespace spotps::server {
 
@@ -12,7 +13,8 @@ namespace spotps::server {
 // holds the waiting pulls; compute threads decode, check and read them.
 class PullService {
  public:
-  PullService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
+  PullService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas,
+              RetainedPulls& retained_pulls);
 
   void handle_request(const Request& request);
 
@@ -35,6 +37,7 @@ class PullService {
   NodeContext& context_;
   net::Transport& transport_;
   const ReplicaSet& replicas_;
+  RetainedPulls& retained_pulls_;
   std::shared_ptr<const ReadView> view_;  // Null if the replicas have changed since its last use.
   std::vector<std::shared_ptr<Pull>> waiting_pulls_;
 };

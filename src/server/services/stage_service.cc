@@ -5,9 +5,21 @@
 namespace spotps::server {
 namespace {
 
+// If so, equal bytes decode to equal keys.
+bool have_same_key_shapes(const protocol::Slice& left, const protocol::Slice& right) {
+  const auto get_shape = [](const protocol::Block& block) {
+    return std::pair(block.key_count, block.extra_bit_count);
+  };
+  return std::ranges::equal(left.blocks, right.blocks, {}, get_shape, get_shape);
+}
+
+// Also restores the keys of pulled_slices in payload, so that its WAL entry is complete by itself.
 Result<std::shared_ptr<const Stage>> decode_stage(
-    const base::Buffer& payload, const table::TableSchema& schema,
-    const std::vector<protocol::ShardId>& expected_shards) {
+    base::Buffer& payload, std::span<const protocol::Slice> pulled_slices,
+    const table::TableSchema& schema, const std::vector<protocol::ShardId>& expected_shards) {
+  if (!pulled_slices.empty()) {
+    ASSIGN_OR_RETURN(payload, protocol::restore_keys(payload, pulled_slices));
+  }
   ASSIGN_OR_RETURN(std::vector<protocol::Slice> slices, protocol::decode_slices(payload));
   auto stage = std::make_shared<const Stage>(std::move(slices));
   if (stage->shards != expected_shards) {
@@ -15,14 +27,22 @@ Result<std::shared_ptr<const Stage>> decode_stage(
                       "a stage has slices for shards {}; expected one for each of {}",
                       stage->shards, expected_shards);
   }
-  for (const protocol::Slice& slice : stage->slices) RETURN_IF_ERROR(schema.validate_update(slice));
+  for (const protocol::Slice& slice : stage->slices) {
+    RETURN_IF_ERROR(schema.validate_values(slice));
+    const bool is_restored = !pulled_slices.empty() && pulled_slices.front().shard == slice.shard;
+    if (!is_restored || !have_same_key_shapes(slice, pulled_slices.front())) {
+      RETURN_IF_ERROR(schema.validate_keys(slice));
+    }
+    if (is_restored) pulled_slices = pulled_slices.subspan(1);
+  }
   return stage;
 }
 
 }  // namespace
 
-StageService::StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal)
-    : transport_(transport), replicas_(replicas), wal_(wal) {}
+StageService::StageService(net::Transport& transport, ReplicaSet& replicas,
+                           RetainedPulls& retained_pulls, WriteAheadLog& wal)
+    : transport_(transport), replicas_(replicas), retained_pulls_(retained_pulls), wal_(wal) {}
 
 Status StageService::handle_request(const Request& request) {
   const pb::StageRequest& header = request.message.stage_request();
@@ -37,22 +57,37 @@ Status StageService::handle_request(const Request& request) {
     return {};
   }
   const StageKey key(header.attempt_id(), header.map_version());
-  if (const auto entry = pending_stages_.find(key); entry != pending_stages_.end()) {
-    if (entry->second->payload.view() != request.payload.view()) {
+  const auto entry = pending_stages_.find(key);
+  const bool is_repeat = entry != pending_stages_.end();
+  const bool omits_keys = !header.keyless_shards().empty();
+  if (is_repeat && entry->second->payload.view() == request.payload.view()) {
+    entry->second->requesters.push_back(requester);
+    return {};
+  }
+  auto pulled_slices = retained_pulls_.take_slices(
+      header.attempt_id(),
+      {header.keyless_shards().data(), static_cast<size_t>(header.keyless_shards_size())});
+  if (!pulled_slices || (is_repeat && omits_keys)) {
+    send_outcome(requester, pb::StageReply::MISSING_KEYS);
+    return {};
+  }
+  if (is_repeat) {
+    if (!entry->second->omits_keys) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a repeated stage of attempt {} has other slices; expected identical bytes",
                         header.attempt_id());
     }
-    entry->second->requesters.push_back(requester);
+    entry->second->deferred_requests.push_back(request);
     return {};
   }
 
-  const auto stage = std::make_shared<PendingStage>(
-      PendingStage{.payload = request.payload, .requesters = {requester}});
+  const auto stage = std::make_shared<PendingStage>(PendingStage{
+      .payload = request.payload, .omits_keys = omits_keys, .requesters = {requester}});
   pending_stages_[key] = stage;
-  auto validate_contents = [&schema = *replicas_.get_schema(),
-                            shards = replicas_.get_current_shards(), stage]() -> Status {
-    ASSIGN_OR_RETURN(stage->decoded, decode_stage(stage->payload, schema, *shards));
+  auto validate_contents =
+      [&schema = *replicas_.get_schema(), shards = replicas_.get_current_shards(), stage,
+       pulled_slices = *std::move(pulled_slices)](base::Buffer& payload) -> Status {
+    ASSIGN_OR_RETURN(stage->decoded, decode_stage(payload, pulled_slices, schema, *shards));
     return {};
   };
   wal_.append_entry(
@@ -67,10 +102,16 @@ void StageService::finish_stage(StageKey key, const Result<SegmentNumber>& segme
   if (segment.ok()) {
     replicas_.add_stage(key.first, {std::move(stage->decoded), *segment});
     if (replicas_.get_log().is_decided(key.first)) outcome = pb::StageReply::DECIDED;
+  } else if (stage->omits_keys) {
+    outcome = pb::StageReply::MISSING_KEYS;  // The retained keys may be those of another pull.
   } else {
     outcome = segment.status();
   }
   for (const Requester requester : stage->requesters) send_outcome(requester, outcome);
+  for (const Request& request : stage->deferred_requests) {
+    const Status status = handle_request(request);
+    if (!status.ok()) send_outcome({request.connection, request.message.request_id()}, status);
+  }
 }
 
 void StageService::send_outcome(Requester requester,

@@ -8,13 +8,15 @@
 
 #include "server/replication/replica_set.h"
 #include "server/services/request.h"
+#include "server/services/retained_pulls.h"
 
 namespace spotps::server {
 
 // Validates staged updates, and acknowledges each after its fdatasync.
 class StageService {
  public:
-  StageService(net::Transport& transport, ReplicaSet& replicas, WriteAheadLog& wal);
+  StageService(net::Transport& transport, ReplicaSet& replicas, RetainedPulls& retained_pulls,
+               WriteAheadLog& wal);
 
   // Returns an error, without replying, if the request contradicts a pending one. Invalid contents
   // are refused later. Requires that the server's map is at least as new as the request's.
@@ -28,9 +30,12 @@ class StageService {
   using StageKey = std::pair<protocol::AttemptId, uint64_t>;  // With the map version.
 
   struct PendingStage {
-    base::Buffer payload;
+    base::Buffer payload;  // As received.
+    bool omits_keys = false;
     std::shared_ptr<const Stage> decoded;  // Set on the WAL's thread.
     absl::InlinedVector<Requester, 1> requesters;
+    // Repeats with the omitted keys, which cannot be compared with payload.
+    std::vector<Request> deferred_requests;
   };
 
   void finish_stage(StageKey key, const Result<SegmentNumber>& segment);
@@ -38,6 +43,7 @@ class StageService {
 
   net::Transport& transport_;
   ReplicaSet& replicas_;
+  RetainedPulls& retained_pulls_;
   WriteAheadLog& wal_;
   // Stages that are being written. A repeated request waits for the same write.
   absl::flat_hash_map<StageKey, std::shared_ptr<PendingStage>> pending_stages_;

@@ -68,17 +68,14 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) 
   return entries;
 }
 
-Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries,
-                                    absl::FunctionRef<bool(size_t)> accept_entry) {
+Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries) {
   if (!stream.has_open_segment) RETURN_IF_ERROR(start_segment(stream));
   size_t max_payload_bytes = 0;
   for (const WalEntry& entry : entries) {
     max_payload_bytes += sizeof(EntryHeader) + entry.payload.size();
   }
   stream.writer.start_record(max_payload_bytes);
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (!accept_entry(index)) continue;
-    const WalEntry& entry = entries[index];
+  for (const WalEntry& entry : entries) {
     const EntryHeader header{entry.attempt_id, entry.payload.size(), entry.position};
     stream.writer.add_part(std::as_bytes(std::span(&header, 1)));
     stream.writer.add_part(entry.payload.span());

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <mutex>
 #include <string>
 #include <vector>
@@ -42,10 +40,7 @@ class WalDirectory {
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.
-  // Entry i is left out unless accept_entry(i), which is called just before the entry is copied.
-  Status append_entries(
-      WalStream& stream, std::span<const WalEntry> entries,
-      absl::FunctionRef<bool(size_t)> accept_entry = [](size_t) { return true; });
+  Status append_entries(WalStream& stream, std::span<const WalEntry> entries);
 
   // Ends the open segment with a marker.
   Status close_segment(WalStream& stream);

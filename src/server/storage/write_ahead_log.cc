@@ -140,12 +140,13 @@ void WriteAheadLog::start_write(Stream& stream) {
 }
 
 Status WriteAheadLog::write_group(Stream& stream, Group& group) {
-  const auto validate_entry = [&group](size_t index) {
+  std::vector<WalEntry> valid_entries;
+  for (size_t index = 0; index < group.entries.size(); ++index) {
     Callbacks& callbacks = group.callbacks[index];
-    callbacks.validation_status = callbacks.validate();
-    return callbacks.validation_status.ok();
-  };
-  RETURN_IF_ERROR(directory_.append_entries(stream, group.entries, validate_entry));
+    callbacks.validation_status = callbacks.validate(group.entries[index].payload);
+    if (callbacks.validation_status.ok()) valid_entries.push_back(std::move(group.entries[index]));
+  }
+  RETURN_IF_ERROR(directory_.append_entries(stream, valid_entries));
   const bool is_full = stream.writer.get_offset() >= segment_bytes_;
   return is_full ? directory_.close_segment(stream) : Status();
 }

@@ -19,7 +19,7 @@ using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 // backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
-  using Validator = absl::AnyInvocable<Status()>;
+  using Validator = absl::AnyInvocable<Status(base::Buffer& payload)>;  // May replace payload.
   using AppendCallback = absl::AnyInvocable<void(const Result<SegmentNumber>&)>;
   using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 

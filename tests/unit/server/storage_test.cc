@@ -113,8 +113,6 @@ TEST_F(WalTest, RecycledFileDoesNotYieldItsOldRecords) {
 
 class CheckpointTest : public DirectoryTest {
  protected:
-  explicit CheckpointTest(const pb::JobSpec& spec = make_integer_spec(2)) : schema_(spec) {}
-
   std::shared_ptr<table::ShardRows> make_rows(uint64_t row_count) {
     auto rows = std::make_shared<table::ShardRows>(schema_, pool_, ++salt_);
     std::vector<uint64_t> packed_rows(3 * row_count);
@@ -125,7 +123,7 @@ class CheckpointTest : public DirectoryTest {
 
   static uint64_t compute_digest(const std::shared_ptr<table::ShardRows>& rows) {
     table::ShardSnapshot snapshot(rows, size_t{1} << 20);
-    return snapshot.compute_digest(snapshot.read_chunk());
+    return table::ShardSnapshot::compute_digest(snapshot.read_chunk());
   }
 
   void write_checkpoint(uint64_t row_count, protocol::LogPosition position,
@@ -152,7 +150,7 @@ class CheckpointTest : public DirectoryTest {
     return *base::get_posix_file_system().list_directory(directory_);
   }
 
-  const table::TableSchema schema_;
+  const table::TableSchema schema_{make_integer_spec(2)};
   const std::shared_ptr<table::MemoryPool> pool_ = std::make_shared<table::MemoryPool>(4096);
   uint64_t salt_ = 0;
   CheckpointDirectory checkpoints_{base::get_posix_file_system(), directory_, 1};
@@ -222,70 +220,15 @@ TEST_F(CheckpointTest, RefusesTheFileOfAnotherJobOrShard) {
   EXPECT_EQ(load_after_restart(/*job_id=*/1, /*shard=*/4).status().code(), ErrorCode::kDataLoss);
 }
 
-// A chunk has 250 rows, whose keys take one page.
-class KeyFileTest : public CheckpointTest {
- protected:
-  KeyFileTest() : CheckpointTest(make_spec()) {}
-
-  static pb::JobSpec make_spec() {
-    pb::JobSpec spec = make_integer_spec(2);
-    return spec;
+TEST_F(CheckpointTest, DetectsTheFilesOfEarlierReleases) {
+  write_checkpoint(10, {17, 0});
+  base::FileSystem& file_system = base::get_posix_file_system();
+  EXPECT_EQ(check_format_versions(file_system, directory_).message(), "");
+  for (const int version : {2, 3}) {
+    write_format_version(path_, version);
+    EXPECT_EQ(check_format_versions(file_system, directory_).message(),
+              fmt::format("{} has format version {}; expected 4", path_, version));
   }
-
-  void restart_directory() {
-    std::destroy_at(&checkpoints_);
-    std::construct_at(&checkpoints_, base::get_posix_file_system(), directory_, 1);
-    ASSERT_TRUE(checkpoints_.open_directory().ok());
-  }
-
-  void verify_checkpoint(uint64_t row_count) {
-    const auto rows = make_rows(0);
-    ASSERT_EQ(checkpoints_.load_checkpoint(3, *rows).status().message(), "");
-    EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(row_count)));
-  }
-
-  const std::string key_path_ = directory_ + "/shard-0003-1.keys";
-};
-
-TEST_F(KeyFileTest, WritesEachKeyOnceAcrossRestartsAndUnfinishedCheckpoints) {
-  write_checkpoint(600, {17, 0});
-  write_checkpoint(1100, {18, 0}, /*is_finished=*/false);
-  restart_directory();
-  verify_checkpoint(600);
-  write_checkpoint(1300, {19, 0});
-  write_checkpoint(1300, {20, 0});
-  restart_directory();
-  verify_checkpoint(1300);
-  EXPECT_THAT(list_files(), ElementsAre("shard-0003-1.keys", "shard-0003-3.checkpoint"));
-  EXPECT_EQ(std::filesystem::file_size(key_path_), 5 * base::kPageBytes);
-  ASSERT_TRUE(checkpoints_.remove_checkpoint(3).ok());
-  EXPECT_THAT(list_files(), ElementsAre());
-}
-
-TEST_F(KeyFileTest, KeepsTheKeysOfAnUnloadedCheckpointUntilItIsReplaced) {
-  write_checkpoint(1100, {17, 0});
-  restart_directory();
-  write_checkpoint(300, {18, 0}, /*is_finished=*/false);
-  restart_directory();
-  verify_checkpoint(1100);
-  restart_directory();
-  write_checkpoint(300, {19, 0});
-  EXPECT_THAT(list_files(), ElementsAre("1.tmp", "shard-0003-3.checkpoint", "shard-0003-3.keys"));
-}
-
-TEST_F(KeyFileTest, RestartRemovesKeysWithoutACheckpoint) {
-  write_checkpoint(600, {17, 0}, /*is_finished=*/false);
-  restart_directory();
-  EXPECT_THAT(list_files(), ElementsAre());
-}
-
-TEST_F(KeyFileTest, FlippedBitOrTruncationIsCorruption) {
-  write_checkpoint(600, {17, 0});
-  flip_bit(key_path_, 5000);
-  EXPECT_THAT(load_checkpoint().message(), HasSubstr(key_path_ + " is corrupt at byte 4096"));
-  std::filesystem::resize_file(key_path_, 0);
-  restart_directory();
-  EXPECT_THAT(load_checkpoint().message(), HasSubstr(key_path_ + " is corrupt at byte 0"));
 }
 
 }  // namespace

@@ -29,6 +29,12 @@ inline void flip_bit(const std::string& path, uint64_t offset) {
   file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 0x10));
 }
 
+// Overwrites the format version of a server file's first record.
+inline void write_format_version(const std::string& path, int version) {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  ASSERT_TRUE(file.seekp(4).put(static_cast<char>(version)).good()) << path;
+}
+
 class DirectoryTest : public testing::Test {
  protected:
   DirectoryTest() { SPOTPS_CHECK(::mkdtemp(directory_.data()) != nullptr); }
