@@ -6,6 +6,7 @@
 #include <limits>
 #include <random>
 
+#include "base/executor.h"
 #include "client/heap_thresholds.h"
 #include "client/pull_plan.h"
 #include "client/update_batch.h"

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/slice.h"
+
 namespace spotps::client {
 namespace {
 
@@ -95,7 +97,7 @@ void PushTracker::stage_push(Push& push) {
   std::vector<Stage> stages = group_slices_by_server(push);
   push.retained_reads.clear();
   for (protocol::ServerId server_id = 0; server_id < stages.size(); ++server_id) {
-    if (stages[server_id].empty()) continue;
+    if (stages[server_id].payload_parts.empty()) continue;
     send_stage(push, server_id, std::move(stages[server_id]), /*retry_count=*/0);
   }
 }

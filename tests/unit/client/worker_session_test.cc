@@ -1,3 +1,4 @@
+#include "protocol/slice.h"
 #include "unit/client/session_fixture.h"
 
 namespace spotps::client {
@@ -284,6 +285,44 @@ TEST_F(WorkerSessionTest, ConnectsToANewServerBeforeItHasReplicas) {
   start_attempt(1);
   start_push(1);
   EXPECT_EQ(network_.take_messages(Message::kStageRequest).at(1).connection, probe.connection);
+}
+
+TEST_F(WorkerSessionTest, OmitsKeysOnlyForTheServerThatRetainedTheSameOnes) {
+  std::vector<uint64_t> keys;
+  while (keys.size() < 1000) keys.push_back(keys.size());
+  const base::Buffer read_slice = protocol::encode_slice(0, 0, protocol::Operation::kRead, keys);
+  const struct {
+    bool is_retained;
+    uint64_t first_pushed_key;
+    bool is_keyless;
+  } test_cases[] = {{true, 0, true}, {false, 0, false}, {true, 1000, false}};
+  protocol::AttemptId attempt_id = 0;
+  for (const auto& [is_retained, first_pushed_key, is_keyless] : test_cases) {
+    start_attempt(++attempt_id);
+    session_.pull(attempt_id, {{0, read_slice, 4}}, [](const Result<PulledValues>&) {});
+    const SentMessage pull = take_message(Message::kPullRequest);
+    EXPECT_EQ(pull.message.pull_request().attempt_id(), attempt_id);
+    send_reply(pull, fmt::format("pull_reply {{ is_retained: {} }}", is_retained), "rows");
+    keys[0] = first_pushed_key;
+    const base::Buffer slice =
+        protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys, as_bytes(std::span(keys)));
+    session_.push(attempt_id, {slice}, {}, [](const Result<PushOutcome>&) {});
+    for (const SentMessage& stage : network_.take_messages(Message::kStageRequest)) {
+      if (!is_keyless || stage.address != pull.address) {
+        EXPECT_EQ(stage.payload, slice.view());
+        continue;
+      }
+      EXPECT_THAT(stage.message.stage_request().keyless_shards(), ElementsAre(0));
+      EXPECT_EQ(protocol::restore_keys(base::Buffer::copy_from(stage.payload),
+                                       *protocol::decode_slices(read_slice))
+                    ->view(),
+                slice.view());
+      send_reply(stage, "stage_reply { outcome: MISSING_KEYS }");
+      const SentMessage repeated_stage = take_message(Message::kStageRequest);
+      EXPECT_THAT(repeated_stage.message.stage_request().keyless_shards(), IsEmpty());
+      EXPECT_EQ(repeated_stage.payload, slice.view());
+    }
+  }
 }
 
 TEST_F(WorkerSessionTest, RefusedStageFailsTheAttempt) {
