@@ -128,7 +128,7 @@ inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) 
   return pages_.lower_bound(hash)->second.view;
 }
 
-void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte** payloads) {
+void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const {
   if (pages_.empty()) {
     std::fill_n(payloads, hashes.size(), nullptr);
     return;
@@ -141,7 +141,7 @@ void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte**
 // Each pass has no unpredictable branch, and reads what the pass before it has prefetched.
 template <typename Record>
 void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
-                                         std::byte** __restrict payloads) {
+                                         std::byte** __restrict payloads) const {
   std::array<Record*, kMaxBatchSize> buckets;
   for (size_t index = 0; index < hashes.size(); ++index) {
     const PageView& view = find_page(hashes[index]);

@@ -36,7 +36,7 @@ class OrderedHashMap {
 
   // Stores the payload of hashes[i], or nullptr, in payloads[i]. Pointers last until an insertion.
   // Requires at most kMaxBatchSize hashes.
-  void find_payloads(std::span<const uint64_t> hashes, std::byte** payloads);
+  void find_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const;
 
   // Prefetches what the insertion of hash needs beyond its lookup.
   void prefetch_insertion(uint64_t hash) const;
@@ -72,7 +72,7 @@ class OrderedHashMap {
   void update_directory(uint64_t min_hash, uint64_t max_hash);
 
   template <typename Record>
-  void find_typed_payloads(std::span<const uint64_t> hashes, std::byte** payloads);
+  void find_typed_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const;
   template <typename Record>
   bool insert_first_record(std::span<const Record> records);
   template <typename Record>
@@ -97,7 +97,8 @@ class OrderedHashMap {
 
   // The hash 2^64 - 1 marks empty slots, so its record is here.
   bool has_last_hash_ = false;
-  alignas(uint64_t) std::array<std::byte, kHashBytes + kMaxPayloadBytes> last_hash_record_ = {};
+  alignas(
+      uint64_t) mutable std::array<std::byte, kHashBytes + kMaxPayloadBytes> last_hash_record_ = {};
 };
 
 }  // namespace spotps::table

@@ -39,7 +39,7 @@ RowTable::RowTable(MemoryPool& pool, size_t row_bytes, uint64_t salt)
       row_bytes_(row_bytes),
       map_(pool, has_wide_rows() ? sizeof(std::byte*) : row_bytes, salt) {}
 
-void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) {
+void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) const {
   map_.find_payloads(hashes, rows);
   if (!has_wide_rows()) return;
   static constexpr std::array<std::byte, 4 * base::kCacheLineBytes> kZeros = {};

@@ -37,7 +37,7 @@ class RowTable {
 
   // Stores the row of hashes[i], or nullptr, in rows[i], and prefetches it. Pointers last until
   // modify_rows. Requires at most kMaxBatchSize hashes.
-  void find_rows(std::span<const uint64_t> hashes, std::byte** rows);
+  void find_rows(std::span<const uint64_t> hashes, std::byte** rows) const;
 
   // Passes the rows of hashes, which ascend and may repeat, to modify_batch in batches of up to
   // kMaxBatchSize, and inserts those that are absent.

@@ -58,7 +58,7 @@ void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fracti
 }
 
 void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
-                          std::span<const uint64_t> hashes, std::byte* block_reply) {
+                          std::span<const uint64_t> hashes, std::byte* block_reply) const {
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;
   tables_[block.table].find_rows(hashes, rows.data());
   schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
@@ -126,8 +126,9 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
   return {};
 }
 
-std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) {
-  RowTable& source = tables_[table];
+std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
+                                                   std::span<const uint64_t> keys) const {
+  const RowTable& source = tables_[table];
   std::vector<std::byte> packed_rows;
   std::array<uint64_t, RowTable::kMaxBatchSize> hashes;
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;

@@ -26,7 +26,7 @@ class ShardRows {
   // Both take the hashes of a validated block's keys from first_index on; a read takes at most
   // RowTable::kMaxBatchSize.
   void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
-                 std::byte* block_reply);
+                 std::byte* block_reply) const;
   void write_rows(const protocol::Block& block, size_t first_index,
                   std::span<const uint64_t> hashes, float staleness_fraction);
 
@@ -39,7 +39,7 @@ class ShardRows {
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
 
   // Returns the packed (key, row) pairs of those keys that have a row.
-  std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys);
+  std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) const;
 
   std::vector<uint64_t> get_row_counts() const;
   uint64_t count_rows() const;

@@ -147,7 +147,7 @@ Status ExportService::handle_lookup_request(const Request& request) {
                                       connection = request.connection, reply = std::move(reply),
                                       table_index = header.table(),
                                       table_spec = spec.tables(header.table()),
-                                      keys = std::move(keys)](table::ShardRows& rows) {
+                                      keys = std::move(keys)](const table::ShardRows& rows) {
     std::vector<std::byte> records = rows.copy_packed_rows(table_index, keys);
     loop_runner(
         [this, connection, reply,
