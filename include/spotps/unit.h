@@ -101,6 +101,9 @@ class Unit {
   uint64_t get_in_flight_unit_count() const;
   uint64_t get_committed_unit_count() const;
 
+  // What the library's own reader has prepared for this run, or null; not part of the stable API.
+  const std::shared_ptr<void>& get_prepared_run() const;
+
   // Returns whether the unit has rows of --validation. Its pulls read the final model, its updates
   // are discarded, and the loss in its metrics is the job's held-out loss.
   bool is_validation() const;

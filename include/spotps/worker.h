@@ -53,6 +53,8 @@ struct WorkerOptions {
   // The threads that send to and receive from servers. One limits a worker that computes on 8 or
   // more; see journal/worker-threads.md.
   uint32_t network_thread_count = 1;
+  // The cores that the process can keep busy, for the status's useful_worker_count.
+  uint32_t core_count = 1;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.
@@ -98,6 +100,9 @@ class Worker {
   // Drains, releases the units that have not ended, waits for the pushes in progress, and
   // disconnects. Returns an error if the job or the worker failed, or a wait was interrupted.
   Status finish();
+
+  // For the library's own readers; not part of the stable API.
+  const std::shared_ptr<client::WorkerRuntime>& get_runtime() const { return runtime_; }
 
  private:
   explicit Worker(std::shared_ptr<client::WorkerRuntime> runtime);

@@ -132,6 +132,7 @@ pb::Message CoordinatorLink::make_hello(bool has_silent_session) const {
   hello.set_is_loader(options_.is_loader);
   hello.set_pipeline_depth(options_.pipeline_depth);
   hello.set_max_run_length(options_.max_run_length);
+  hello.set_core_count(options_.core_count);
   hello.set_term(term_);
   hello.set_term_nonce(term_nonce_);
   hello.set_log_index(log_index_);

@@ -15,6 +15,7 @@ struct WorkerSessionOptions {
   bool is_loader = false;
   uint32_t pipeline_depth = 1;
   uint32_t max_run_length = 1;
+  uint32_t core_count = 1;
 
   // The session fails after this long without an active coordinator.
   base::Duration coordinator_timeout = std::chrono::minutes(5);

@@ -81,6 +81,44 @@ std::optional<Grant> WorkerSession::start_next_attempt() {
   return next->grant;
 }
 
+PreparedRun WorkerSession::get_prepared_run(protocol::AttemptId attempt_id) const {
+  const auto entry = attempts_.find(attempt_id);
+  return entry == attempts_.end() ? nullptr : entry->second.prepared;
+}
+
+void WorkerSession::start_input(InputCallbacks callbacks) {
+  if (is_draining_ || is_stopped_) return;
+  input_.start(std::move(callbacks));
+  schedule_report();
+}
+
+void WorkerSession::stop_input() {
+  input_.stop();
+  schedule_report();
+}
+
+void WorkerSession::add_ready_run(protocol::UnitRange units, PreparedRun prepared) {
+  input_.add_ready_run(units, std::move(prepared));
+  schedule_report();
+}
+
+void WorkerSession::fail_read(protocol::UnitIndex index, std::string reason, pb::FailureKind kind) {
+  if (!input_.fail_read(index)) return;
+  add_failure(protocol::UnitNumbering(spec_).get_unit(index), std::move(reason), kind)
+      .set_unit_index(index);
+  schedule_report();
+}
+
+void WorkerSession::release_units(protocol::UnitRange units) {
+  input_.release_units(units);
+  schedule_report();
+}
+
+void WorkerSession::enable_loading() {
+  can_load_ = true;
+  schedule_report();
+}
+
 void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads,
                          PullCallback callback) {
   const auto entry = attempts_.find(attempt_id);
@@ -133,16 +171,20 @@ void WorkerSession::fail_attempt(protocol::AttemptId attempt_id, std::string rea
                                  pb::FailureKind kind) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.push_callback) return;
+  add_failure(entry->second.grant.unit, std::move(reason), kind).set_attempt_id(attempt_id);
+  remove_attempt(attempt_id, AttemptEvent::kFailed);
+}
+
+pb::WorkerReport::Failure& WorkerSession::add_failure(protocol::UnitId unit, std::string reason,
+                                                      pb::FailureKind kind) {
   pb::WorkerReport::Failure& failure = *next_report_.add_failures();
-  failure.set_attempt_id(attempt_id);
   failure.set_reason(protocol::sanitize_failure_reason(std::move(reason)));
   failure.set_kind(kind);
   if (!std::exchange(has_logged_failure_, true)) {
-    const protocol::UnitId unit = entry->second.grant.unit;
     spdlog::warn("unit (partition {}, clock {}) failed: {}", unit.partition, unit.clock,
                  base::escape_for_terminal(failure.reason()));
   }
-  remove_attempt(attempt_id, AttemptEvent::kFailed);
+  return failure;
 }
 
 void WorkerSession::deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration) {
@@ -152,7 +194,7 @@ void WorkerSession::deduct_compute_time(protocol::AttemptId attempt_id, base::Du
 
 void WorkerSession::drain() {
   if (std::exchange(is_draining_, true)) return;
-  schedule_report();
+  stop_input();
   release_queued_attempts();
   stop_if_finished();
 }
@@ -161,6 +203,7 @@ void WorkerSession::stop(const Status& status) {
   if (std::exchange(is_stopped_, true)) return;
   pull_router_.abort_pulls(status.ok() ? make_ended_error() : status);
   push_tracker_.abort_pushes();
+  input_.stop();
   for (const protocol::AttemptId attempt_id : list_attempt_ids()) release_attempt(attempt_id);
   send_report();
   channels_.stop();
@@ -210,13 +253,16 @@ void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
   }
   update_shard_map(welcome.shard_map());
   push_tracker_.repeat_commits(base::Duration(0));
-  if (is_draining_) schedule_report();
+  const std::pair session_id(welcome.term_nonce(), welcome.worker_id());
+  if (std::exchange(session_id_, session_id) != session_id) input_.reset_sequence();
+  if (is_draining_ || can_load_ || spec_.scheduling().prepares_runs()) schedule_report();
 }
 
 void WorkerSession::handle_update(const pb::WorkerUpdate& update) {
   if (link_.is_welcomed()) {
     if (update.has_shard_map()) update_shard_map(update.shard_map());
     accept_grants(update);
+    if (input_.handle_update(update, clock_.now())) schedule_report();
     for (const protocol::AttemptId attempt_id : update.revoked_attempt_ids())
       revoke_attempt(attempt_id);
     for (const protocol::AttemptId attempt_id : update.recalled_attempt_ids()) {
@@ -254,6 +300,7 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
   if (!is_load_complete && !is_training_complete) return;
   // Until the export ends, the servers still answer the pulls of attempts that have lost.
   if (!linger_deadline_) linger_deadline_ = executor_.now() + kLingerTimeout;
+  input_.stop();
   revoke_all_attempts();
   if (update.phase() == pb::PHASE_EXPORTED && !push_tracker_.has_pushes()) return stop({});
   stop_if_finished();
@@ -301,6 +348,10 @@ void WorkerSession::accept_grants(const pb::WorkerUpdate& update) {
     // An older ID may duplicate an attempt that has ended, and an attempt must run only once.
     if (attempt_id <= previous_attempt_id || is_draining_ || linger_deadline_) {
       release_attempt(attempt_id);
+    } else if (spec_.scheduling().prepares_runs() && grant.clock() != protocol::kLoadClock) {
+      const auto prepared = input_.start_attempt(get_units(attempt.grant), attempt_id);
+      attempt.prepared = prepared.value_or(nullptr);
+      if (!prepared) release_attempt(attempt_id);
     }
   }
   if (highest_attempt_id_ != previous_attempt_id && callbacks_.on_granted) {
@@ -329,6 +380,11 @@ std::vector<protocol::AttemptId> WorkerSession::list_attempt_ids() const {
   return attempt_ids;
 }
 
+protocol::UnitRange WorkerSession::get_units(const Grant& grant) const {
+  const protocol::UnitIndex begin = protocol::UnitNumbering(spec_).get_index(grant.unit);
+  return {begin, begin + grant.unit_count};
+}
+
 void WorkerSession::set_phase(Attempt& attempt, pb::AttemptPhase phase) {
   const base::TimePoint now = executor_.now();
   if (attempt.phase == pb::ATTEMPT_COMPUTING)
@@ -342,7 +398,12 @@ void WorkerSession::notify_event(const Attempt& attempt, AttemptEvent event) con
 }
 
 void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event) {
-  notify_event(attempts_.at(attempt_id), event);
+  const Attempt& attempt = attempts_.at(attempt_id);
+  notify_event(attempt, event);
+  // A lease also ends with its coordinator, whose successor grants the run again.
+  const bool has_lost_lease =
+      event == AttemptEvent::kRejected || (event == AttemptEvent::kReleased && attempt.is_revoked);
+  input_.end_attempt(get_units(attempt.grant), attempt_id, /*keeps_run=*/has_lost_lease);
   if (event == AttemptEvent::kSaved) {
     has_logged_failure_ = false;
     if (std::exchange(has_logged_exclusion_, false)) {
@@ -412,6 +473,8 @@ void WorkerSession::send_report() {
   report.Swap(&next_report_);
   report.set_sequence(++report_sequence_);
   report.set_draining(is_draining_);
+  report.set_can_load(can_load_);
+  input_.fill_report(report, clock_.now());
   report.set_map_version(channels_.get_shard_map().version());
   for (const protocol::ServerId server_id : channels_.list_unresponsive_servers()) {
     report.add_unresponsive_server_ids(server_id);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/coordinator_link.h"
+#include "client/held_input.h"
 #include "client/pull_router.h"
 #include "client/push_tracker.h"
 #include "client/server_channels.h"
@@ -77,6 +78,19 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   // Starts the queued attempt with the lowest clock.
   std::optional<Grant> start_next_attempt();
 
+  // Returns null unless the attempt is open and its run was prepared.
+  PreparedRun get_prepared_run(protocol::AttemptId attempt_id) const;
+
+  // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
+  void start_input(InputCallbacks callbacks);
+  void stop_input();
+  void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void fail_read(protocol::UnitIndex index, std::string reason, pb::FailureKind kind);
+  void release_units(protocol::UnitRange units);
+
+  // Also takes the units of clock -1 from now on.
+  void enable_loading();
+
   // Also serves a revoked attempt. Fails with kAborted once the session has ended.
   void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);
 
@@ -92,7 +106,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   // Excludes time that the attempt waited for another from the compute time that it reports.
   void deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration);
 
-  // Releases the queued attempts, and ends the session when the started ones have ended.
+  // Releases assigned units and queued attempts. The session ends when the started ones have.
   void drain();
 
   // Ends the session at once.
@@ -101,6 +115,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
  private:
   struct Attempt {
     Grant grant;
+    PreparedRun prepared;
     pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
     bool is_revoked = false;
     uint32_t pull_count = 0;  // In progress.
@@ -128,6 +143,9 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void revoke_all_attempts();
   void release_queued_attempts();
   std::vector<protocol::AttemptId> list_attempt_ids() const;
+  protocol::UnitRange get_units(const Grant& grant) const;
+  pb::WorkerReport::Failure& add_failure(protocol::UnitId unit, std::string reason,
+                                         pb::FailureKind kind);
   void set_phase(Attempt& attempt, pb::AttemptPhase phase);
   void notify_event(const Attempt& attempt, AttemptEvent event) const;
   void remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event);
@@ -148,6 +166,9 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   PushTracker push_tracker_;
 
   pb::JobSpec spec_;
+  std::pair<uint64_t, uint64_t> session_id_;  // The term nonce and the worker ID.
+  HeldInput input_;
+  bool can_load_ = false;
   std::map<protocol::AttemptId, Attempt> attempts_;
   protocol::AttemptId highest_attempt_id_ = 0;
   protocol::LogIndex last_commit_index_ = 0;

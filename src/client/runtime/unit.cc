@@ -83,6 +83,7 @@ uint64_t Unit::get_in_flight_unit_count() const {
 uint64_t Unit::get_committed_unit_count() const {
   return state_->attempt->grant.committed_unit_count;
 }
+const std::shared_ptr<void>& Unit::get_prepared_run() const { return state_->attempt->prepared; }
 bool Unit::is_validation() const {
   const JobInfo& job = state_->runtime->get_layout().info;
   return get_clock() >= job.clock_count - job.validation_clock_count;

@@ -58,7 +58,8 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
   WorkerSessionOptions session_options{.name = options.name,
                                        .is_loader = options.is_loader,
                                        .pipeline_depth = is_emulated ? 1 : options.pipeline_depth,
-                                       .max_run_length = is_emulated ? 1 : options.max_run_length,
+                                       .max_run_length = options.max_run_length,
+                                       .core_count = options.core_count,
                                        .coordinator_timeout = options.coordinator_timeout};
   ASSIGN_OR_RETURN(session_options.coordinators, net::parse_address_list(options.coordinators));
   return session_options;
@@ -85,6 +86,37 @@ WorkerRuntime::~WorkerRuntime() {
   loop_.shut_down();
 }
 
+void WorkerRuntime::start_input(InputCallbacks callbacks) {
+  loop_.post([this, callbacks = std::move(callbacks)] { session_->start_input(callbacks); });
+}
+
+void WorkerRuntime::add_ready_run(protocol::UnitRange units, PreparedRun prepared) {
+  loop_.post([this, units, prepared = std::move(prepared)]() mutable {
+    session_->add_ready_run(units, std::move(prepared));
+  });
+}
+
+void WorkerRuntime::fail_read(protocol::UnitIndex index, const Status& error) {
+  loop_.post([=, this] { session_->fail_read(index, error.message(), classify_failure(error)); });
+}
+
+void WorkerRuntime::release_units(protocol::UnitRange units) {
+  loop_.post([this, units] { session_->release_units(units); });
+}
+
+void WorkerRuntime::stop_input() {
+  const auto completion = std::make_shared<Completion<Status>>();
+  loop_.post([this, completion] {
+    session_->stop_input();
+    completion->set_value({});
+  });
+  SPOTPS_CHECK(completion->wait().ok());
+}
+
+void WorkerRuntime::enable_loading() {
+  loop_.post([this] { session_->enable_loading(); });
+}
+
 std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
   const auto completion = std::make_shared<AttemptCompletion>();
   if (is_blocking) activity_meter_.set_activity(Activity::kWaiting);
@@ -99,7 +131,9 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
   });
   const Status status = is_blocking ? completion->wait(get_interrupt_check()) : completion->wait();
   if (status.ok() && completion->get_value()) {
-    activity_meter_.set_activity(Activity::kInput, completion->get_value()->grant.attempt_id);
+    const OpenAttempt& attempt = *completion->get_value();
+    activity_meter_.set_activity(attempt.prepared ? Activity::kCompute : Activity::kInput,
+                                 attempt.grant.attempt_id);
   } else if (is_blocking) {
     activity_meter_.remove_thread();
   }
@@ -132,17 +166,23 @@ std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId at
   };
   loop_.post([this, attempt_id, push = std::move(push)]() mutable {
     const auto node = open_attempts_.extract(attempt_id);
-    if (!emulator_ || node.empty()) return push();
+    if (!emulator_ || node.empty() || node.mapped()->grant.unit.clock == protocol::kLoadClock) {
+      return push();
+    }
     activity_meter_.add_emulated_computations(1);
     auto finish_computation = [this, push = std::move(push)]() mutable {
       activity_meter_.add_emulated_computations(-1);
       push();
     };
-    emulator_->add_computation(
-        {.on_started =
-             std::bind_front(&WorkerSession::deduct_compute_time, session_.get(), attempt_id),
-         .on_finished = std::move(finish_computation),
-         .time_factor = compute_unit_time_factor(node.mapped()->grant.unit, compute_time_sigma_)});
+    const Grant& grant = node.mapped()->grant;
+    double time_factor = 0;
+    for (uint32_t index = 0; index < grant.unit_count; ++index) {
+      time_factor += compute_unit_time_factor(grant.get_unit(index), compute_time_sigma_);
+    }
+    emulator_->add_computation({.on_started = std::bind_front(&WorkerSession::deduct_compute_time,
+                                                              session_.get(), attempt_id),
+                                .on_finished = std::move(finish_computation),
+                                .time_factor = time_factor});
   });
   return completion;
 }
@@ -305,7 +345,8 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::open_next_attempt() {
   if (emulator_ && !emulator_->has_capacity()) return nullptr;
   const std::optional<Grant> grant = session_->start_next_attempt();
   if (!grant) return nullptr;
-  return open_attempts_[grant->attempt_id] = std::make_shared<OpenAttempt>(*grant);
+  return open_attempts_[grant->attempt_id] =
+             std::make_shared<OpenAttempt>(*grant, session_->get_prepared_run(grant->attempt_id));
 }
 
 void WorkerRuntime::serve_waiters() {

@@ -22,9 +22,11 @@ namespace spotps::client {
 
 // An attempt that the caller holds.
 struct OpenAttempt {
-  explicit OpenAttempt(const Grant& grant) : grant(grant) {}
+  OpenAttempt(const Grant& grant, PreparedRun prepared)
+      : grant(grant), prepared(std::move(prepared)) {}
 
   const Grant grant;
+  const PreparedRun prepared;
   std::atomic<bool> is_revoked = false;
 };
 
@@ -44,6 +46,17 @@ class WorkerRuntime {
   const JobLayout& get_layout() const { return *layout_; }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
   ActivityMeter& get_activity_meter() { return activity_meter_; }
+
+  // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
+  void start_input(InputCallbacks callbacks);
+  void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void fail_read(protocol::UnitIndex index, const Status& error);
+  void release_units(protocol::UnitRange units);
+  // Blocks until no callback can run, and only granted attempts hold prepared runs.
+  void stop_input();
+
+  // Also takes the units of clock -1 from now on.
+  void enable_loading();
 
   // Returns nullptr if there is no attempt. An interrupted wait drains the worker.
   std::shared_ptr<OpenAttempt> take_attempt(bool is_blocking);

@@ -1,0 +1,114 @@
+#include "client/held_input.h"
+
+#include <utility>
+
+namespace spotps::client {
+namespace {
+
+// Bounds a report's size. Each grant causes another report, which lists the next ready runs.
+constexpr int kMaxReportedRunCount = 64;
+
+void append_range(protocol::UnitRange units, google::protobuf::RepeatedField<int64_t>& bounds) {
+  bounds.Add(units.begin);
+  bounds.Add(units.end);
+}
+
+void merge_range(protocol::UnitRange units, google::protobuf::RepeatedField<int64_t>& bounds) {
+  if (bounds.empty() || *bounds.rbegin() != units.begin) return append_range(units, bounds);
+  *bounds.rbegin() = units.end;
+}
+
+}  // namespace
+
+void HeldInput::stop() {
+  release_units({0, protocol::kAllUnits.end});
+  callbacks_ = {};
+}
+
+bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint now) {
+  if (update.input_sequence() <= sequence_) return false;
+  sequence_ = update.input_sequence();
+  for (const auto& range : update.revoked_ranges()) release_units({range.begin(), range.end()});
+  if (unprepared_units_.empty()) progress_time_ = now;
+  for (const auto& assignment : update.assignments()) {
+    add_assignment({{assignment.begin(), assignment.end()}, assignment.run_length()});
+  }
+  return true;
+}
+
+// Omits the units that are held already.
+void HeldInput::add_assignment(const Assignment& assignment) {
+  if (!callbacks_.on_assigned) return;
+  protocol::RangeMap<uint64_t> new_units;
+  new_units.insert(assignment.units, ++assignment_count_);
+  for (const auto& [end, entry] : unprepared_units_) new_units.erase(entry.units);
+  for (const auto& [end, entry] : runs_) new_units.erase(entry.units);
+  for (const auto& [end, entry] : new_units) {
+    unprepared_units_.insert(entry.units, entry.value);
+    callbacks_.on_assigned({entry.units, assignment.run_length});
+  }
+}
+
+void HeldInput::add_ready_run(protocol::UnitRange units, PreparedRun prepared) {
+  if (unprepared_units_.covers(units)) runs_.insert(units, {std::move(prepared)});
+  unprepared_units_.erase(units);
+}
+
+bool HeldInput::fail_read(protocol::UnitIndex index) {
+  const auto* failed_entry = unprepared_units_.find(index);
+  if (failed_entry == nullptr) return false;
+  std::vector<protocol::UnitRange> ranges;
+  for (const auto& [end, entry] : unprepared_units_) {
+    if (entry.value == failed_entry->value) ranges.push_back(entry.units);
+  }
+  for (const protocol::UnitRange units : ranges) release_units(units);
+  return true;
+}
+
+void HeldInput::release_units(protocol::UnitRange units) {
+  unprepared_units_.erase(units);
+  while (runs_.overlaps(units)) runs_.erase(runs_.find_next(units.begin)->units);
+  if (callbacks_.on_revoked) callbacks_.on_revoked(units);
+}
+
+std::optional<PreparedRun> HeldInput::start_attempt(protocol::UnitRange units,
+                                                    protocol::AttemptId attempt_id) {
+  const auto* run = runs_.find(units.begin);
+  if (run == nullptr || run->units != units || run->value.attempt_id != 0) return std::nullopt;
+  runs_.at(units.begin).attempt_id = attempt_id;
+  return run->value.prepared;
+}
+
+void HeldInput::end_attempt(protocol::UnitRange units, protocol::AttemptId attempt_id,
+                            bool keeps_run) {
+  const auto* run = runs_.find(units.begin);
+  if (run == nullptr || run->value.attempt_id != attempt_id) return;
+  runs_.at(units.begin).attempt_id = 0;
+  if (!keeps_run) runs_.erase(units);
+}
+
+void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
+  if (!callbacks_.on_assigned && sequence_ == 0) return;
+  pb::HeldUnits& input = *report.mutable_input();
+  input.set_sequence(sequence_);
+  input.set_read_depth(callbacks_.read_depth);
+  for (const auto& [end, entry] : unprepared_units_) {
+    merge_range(entry.units, *input.mutable_unprepared_bounds());
+  }
+  for (const auto& [end, run] : runs_) {
+    merge_range(run.units, *input.mutable_prepared_bounds());
+    if (run.value.attempt_id == 0 && input.ready_run_bounds_size() < 2 * kMaxReportedRunCount) {
+      append_range(run.units, *input.mutable_ready_run_bounds());
+    }
+  }
+  if (unprepared_units_.empty() || !callbacks_.get_progress) return;
+  const InputProgress progress = callbacks_.get_progress();
+  if (std::exchange(progress_counter_, progress.counter) != progress.counter ||
+      progress.is_waiting_for_memory) {
+    progress_time_ = now;
+  }
+  input.set_is_waiting_for_memory(progress.is_waiting_for_memory);
+  input.set_inactive_ms((now - progress_time_) / std::chrono::milliseconds(1));
+}
+
+}  // namespace spotps::client
