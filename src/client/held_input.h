@@ -36,6 +36,11 @@ struct InputCallbacks {
   std::function<InputProgress()> get_progress;
 };
 
+struct HeldRun {
+  PreparedRun prepared;
+  protocol::AttemptId attempt_id = 0;  // 0 while it is ready.
+};
+
 // The units that a worker has been assigned, from then until their commit. Each report lists them
 // all, so a lost message or a new coordinator needs no other recovery. Performs no I/O.
 class HeldInput {
@@ -68,18 +73,13 @@ class HeldInput {
   void fill_report(pb::WorkerReport& report, base::TimePoint now);
 
  private:
-  struct Run {
-    PreparedRun prepared;
-    protocol::AttemptId attempt_id = 0;  // 0 while it is ready.
-  };
-
   void add_assignment(const Assignment& assignment);
 
   InputCallbacks callbacks_;
   uint64_t sequence_ = 0;
   protocol::RangeMap<uint64_t> unprepared_units_;  // The value identifies the assignment.
   uint64_t assignment_count_ = 0;
-  protocol::RangeMap<Run> runs_;
+  protocol::RangeMap<HeldRun> runs_;
   uint64_t progress_counter_ = 0;
   base::TimePoint progress_time_;
 };
