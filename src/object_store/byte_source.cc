@@ -7,7 +7,6 @@
 namespace spotps::object_store {
 namespace {
 
-constexpr std::chrono::seconds kRetryTimeout(120);  // Outlasts an outage of the storage.
 constexpr std::chrono::seconds kShortRetryTimeout(3);
 
 thread_local int short_retry_scope_count = 0;
@@ -36,8 +35,18 @@ Status check_is_local_path(const std::string& location, std::string_view expecte
 }
 
 std::string redact_location(const std::string& location) {
-  const bool is_http = is_url(location) && location.starts_with("http");
-  return is_http ? location.substr(0, location.find('?')) : location;
+  const size_t scheme_size = location.find("://");
+  if (scheme_size == std::string::npos || location.find('/') < scheme_size) return location;
+  const std::string scheme = location.substr(0, scheme_size + 3);
+  std::string remainder = location.substr(scheme.size());
+  const std::string authority = remainder.substr(0, remainder.find_first_of("/?#"));
+  // An invalid port is the start of a password with a delimiter that is not percent-encoded.
+  const size_t colon_index = authority.find_last_of(":@]");
+  const bool has_invalid_port =
+      colon_index != std::string::npos && authority[colon_index] == ':' &&
+      (authority.ends_with(':') || authority.find_last_not_of("0123456789") != colon_index);
+  remainder.erase(0, (has_invalid_port ? remainder : authority).rfind('@') + 1);
+  return scheme + (scheme == "s3://" ? remainder : remainder.substr(0, remainder.find('?')));
 }
 
 Result<std::vector<FileInfo>> list_files(const std::string& location) {
@@ -49,8 +58,8 @@ Result<std::vector<FileInfo>> list_files(const std::string& location) {
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {
   if (!is_url(file.location)) return open_local_file(file);
-  return open_cached_source(file,
-                            short_retry_scope_count == 0 ? kRetryTimeout : kShortRetryTimeout);
+  return open_cached_source(
+      file, short_retry_scope_count == 0 ? get_outage_timeout() : kShortRetryTimeout);
 }
 
 }  // namespace spotps::object_store

@@ -45,10 +45,12 @@ bool is_url(std::string_view location);
 Status check_is_local_path(const std::string& location,
                            std::string_view expected_text = "a local path");
 
-// Returns location for messages: without the query of an HTTP URL, which may be a signature.
+// Returns location for messages: without a URL's user name and password, and without its query,
+// which may be a signature.
 std::string redact_location(const std::string& location);
 
-// Returns the files that location names, sorted.
+// Returns the files that location names, in name order. Refuses those of a table format such as
+// Delta Lake, unless location is the file itself.
 // Directories are searched recursively, without the entries whose names start with '.' or '_'.
 Result<std::vector<FileInfo>> list_files(const std::string& location);
 

@@ -7,9 +7,12 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "object_store/http_client.h"
+#include "object_store/retry_policy.h"
 
 namespace spotps::object_store {
+
+// The limit on the memory in which a FileWriter buffers its file.
+inline constexpr size_t kMaxWriterBufferBytes = 32 << 20;
 
 // Writes one file in bounded memory. Destruction before finish_file discards the file, and may
 // block unless the directory's stop token has been stopped.
@@ -38,7 +41,8 @@ class Directory {
   virtual Result<std::unique_ptr<FileWriter>> create_file(const std::string& name) = 0;
 
   // Both are atomic and durable. The second succeeds without effect if the file exists; since an
-  // earlier try may have created it, only its contents show who did.
+  // earlier try may have created it, only its contents show who did. It returns
+  // kFailedPrecondition if the store has no conditional writes.
   virtual Status write_file(const std::string& name, std::string_view contents) = 0;
   virtual Status write_file_if_absent(const std::string& name, std::string_view contents) = 0;
 
@@ -70,7 +74,6 @@ std::string join_location(std::string_view directory, std::string_view name);
 
 // Performs no I/O, and does not create a local directory. Refuses a URL other than s3://.
 Result<std::unique_ptr<Directory>> open_directory(const std::string& location,
-                                                  const RetryPolicy& retry = {
-                                                      .timeout = std::chrono::seconds(30)});
+                                                  const RetryPolicy& retry = {});
 
 }  // namespace spotps::object_store

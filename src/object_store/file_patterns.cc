@@ -7,10 +7,13 @@
 #include <glob.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
 #include <set>
 #include <span>
 #include <utility>
+
+#include "object_store/name_order.h"
 
 namespace spotps::object_store {
 namespace {
@@ -51,8 +54,13 @@ void append_matches(const std::string& parent, const std::string& component,
     return !matches_hidden_names && is_hidden_name(name.native());
   };
   glob_t matches{};
-  ::glob((escaped_parent + component).c_str(), GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT, nullptr,
-         &matches);
+  const auto is_fatal_error = [](const char* /*path*/, int error_number) {
+    return static_cast<int>(error_number != ENOENT && error_number != ENOTDIR);
+  };
+  if (::glob((escaped_parent + component).c_str(), GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT,
+             is_fatal_error, &matches) == GLOB_ABORTED) {
+    paths.push_back(parent + component);
+  }
   for (const std::string_view path : std::span(matches.gl_pathv, matches.gl_pathc)) {
     const std::filesystem::path names(path.substr(std::min(parent.size(), path.size())));
     if (absl::c_none_of(names, is_skipped)) paths.emplace_back(path);
@@ -102,7 +110,7 @@ std::vector<std::string> expand_local_pattern(const std::string& pattern) {
       append_matches(parent, component, paths);
     }
   }
-  std::ranges::sort(paths);
+  std::ranges::sort(paths, precedes_in_name_order);
   return paths;
 }
 

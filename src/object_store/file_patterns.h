@@ -13,8 +13,8 @@ namespace spotps::object_store {
 // Whether name is that of a hidden file, of a marker such as _SUCCESS, or of Athena's metadata.
 bool is_hidden_name(std::string_view name);
 
-// Returns the matching files and directories, sorted bytewise. A pattern without wildcards is
-// returned even if it does not exist.
+// Returns the matching files and directories, in name order. A pattern without wildcards is
+// returned even if it does not exist, and so is one for a directory that cannot be listed.
 std::vector<std::string> expand_local_pattern(const std::string& pattern);
 
 // Returns the objects that pattern matches, and those below a matching prefix that are not hidden.

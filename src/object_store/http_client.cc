@@ -1,48 +1,122 @@
 #include "object_store/http_client.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <memory>
-#include <random>
+#include <pugixml.hpp>
 
-#include "base/curl_library.h"
 #include "base/environment.h"
-#include "base/interruptible_sleep.h"
+#include "object_store/byte_source.h"
+#include "object_store/connection_pool.h"
 
 namespace spotps::object_store {
 namespace {
 
 using namespace std::chrono_literals;
+using SteadyClock = std::chrono::steady_clock;
 
 constexpr long kConnectTimeoutSeconds = 5;
-constexpr long kStallTimeoutSeconds = 10;
-constexpr long kStallBytesPerSecond = 1024;
-constexpr auto kFirstBackoff = 50ms;
-constexpr auto kMaxBackoff = 3200ms;
+// A transfer has stalled if it moves fewer bytes within its stall_timeout.
+constexpr uint64_t kStallByteCount = 10 << 10;
+constexpr long kLongRunningTimeoutSeconds = 15L * 60;
+constexpr int kPollTimeoutMs = 100;
 constexpr long kRetriedStatusCodes[] = {408, 429, 500, 502, 503, 504};
-// These come with status 400 or 409.
+// These come with status 400 or 409. STS also reports InvalidIdentityToken for a valid token, when
+// it cannot fetch the identity provider's keys.
 constexpr const char* kRetriedAwsErrorCodes[] = {"RequestTimeout", "ConditionalRequestConflict",
-                                                 "Throttling", "IDPCommunicationError"};
+                                                 "Throttling", "IDPCommunicationError",
+                                                 "InvalidIdentityToken"};
 
 struct Transfer {
-  size_t max_body_size = 0;
+  const HttpRequest& request;
+  CURL* handle = nullptr;
   bool is_cut_off = false;
-  HttpResponse response;
+  HttpAttempt attempt;
   char error_text[CURL_ERROR_SIZE] = {};
 };
 
 size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* transfer) {
-  std::string& body = transfer->response.body;
-  const size_t accepted_size = std::min(size, transfer->max_body_size - body.size());
-  body.append(data, accepted_size);
-  transfer->is_cut_off = accepted_size < size;
-  return accepted_size;
+  const HttpRequest& request = transfer->request;
+  HttpResponse& response = transfer->attempt.response;
+  base::get_curl().easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status_code);
+  size_t copied_size = 0;
+  if (response.status_code == 206) {
+    const std::span<char> free_bytes = request.destination.subspan(response.destination_size);
+    copied_size = std::min(size, free_bytes.size());
+    std::copy_n(data, copied_size, free_bytes.begin());
+    response.destination_size += copied_size;
+  }
+  const size_t appended_size =
+      std::min(size - copied_size, request.max_body_size - response.body.size());
+  response.body.append(data + copied_size, appended_size);
+  transfer->is_cut_off = copied_size + appended_size < size;
+  return copied_size + appended_size;
 }
 
-CURL* get_thread_handle() {
-  thread_local const base::CurlHandle handle = base::make_curl_handle();
-  return handle.get();
+int record_connection(Transfer* transfer, char* /*remote_address*/, char* /*local_address*/,
+                      int /*remote_port*/, int /*local_port*/) {
+  transfer->attempt.has_connected = true;
+  return CURL_PREREQFUNC_OK;
+}
+
+// Applies a request's stall_timeout, first_byte_timeout and min_bytes_per_second.
+class ProgressMonitor {
+ public:
+  explicit ProgressMonitor(const HttpRequest& request) : request_(request) {}
+
+  void check_progress(HttpAttempt& attempt) {
+    const Sample current{SteadyClock::now(), attempt.byte_count};
+    attempt.duration = current.time - start_time_;
+    const uint64_t min_byte_count = request_.is_long_running ? 1 : kStallByteCount;
+    if (current.byte_count >= last_progress_.byte_count + min_byte_count) last_progress_ = current;
+    attempt.is_stalled = current.time - last_progress_.time > request_.stall_timeout;
+
+    if (!attempt.has_connected || attempt.is_stalled) window_start_ = current;
+    const std::chrono::duration<double> window = current.time - window_start_.time;
+    if (window_start_.byte_count == 0) {
+      attempt.first_byte_latency = window;
+      attempt.is_slow = current.byte_count == 0 && request_.first_byte_timeout > 0s &&
+                        window > request_.first_byte_timeout;
+      if (current.byte_count > 0) window_start_ = current;
+      return;
+    }
+    const bool is_uploaded = request_.method != "GET" && current.byte_count >= request_.body.size();
+    if (is_uploaded || window < request_.rate_window) return;
+    attempt.is_slow = current.byte_count <
+                      window_start_.byte_count + request_.min_bytes_per_second * window.count();
+    window_start_ = current;
+  }
+
+ private:
+  struct Sample {
+    SteadyClock::time_point time;
+    uint64_t byte_count = 0;
+  };
+
+  const HttpRequest& request_;
+  const SteadyClock::time_point start_time_ = SteadyClock::now();
+  Sample last_progress_{start_time_};
+  Sample window_start_{start_time_};
+};
+
+// libcurl trusts a bundle and a directory. Given both, it parses the whole bundle for every
+// connection; given one, it caches the bundle, or reads only the issuer's file in the directory. So
+// they are tried separately, a configured bundle first. Returns whether there are two sources.
+bool set_trust_source(CURL* handle, bool uses_second_source) {
+  const base::CurlLibrary& curl = base::get_curl();
+  const std::string bundle_path =
+      base::get_environment_value({"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"});
+  if (!bundle_path.empty()) curl.easy_setopt(handle, CURLOPT_CAINFO, bundle_path.c_str());
+  const char* directory = nullptr;
+  curl.easy_getinfo(handle, CURLINFO_CAPATH, &directory);
+  if (directory == nullptr) return false;
+  const bool uses_bundle = bundle_path.empty() == uses_second_source;
+  curl.easy_setopt(handle, uses_bundle ? CURLOPT_CAPATH : CURLOPT_CAINFO, nullptr);
+  return true;
 }
 
 void set_connection_options(CURL* handle) {
@@ -50,19 +124,9 @@ void set_connection_options(CURL* handle) {
   base::get_curl().easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   base::get_curl().easy_setopt(handle, CURLOPT_USERAGENT, "spotps/" SPOTPS_VERSION);
   base::get_curl().easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  base::get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
-  base::get_curl().easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kStallBytesPerSecond);
+  // HTTP/2 would resume an abandoned transfer on the same slow connection.
+  base::get_curl().easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   base::get_curl().easy_setopt(handle, CURLOPT_BUFFERSIZE, 256L << 10);
-  const std::string authority_path =
-      base::get_environment_value({"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"});
-  if (!authority_path.empty())
-    base::get_curl().easy_setopt(handle, CURLOPT_CAINFO, authority_path.c_str());
-}
-
-int check_stop(const std::stop_token* stop_token, curl_off_t /*download_size*/,
-               curl_off_t /*downloaded_bytes*/, curl_off_t /*upload_size*/,
-               curl_off_t /*uploaded_bytes*/) {
-  return stop_token->stop_requested() ? 1 : 0;
 }
 
 void set_request_options(CURL* handle, const HttpRequest& request) {
@@ -76,7 +140,7 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
     set_option(CURLOPT_POSTREDIR, long{CURL_REDIR_POST_ALL});  // A redirect keeps the body.
   }
   if (const auto& key = request.signing_key) {
-    set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", key->region).c_str());
+    set_option(CURLOPT_AWS_SIGV4, key->scope.c_str());
     set_option(CURLOPT_USERNAME, key->access_key_id.c_str());
     set_option(CURLOPT_PASSWORD, key->secret_access_key.c_str());
     // Signs again for the host of a redirect. A signature is valid only for the host that it names.
@@ -87,11 +151,7 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
     set_option(CURLOPT_ACCEPT_ENCODING, "gzip");
     set_option(CURLOPT_HTTP_CONTENT_DECODING, 0L);
   }
-  if (request.retry.stop_token.stop_possible()) {
-    set_option(CURLOPT_NOPROGRESS, 0L);
-    set_option(CURLOPT_XFERINFOFUNCTION, check_stop);
-    set_option(CURLOPT_XFERINFODATA, &request.retry.stop_token);
-  }
+  if (request.is_long_running) set_option(CURLOPT_TIMEOUT, kLongRunningTimeoutSeconds);
   if (request.local_service_timeout > 0ms) {
     set_option(CURLOPT_TIMEOUT_MS, long{request.local_service_timeout.count()});
     set_option(CURLOPT_NOPROXY, "*");
@@ -103,7 +163,34 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
              request.url.starts_with("https:") ? "https" : "http,https");
 }
 
-CURLcode perform_transfer(const HttpRequest& request, Transfer& transfer) {
+CURLcode wait_for_transfer(CURLM* multi_handle, Transfer& transfer) {
+  const base::CurlLibrary& curl = base::get_curl();
+  const std::stop_token& stop_token = transfer.request.retry.stop_token;
+  const std::stop_callback end_poll(stop_token, [&] { curl.multi_wakeup(multi_handle); });
+  HttpAttempt& attempt = transfer.attempt;
+  ProgressMonitor monitor(transfer.request);
+  while (!stop_token.stop_requested()) {
+    int count = 0;
+    if (curl.multi_perform(multi_handle, &count) != CURLM_OK) return CURLE_FAILED_INIT;
+    curl_off_t uploaded_size = 0;
+    curl.easy_getinfo(transfer.handle, CURLINFO_SIZE_UPLOAD_T, &uploaded_size);
+    attempt.byte_count =
+        uploaded_size + attempt.response.destination_size + attempt.response.body.size();
+    monitor.check_progress(attempt);
+    if (const CURLMsg* message = curl.multi_info_read(multi_handle, &count)) {
+      attempt.is_slow = attempt.is_stalled = false;
+      return message->data.result;
+    }
+    if (attempt.is_slow || attempt.is_stalled) return CURLE_OPERATION_TIMEDOUT;
+    if (curl.multi_poll(multi_handle, nullptr, 0, kPollTimeoutMs, nullptr) != CURLM_OK) {
+      return CURLE_FAILED_INIT;
+    }
+  }
+  return CURLE_ABORTED_BY_CALLBACK;
+}
+
+CURLcode perform_transfer(CURLM* multi_handle, Transfer& transfer) {
+  const HttpRequest& request = transfer.request;
   // An S3 key may contain "/../". libcurl 8.14 and later refuse to sign with CURLOPT_PATH_AS_IS,
   // but every version leaves the path of a parsed URL as it is.
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(base::get_curl().url(),
@@ -112,7 +199,7 @@ CURLcode perform_transfer(const HttpRequest& request, Transfer& transfer) {
                                CURLU_PATH_AS_IS | CURLU_GUESS_SCHEME) != CURLUE_OK) {
     return CURLE_URL_MALFORMAT;
   }
-  CURL* handle = get_thread_handle();
+  CURL* handle = transfer.handle;
   base::get_curl().easy_setopt(handle, CURLOPT_CURLU, url.get());
   set_connection_options(handle);
   set_request_options(handle, request);
@@ -121,11 +208,17 @@ CURLcode perform_transfer(const HttpRequest& request, Transfer& transfer) {
   base::get_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   base::get_curl().easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
   base::get_curl().easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text);
-  const CURLcode code = base::get_curl().easy_perform(handle);
-  base::get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
+  base::get_curl().easy_setopt(handle, CURLOPT_PREREQFUNCTION, record_connection);
+  base::get_curl().easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
+  const CURLcode code = base::get_curl().multi_add_handle(multi_handle, handle) == CURLM_OK
+                            ? wait_for_transfer(multi_handle, transfer)
+                            : CURLE_FAILED_INIT;
+  base::get_curl().multi_remove_handle(multi_handle, handle);
+  HttpResponse& response = transfer.attempt.response;
+  base::get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status_code);
   for (curl_header* header = nullptr;
        (header = base::get_curl().easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
-    transfer.response.headers[absl::AsciiStrToLower(header->name)] = header->value;
+    response.headers[absl::AsciiStrToLower(header->name)] = header->value;
   }
   base::get_curl().easy_reset(handle);  // Keeps the connections.
   return transfer.is_cut_off ? CURLE_OK : code;
@@ -146,6 +239,23 @@ bool is_transient_response(const HttpRequest& request, const HttpResponse& respo
                         [&](const char* code) { return response.has_aws_error_code(code); });
 }
 
+Status get_transfer_status(const Transfer& transfer, CURLcode code) {
+  if (code == CURLE_ABORTED_BY_CALLBACK) return {ErrorCode::kAborted, "interrupted"};
+  if (transfer.attempt.is_stalled) {
+    return make_error(ErrorCode::kUnavailable, "the transfer stalled for {} s",
+                      transfer.request.stall_timeout / 1s);
+  }
+  if (code != CURLE_OK) {
+    return {is_permanent_error(code) ? ErrorCode::kIoError : ErrorCode::kUnavailable,
+            transfer.error_text[0] != '\0' ? transfer.error_text
+                                           : base::get_curl().easy_strerror(code)};
+  }
+  const HttpResponse& response = transfer.attempt.response;
+  if (!is_transient_response(transfer.request, response)) return {};
+  return {ErrorCode::kUnavailable,
+          make_http_error(response).message() + describe_aws_error(response)};
+}
+
 Status validate_headers(const std::vector<std::string>& headers) {
   for (const std::string& header : headers) {
     if (header.find_first_of("\r\n") == std::string::npos) continue;
@@ -157,6 +267,17 @@ Status validate_headers(const std::vector<std::string>& headers) {
 
 }  // namespace
 
+std::string HttpResponse::find_element(std::string_view name) const {
+  pugi::xml_document document;
+  document.load_buffer(body.data(), body.size());
+  return document.find_node([&](pugi::xml_node node) { return node.name() == name; }).child_value();
+}
+
+std::string get_url_origin(const std::string& url) {
+  const std::string text = redact_location(url);
+  return text.substr(0, text.find('/', text.find("//") + 2));
+}
+
 std::string encode_uri(std::string_view text, bool keeps_slashes) {
   std::string encoded;
   for (const unsigned char byte : text) {
@@ -167,21 +288,23 @@ std::string encode_uri(std::string_view text, bool keeps_slashes) {
   return encoded;
 }
 
-Result<HttpResponse> send_request_once(const HttpRequest& request) {
-  RETURN_IF_ERROR(base::load_curl());
-  RETURN_IF_ERROR(validate_headers(request.headers));
-  Transfer transfer{.max_body_size = request.max_body_size};
-  const CURLcode code = perform_transfer(request, transfer);
-  if (code == CURLE_ABORTED_BY_CALLBACK) return Status(ErrorCode::kAborted, "interrupted");
-  if (code != CURLE_OK) {
-    return Status(is_permanent_error(code) ? ErrorCode::kIoError : ErrorCode::kUnavailable,
-                  transfer.error_text[0] != '\0' ? transfer.error_text
-                                                 : base::get_curl().easy_strerror(code));
+HttpAttempt send_request_once(const HttpRequest& request) {
+  if (Status status = base::load_curl(); !status.ok()) return {std::move(status)};
+  if (Status status = validate_headers(request.headers); !status.ok()) return {std::move(status)};
+  ConnectionPool& pool = get_connection_pool(get_url_origin(request.url));
+  Connection connection = pool.acquire_connection();
+  const absl::Cleanup release_connection = [&] { pool.release_connection(std::move(connection)); };
+  const bool prefers_second_source = pool.uses_second_trust_source;
+  for (bool is_first_try = true;; is_first_try = false) {
+    Transfer transfer{.request = request, .handle = connection.easy_handle.get()};
+    const bool uses_second_source = prefers_second_source == is_first_try;
+    const bool has_two_sources = set_trust_source(transfer.handle, uses_second_source);
+    const CURLcode code = perform_transfer(connection.multi_handle.get(), transfer);
+    if (code == CURLE_PEER_FAILED_VERIFICATION && has_two_sources && is_first_try) continue;
+    if (!is_first_try && code == CURLE_OK) pool.uses_second_trust_source = uses_second_source;
+    transfer.attempt.status = get_transfer_status(transfer, code);
+    return std::move(transfer.attempt);
   }
-  if (is_transient_response(request, transfer.response)) {
-    return make_error(ErrorCode::kUnavailable, "HTTP status {}", transfer.response.status_code);
-  }
-  return std::move(transfer.response);
 }
 
 Status make_http_error(const HttpResponse& response) {
@@ -192,25 +315,11 @@ Status make_http_error(const HttpResponse& response) {
   return make_error(code, "HTTP status {}", response.status_code);
 }
 
-Result<HttpResponse> retry_request(const RetryPolicy& policy,
-                                   absl::FunctionRef<Result<HttpResponse>()> send) {
-  const auto deadline = std::chrono::steady_clock::now() + policy.timeout;
-  auto backoff = kFirstBackoff;
-  for (int attempt_count = 1;; ++attempt_count, backoff = std::min(2 * backoff, kMaxBackoff)) {
-    Result<HttpResponse> response = send();
-    if (response.status().code() != ErrorCode::kUnavailable) return response;
-    if (std::chrono::steady_clock::now() + backoff > deadline && attempt_count > 1) {
-      return make_error(ErrorCode::kUnavailable, "{} (after {} attempts)",
-                        response.status().message(), attempt_count);
-    }
-    // The jitter keeps a fleet of workers from retrying in step.
-    std::random_device device;
-    const std::chrono::milliseconds delay(
-        std::uniform_int_distribution(backoff.count() / 2, backoff.count())(device));
-    if (!base::sleep_unless_stopped(delay, policy.stop_token)) {
-      return Status(ErrorCode::kAborted, "interrupted");
-    }
-  }
+std::string describe_aws_error(const HttpResponse& response) {
+  const std::string code = response.find_element("Code");
+  if (code.empty()) return "";
+  return fmt::format(" ({}: {})", absl::CHexEscape(code),
+                     absl::CHexEscape(response.find_element("Message")));
 }
 
 }  // namespace spotps::object_store

@@ -1,13 +1,18 @@
 #include "object_store/local_files.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <map>
 #include <utility>
 
 #include "base/file_system.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/file_patterns.h"
+#include "object_store/name_order.h"
+#include "object_store/table_formats.h"
 
 namespace spotps::object_store {
 namespace {
@@ -45,6 +50,47 @@ Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files
     RETURN_IF_ERROR(add_path(std::filesystem::path(path) / name, depth + 1, files));
   }
   return {};
+}
+
+class LocalMarkerLookup final : public MarkerLookup {
+ public:
+  Result<bool> has_directory(const std::string& directory) override {
+    return is_accessible(directory, F_OK);
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& directory,
+                                              const std::string& prefix) override {
+    ASSIGN_OR_RETURN(const bool is_readable, is_accessible(directory, R_OK));
+    if (!is_readable) return std::vector<std::string>();
+    ASSIGN_OR_RETURN(auto names, base::get_posix_file_system().list_directory(directory));
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    return names;
+  }
+
+ private:
+  static Result<bool> is_accessible(const std::string& path, int mode) {
+    if (::access(path.c_str(), mode) == 0) return true;
+    if (errno == ENOENT || errno == ENOTDIR || errno == EACCES) return false;
+    return make_errno_error("access", path);
+  }
+};
+
+// Resolves the directories, so that a symbolic link to a table's partition is refused too.
+Status check_table_formats(const std::vector<std::filesystem::path>& paths) {
+  std::map<std::string, std::filesystem::path> resolved_directories;
+  std::vector<std::string> resolved_paths;
+  for (const std::filesystem::path& path : paths) {
+    const auto [entry, is_new] = resolved_directories.try_emplace(path.parent_path());
+    std::error_code error;
+    if (is_new) entry->second = std::filesystem::canonical(entry->first, error);
+    if (error) {
+      return make_error(ErrorCode::kIoError, "cannot resolve {}: {}", entry->first,
+                        error.message());
+    }
+    resolved_paths.push_back(entry->second / path.filename());
+  }
+  LocalMarkerLookup markers;
+  return check_files_are_not_in_tables(resolved_paths, markers);
 }
 
 class LocalSource final : public ByteSource {
@@ -87,11 +133,21 @@ class LocalSource final : public ByteSource {
 
 Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
   std::vector<FileInfo> files;
+  std::vector<std::filesystem::path> discovered_paths;  // Of the files that pattern does not name.
+  const bool has_wildcard = pattern.find_first_of("*?[") != std::string::npos;
   for (const std::string& path : expand_local_pattern(pattern)) {
     std::error_code error;
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
-    RETURN_IF_ERROR(add_path(error ? path : absolute_path.string(), 0, files));
+    const std::string root = error ? path : absolute_path.string();
+    const size_t first_index = files.size();
+    RETURN_IF_ERROR(add_path(root, 0, files));
+    for (const FileInfo& file : std::span(files).subspan(first_index)) {
+      const bool is_named = file.location == root && (!has_wildcard || path == pattern);
+      if (!is_named) discovered_paths.emplace_back(file.location);
+    }
   }
+  RETURN_IF_ERROR(check_table_formats(discovered_paths));
+  std::ranges::sort(files, precedes_in_name_order, &FileInfo::location);
   return files;
 }
 

@@ -6,15 +6,15 @@
 #include <algorithm>
 
 #include "object_store/file_patterns.h"
+#include "object_store/name_order.h"
+#include "object_store/request_retry.h"
 #include "object_store/s3_requests.h"
+#include "object_store/table_formats.h"
 
 namespace spotps::object_store {
 namespace {
 
-using namespace std::chrono_literals;
-
-// A mistyped URL should fail soon.
-constexpr auto kListingRetryTimeout = 4s;
+constexpr std::chrono::milliseconds kMaxRateWindow = std::chrono::minutes(1);
 constexpr size_t kMaxListingBodySize = 16 << 20;
 
 Status make_read_error(const std::string& url, const Status& error) {
@@ -22,9 +22,8 @@ Status make_read_error(const std::string& url, const Status& error) {
 }
 
 Result<HttpResponse> send_request(const std::string& url, const HttpRequest& request) {
-  Result<HttpResponse> response =
-      is_s3_url(url) ? send_s3_request(request)
-                     : retry_request(request.retry, [&] { return send_request_once(request); });
+  Result<HttpResponse> response = is_s3_url(url) ? send_s3_request({parse_s3_url(url)}, request)
+                                                 : retry_request(request, send_request_once);
   if (response.ok()) return response;
   return make_read_error(url, response.status());
 }
@@ -43,11 +42,17 @@ class RangeClient {
   RangeClient(std::string url, RetryPolicy retry)
       : url_(std::move(url)), retry_(std::move(retry)) {}
 
-  Result<HttpResponse> fetch_range(uint64_t offset, size_t size, const std::string& version) {
-    HttpRequest request{.url = is_s3_url(url_) ? resolve_s3_url(url_) : url_,
+  // The body of a response with status 206 goes to bytes.
+  Result<HttpResponse> fetch_range(uint64_t offset, std::span<char> bytes,
+                                   const std::string& version,
+                                   std::chrono::milliseconds rate_window = kFirstRateWindow) {
+    const size_t size = bytes.size();
+    HttpRequest request{.url = url_,
                         .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)},
                         .max_body_size = size + kMaxErrorBodySize,
                         .accepts_gzip = is_stored_as_gzip_,
+                        .destination = bytes,
+                        .rate_window = rate_window,
                         .retry = retry_};
     // If-Match never matches a weak ETag.
     if (version.starts_with('"')) request.headers.push_back("If-Match: " + version);
@@ -84,6 +89,65 @@ std::optional<uint64_t> get_file_size(const HttpResponse& response) {
   return size;
 }
 
+Result<S3ListPage> fetch_list_page(const std::string& prefix, const std::string& continuation_token,
+                                   const RetryPolicy& retry) {
+  const Result<HttpResponse> response =
+      send_s3_request(make_s3_list_target(prefix, continuation_token),
+                      {.max_body_size = kMaxListingBodySize, .retry = retry});
+  if (!response.ok()) return make_read_error(prefix, response.status());
+  if (response->status_code != 200) return make_response_error(prefix, *response);
+  auto page = parse_s3_list_page(parse_s3_url(prefix).bucket, response->body);
+  if (!page || (!continuation_token.empty() && page->continuation_token == continuation_token)) {
+    return make_error(ErrorCode::kIoError, "cannot list {}: the response is not a valid listing",
+                      redact_location(prefix));
+  }
+  return *std::move(page);
+}
+
+// Answers from the listing of listed_prefix where it can, and otherwise sends requests.
+class S3MarkerLookup final : public MarkerLookup {
+ public:
+  // objects is sorted bytewise, and must outlive the lookup.
+  S3MarkerLookup(std::string listed_prefix, std::span<const FileInfo> objects, RetryPolicy retry)
+      : listed_prefix_(std::move(listed_prefix)), objects_(objects), retry_(std::move(retry)) {}
+
+  Result<bool> has_directory(const std::string& directory) override {
+    ASSIGN_OR_RETURN(const auto names, list_names(directory, ""));
+    return !names.empty();
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& directory,
+                                              const std::string& prefix) override {
+    const std::string url = directory + prefix;
+    if (url.starts_with(listed_prefix_)) return select_names(objects_, url, directory.size());
+    const auto objects = prefix.empty() ? list_first_page(url) : list_s3_prefix(url, retry_);
+    // A policy may allow listing only under the input's prefix.
+    if (objects.status().code() == ErrorCode::kPermissionDenied) return std::vector<std::string>();
+    RETURN_IF_ERROR(objects.status());
+    return select_names(*objects, url, directory.size());
+  }
+
+ private:
+  Result<std::vector<FileInfo>> list_first_page(const std::string& url) const {
+    ASSIGN_OR_RETURN(S3ListPage page, fetch_list_page(url, "", retry_));
+    return std::move(page.files);
+  }
+
+  static std::vector<std::string> select_names(std::span<const FileInfo> objects,
+                                               const std::string& url, size_t name_index) {
+    std::vector<std::string> names;
+    for (auto object = std::ranges::lower_bound(objects, url, {}, &FileInfo::location);
+         object != objects.end() && object->location.starts_with(url); ++object) {
+      names.push_back(object->location.substr(name_index));
+    }
+    return names;
+  }
+
+  const std::string listed_prefix_;
+  const std::span<const FileInfo> objects_;
+  const RetryPolicy retry_;
+};
+
 Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryPolicy& retry) {
   S3Location location = parse_s3_url(url);
   Status object_error;
@@ -96,11 +160,18 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
     location.key += '/';
   }
   const std::string key_prefix = location.key.substr(0, location.key.find_first_of("*?["));
-  Result<std::vector<FileInfo>> listing =
-      list_s3_prefix(fmt::format("s3://{}/{}", location.bucket, key_prefix), retry);
+  const std::string prefix = fmt::format("s3://{}/{}", location.bucket, key_prefix);
+  const Result<std::vector<FileInfo>> listing = list_s3_prefix(prefix, retry);
+  if (listing.status().code() == ErrorCode::kUnavailable) return listing.status();
   if (!object_error.ok() && (!listing.ok() || listing->empty())) return object_error;
-  ASSIGN_OR_RETURN(std::vector<FileInfo> files, std::move(listing));
-  return select_objects(url, std::move(files));
+  RETURN_IF_ERROR(listing.status());
+  std::vector<FileInfo> files = select_objects(url, *listing);
+  std::vector<std::string> locations(files.size());
+  std::ranges::transform(files, locations.begin(), &FileInfo::location);
+  S3MarkerLookup markers(prefix, *listing, retry);
+  RETURN_IF_ERROR(check_files_are_not_in_tables(locations, markers));
+  std::ranges::sort(files, precedes_in_name_order, &FileInfo::location);
+  return files;
 }
 
 class RemoteSource final : public ByteSource {
@@ -123,7 +194,10 @@ class RemoteSource final : public ByteSource {
   // Returns the number of bytes read, at least 1. A server may send only the start of a range.
   Result<size_t> read_some(uint64_t offset, std::span<char> bytes) {
     ASSIGN_OR_RETURN(const HttpResponse response,
-                     client_.fetch_range(offset, bytes.size(), file_.version));
+                     client_.fetch_range(offset, bytes, file_.version, rate_window_));
+    // If new connections are no faster, they are tried less and less often.
+    rate_window_ =
+        response.is_incomplete ? std::min(2 * rate_window_, kMaxRateWindow) : kFirstRateWindow;
     if (has_changed(response)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} changed during the job: it no longer has {} bytes and version {}",
@@ -132,18 +206,23 @@ class RemoteSource final : public ByteSource {
     const bool is_whole_file = response.status_code == 200 && bytes.size() == file_.byte_count;
     if (response.status_code != 206 && !is_whole_file)
       return make_response_error(file_.location, response);
-    const size_t size = response.body.size();
-    const std::string body_range =
-        fmt::format("bytes {}-{}/{}", offset, offset + size - 1, file_.byte_count);
-    const bool is_valid = is_whole_file ? size == bytes.size()
-                                        : size > 0 && size <= bytes.size() &&
-                                              response.get_header("content-range") == body_range;
+    const bool is_valid =
+        is_whole_file ? response.body.size() == bytes.size() : has_valid_range(response, offset);
     if (!is_valid) {
       return make_error(ErrorCode::kIoError, "cannot read {}: the response is not the range {}-{}",
                         redact_location(file_.location), offset, offset + bytes.size() - 1);
     }
+    if (!is_whole_file) return response.destination_size;
     std::ranges::copy(response.body, bytes.begin());
-    return size;
+    return bytes.size();
+  }
+
+  bool has_valid_range(const HttpResponse& response, uint64_t offset) const {
+    const size_t size = response.destination_size;
+    if (size == 0 || !response.body.empty()) return false;
+    const std::string range = response.get_header("content-range");
+    if (response.is_incomplete) return range.starts_with(fmt::format("bytes {}-", offset));
+    return range == fmt::format("bytes {}-{}/{}", offset, offset + size - 1, file_.byte_count);
   }
 
   bool has_changed(const HttpResponse& response) const {
@@ -155,12 +234,13 @@ class RemoteSource final : public ByteSource {
 
   const FileInfo file_;
   RangeClient client_;
+  std::chrono::milliseconds rate_window_ = kFirstRateWindow;
 };
 
 }  // namespace
 
 Result<std::vector<FileInfo>> list_remote_files(const std::string& url) {
-  const RetryPolicy retry{.timeout = kListingRetryTimeout};
+  const RetryPolicy retry;
   if (is_s3_url(url)) return list_s3_files(url, retry);
   ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(url, retry));
   return std::vector{file};
@@ -170,18 +250,9 @@ Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const Re
   std::vector<FileInfo> files;
   std::string continuation_token;
   do {
-    const HttpRequest request{.url = make_s3_list_url(prefix, continuation_token),
-                              .max_body_size = kMaxListingBodySize,
-                              .retry = retry};
-    ASSIGN_OR_RETURN(const HttpResponse response, send_request(prefix, request));
-    if (response.status_code != 200) return make_response_error(prefix, response);
-    const auto page = parse_s3_list_page(parse_s3_url(prefix).bucket, response.body);
-    if (!page || (!continuation_token.empty() && page->continuation_token == continuation_token)) {
-      return make_error(ErrorCode::kIoError, "cannot list {}: the response is not a valid listing",
-                        prefix);
-    }
-    files.insert(files.end(), page->files.begin(), page->files.end());
-    continuation_token = page->continuation_token;
+    ASSIGN_OR_RETURN(const S3ListPage page, fetch_list_page(prefix, continuation_token, retry));
+    files.insert(files.end(), page.files.begin(), page.files.end());
+    continuation_token = page.continuation_token;
   } while (!continuation_token.empty());
   std::ranges::sort(files, {}, &FileInfo::location);
   return files;
@@ -189,7 +260,9 @@ Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const Re
 
 // Uses GET, because a presigned URL does not permit HEAD.
 Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy& retry) {
-  ASSIGN_OR_RETURN(const HttpResponse response, RangeClient(url, retry).fetch_range(0, 1, ""));
+  char first_byte[1] = {};
+  ASSIGN_OR_RETURN(const HttpResponse response,
+                   RangeClient(url, retry).fetch_range(0, first_byte, ""));
   const bool is_empty =
       response.status_code == 416 || (response.status_code == 200 && response.body.empty());
   const std::optional<uint64_t> size = is_empty ? 0 : get_file_size(response);

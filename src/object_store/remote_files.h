@@ -1,22 +1,21 @@
 #pragma once
 
 #include "object_store/byte_source.h"
-#include "object_store/http_client.h"
+#include "object_store/retry_policy.h"
 
 namespace spotps::object_store {
 
 // url is the URL of an HTTP file, or an S3 object, prefix or glob pattern.
 Result<std::vector<FileInfo>> list_remote_files(const std::string& url);
 
-// Returns every object whose s3:// URL starts with prefix, sorted.
+// Returns every object whose s3:// URL starts with prefix, sorted bytewise.
 Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const RetryPolicy& retry);
 
 // url is that of an HTTP file or an S3 object.
 Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy& retry);
 
-// Performs no I/O. By default, reads outlast an outage of the storage.
-std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file,
-                                             const RetryPolicy& retry = {
-                                                 .timeout = std::chrono::minutes(2)});
+// Performs no I/O. A read of any size is one request, whose body goes directly to the caller's
+// buffer. A truncated, stalled or slow response is resumed from its offset.
+std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry = {});
 
 }  // namespace spotps::object_store

@@ -1,10 +1,15 @@
 #include "object_store/s3_directory.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <mutex>
 #include <pugixml.hpp>
 #include <sstream>
 
 #include "base/aligned_buffer.h"
+#include "base/random.h"
+#include "object_store/process_local.h"
 #include "object_store/remote_files.h"
 #include "object_store/s3_requests.h"
 
@@ -12,8 +17,7 @@ namespace spotps::object_store {
 namespace {
 
 // S3 requires at least 5 MiB, and allows 10,000 parts.
-constexpr size_t kUploadPartBytes = 16 << 20;
-constexpr size_t kDownloadRangeBytes = 16 << 20;
+constexpr size_t kUploadPartBytes = kMaxWriterBufferBytes / 2;
 
 // Sends the requests that modify one object.
 class S3Object {
@@ -21,32 +25,69 @@ class S3Object {
   S3Object(std::string url, RetryPolicy retry) : url_(std::move(url)), retry_(std::move(retry)) {}
 
   // query is in canonical form.
-  HttpRequest make_request(std::string method, std::string_view query = "",
-                           std::string_view body = "") const {
-    HttpRequest request{.method = std::move(method),
-                        .url = resolve_s3_url(url_).append(query),
-                        .body = body,
-                        .retry = retry_};
-    if (request.method != "DELETE") request.headers = {"Content-Type: application/octet-stream"};
-    return request;
+  Result<HttpResponse> send_request(HttpRequest request, std::string query = "",
+                                    S3Dialect dialect = S3Dialect::kAmazon) const {
+    const bool is_deletion = request.method == "DELETE";
+    if (!is_deletion) request.headers.emplace_back("Content-Type: application/octet-stream");
+    request.retry = retry_;
+    Result<HttpResponse> response =
+        send_s3_request({parse_s3_url(url_), std::move(query), dialect}, std::move(request));
+    if (response.ok() && response->status_code / 100 == 2) return response;
+    const Status error = response.ok() ? make_s3_error(*response) : response.status();
+    const bool is_condition_false = response.ok() && response->status_code == 412;
+    return make_error(is_condition_false ? ErrorCode::kFailedPrecondition : error.code(),
+                      "cannot {} {}: {}", is_deletion ? "delete" : "write", url_, error.message());
   }
 
-  // Status 412, the answer to a conditional request for an existing object, counts as success.
-  Result<HttpResponse> send_request(const HttpRequest& request) const {
-    Result<HttpResponse> response = send_s3_request(request);
-    if (response.ok() && (response->status_code / 100 == 2 || response->status_code == 412)) {
-      return response;
-    }
-    const Status error = response.ok() ? make_s3_error(*response) : response.status();
-    return make_error(error.code(), "cannot {} {}: {}",
-                      request.method == "DELETE" ? "delete" : "write", url_, error.message());
+  // Returns whether the store has refused the write because the object exists.
+  Result<bool> put_if_absent(std::string_view contents, S3Dialect dialect) const {
+    const char* condition =
+        dialect == S3Dialect::kAmazon ? "If-None-Match: *" : "x-goog-if-generation-match: 0";
+    const Status status =
+        send_request({.method = "PUT", .headers = {condition}, .body = contents}, "", dialect)
+            .status();
+    if (status.code() != ErrorCode::kFailedPrecondition) RETURN_IF_ERROR(status);
+    return !status.ok();
   }
 
   const std::string& get_url() const { return url_; }
+  const std::stop_token& get_stop_token() const { return retry_.stop_token; }
 
  private:
   const std::string url_;
   const RetryPolicy retry_;
+};
+
+// The bytes of one part. Unlike heap memory, the mapping is never copied to grow and returns to the
+// system at once, and a failure to allocate it is an error, not an abort.
+class PartBuffer {
+ public:
+  // Moves as many bytes as fit from the front of bytes.
+  Status consume_bytes(std::string_view& bytes) {
+    if (!data_) {
+      void* address = ::mmap(nullptr, kUploadPartBytes, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      if (address == MAP_FAILED) return make_errno_error("allocate", "an upload buffer");
+      data_.reset(static_cast<char*>(address));
+    }
+    const size_t copied_size = bytes.copy(data_.get() + size_, kUploadPartBytes - size_);
+    size_ += copied_size;
+    bytes.remove_prefix(copied_size);
+    return {};
+  }
+
+  void overwrite_prefix(std::string_view prefix) { prefix.copy(data_.get(), size_); }
+  void clear() { size_ = 0; }
+  bool is_full() const { return size_ == kUploadPartBytes; }
+  std::string_view get_bytes() const { return {data_.get(), size_}; }
+
+ private:
+  struct Unmapper {
+    void operator()(char* data) const { ::munmap(data, kUploadPartBytes); }
+  };
+
+  std::unique_ptr<char, Unmapper> data_;
+  size_t size_ = 0;
 };
 
 // Keeps the first part in memory until the header is known. A file of one part takes one request.
@@ -56,32 +97,27 @@ class S3Writer final : public FileWriter {
       : directory_(directory), name_(name), object_(directory.locate_file(name), retry) {}
 
   ~S3Writer() override {
-    if (upload_id_.empty()) return;
-    HttpRequest request = object_.make_request("DELETE", "?uploadId=" + upload_id_);
-    if (request.retry.stop_token.stop_requested()) return;
-    request.retry.timeout = {};
-    static_cast<void>(object_.send_request(request));
+    if (upload_id_.empty() || object_.get_stop_token().stop_requested()) return;
+    const S3Object object(object_.get_url(), {std::chrono::seconds(0), object_.get_stop_token()});
+    static_cast<void>(object.send_request({.method = "DELETE"}, "?uploadId=" + upload_id_));
   }
 
   Status append_bytes(std::string_view bytes) override {
     size_ += bytes.size();
     while (!bytes.empty()) {
-      if (last_part_.size() == kUploadPartBytes) RETURN_IF_ERROR(upload_last_part());
-      std::string& part = first_part_.size() < kUploadPartBytes ? first_part_ : last_part_;
-      const std::string_view prefix = bytes.substr(0, kUploadPartBytes - part.size());
-      part += prefix;
-      bytes.remove_prefix(prefix.size());
+      if (last_part_.is_full()) RETURN_IF_ERROR(upload_last_part());
+      RETURN_IF_ERROR((first_part_.is_full() ? last_part_ : first_part_).consume_bytes(bytes));
     }
     return {};
   }
 
   Status finish_file(std::string_view header) override {
-    first_part_.replace(0, header.size(), header);
-    if (last_part_.empty()) {
-      return object_.send_request(object_.make_request("PUT", "", first_part_)).status();
+    first_part_.overwrite_prefix(header);
+    if (last_part_.get_bytes().empty()) {
+      return object_.send_request({.method = "PUT", .body = first_part_.get_bytes()}).status();
     }
     RETURN_IF_ERROR(upload_last_part());
-    RETURN_IF_ERROR(upload_part(0, first_part_));
+    RETURN_IF_ERROR(upload_part(0, first_part_.get_bytes()));
     const Status status = complete_upload();
     // If the response to the first try was lost, the upload no longer exists, but the object does.
     if (status.code() != ErrorCode::kNotFound || !directory_.check_file_size(name_, size_).ok()) {
@@ -94,7 +130,7 @@ class S3Writer final : public FileWriter {
  private:
   Status start_upload() {
     ASSIGN_OR_RETURN(const HttpResponse response,
-                     object_.send_request(object_.make_request("POST", "?uploads=")));
+                     object_.send_request({.method = "POST"}, "?uploads="));
     pugi::xml_document document;
     document.load_string(response.body.c_str());
     upload_id_ = encode_uri(document.document_element().child_value("UploadId"));
@@ -106,7 +142,7 @@ class S3Writer final : public FileWriter {
   Status upload_last_part() {
     if (upload_id_.empty()) RETURN_IF_ERROR(start_upload());
     part_tags_.emplace_back();
-    RETURN_IF_ERROR(upload_part(part_tags_.size() - 1, last_part_));
+    RETURN_IF_ERROR(upload_part(part_tags_.size() - 1, last_part_.get_bytes()));
     last_part_.clear();
     return {};
   }
@@ -114,7 +150,7 @@ class S3Writer final : public FileWriter {
   Status upload_part(size_t index, std::string_view bytes) {
     const std::string query = fmt::format("?partNumber={}&uploadId={}", index + 1, upload_id_);
     ASSIGN_OR_RETURN(const HttpResponse response,
-                     object_.send_request(object_.make_request("PUT", query, bytes)));
+                     object_.send_request({.method = "PUT", .body = bytes}, query));
     part_tags_[index] = response.get_header("etag");
     return {};
   }
@@ -129,18 +165,51 @@ class S3Writer final : public FileWriter {
     }
     std::ostringstream body;
     document.save(body, "", pugi::format_raw);
-    return object_.send_request(object_.make_request("POST", "?uploadId=" + upload_id_, body.str()))
-        .status();
+    const HttpRequest request{.method = "POST",
+                              .body = body.view(),
+                              .max_body_size = 1 << 20,  // White space precedes the result.
+                              .stall_timeout = std::chrono::minutes(1),
+                              .is_long_running = true};
+    return object_.send_request(request, "?uploadId=" + upload_id_).status();
   }
 
   Directory& directory_;
   const std::string name_;
   const S3Object object_;
   uint64_t size_ = 0;
-  std::string first_part_;
-  std::string last_part_;
+  PartBuffer first_part_;
+  PartBuffer last_part_;
   std::string upload_id_;  // Percent-encoded; empty unless a multipart upload is in progress.
   std::vector<std::string> part_tags_ = {""};
+};
+
+// Returns whether the store refuses to replace the object.
+Result<bool> probe_condition(const S3Object& object, S3Dialect dialect) {
+  ASSIGN_OR_RETURN(const bool is_refused, object.put_if_absent("", dialect));
+  if (is_refused) return true;
+  return object.put_if_absent("", dialect);
+}
+
+// Returns the dialect whose condition the store enforces. A store may ignore one without an error.
+Result<S3Dialect> probe_conditional_writes(const S3Object& object) {
+  for (const S3Dialect dialect : {S3Dialect::kAmazon, S3Dialect::kGoogle}) {
+    const Result<bool> is_enforced = probe_condition(object, dialect);
+    if (is_enforced.ok() && *is_enforced) return dialect;
+    const ErrorCode code = is_enforced.status().code();
+    if (code == ErrorCode::kUnavailable || code == ErrorCode::kAborted) return is_enforced.status();
+  }
+  // The conditions are the cause only if an unconditional write succeeds.
+  RETURN_IF_ERROR(object.send_request({.method = "PUT"}).status());
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the store of bucket {} enforces neither If-None-Match nor "
+                    "x-goog-if-generation-match on writes, so one job could replace another's "
+                    "model. Use a store with conditional writes, or a local --output and copy it",
+                    parse_s3_url(object.get_url()).bucket);
+}
+
+struct ConditionDialects {
+  std::mutex mutex;
+  std::map<std::string, S3Dialect> dialects_by_bucket;
 };
 
 class S3Directory final : public Directory {
@@ -154,19 +223,25 @@ class S3Directory final : public Directory {
 
   Status write_file(const std::string& name, std::string_view contents) override {
     const S3Object object(locate_file(name), retry_);
-    return object.send_request(object.make_request("PUT", "", contents)).status();
+    return object.send_request({.method = "PUT", .body = contents}).status();
   }
 
   Status write_file_if_absent(const std::string& name, std::string_view contents) override {
-    const S3Object object(locate_file(name), retry_);
-    HttpRequest request = object.make_request("PUT", "", contents);
-    request.headers.emplace_back("If-None-Match: *");
-    return object.send_request(request).status();
+    ASSIGN_OR_RETURN(const S3Dialect dialect, find_condition_dialect());
+    return S3Object(locate_file(name), retry_).put_if_absent(contents, dialect).status();
   }
 
   Result<uint64_t> get_file_size(const std::string& name) override {
-    ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(locate_file(name), retry_));
-    return file.byte_count;
+    const std::string url = locate_file(name);
+    const Result<FileInfo> file = describe_remote_file(url, retry_);
+    if (file.ok()) return file->byte_count;
+    if (file.status().code() != ErrorCode::kPermissionDenied) return file.status();
+    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes.
+    const auto listing = list_s3_prefix(url, retry_);
+    if (!listing.ok() || (!listing->empty() && listing->front().location == url)) {
+      return file.status();
+    }
+    return make_error(ErrorCode::kNotFound, "cannot read {}: the object does not exist", url);
   }
 
   Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
@@ -176,11 +251,7 @@ class S3Directory final : public Directory {
     const auto buffer =
         std::make_shared<base::AlignedBuffer>(base::allocate_for_random_access(byte_count));
     const std::span bytes(reinterpret_cast<char*>(buffer->data()), byte_count);
-    const std::unique_ptr<ByteSource> source = open_remote_file(file, retry_);
-    for (uint64_t offset = 0; offset < byte_count; offset += kDownloadRangeBytes) {
-      RETURN_IF_ERROR(source->read_at(
-          offset, bytes.subspan(offset, std::min(kDownloadRangeBytes, byte_count - offset))));
-    }
+    RETURN_IF_ERROR(open_remote_file(file, retry_)->read_at(0, bytes));
     return std::shared_ptr<const std::byte>(buffer, buffer->data());
   }
 
@@ -197,11 +268,27 @@ class S3Directory final : public Directory {
 
   Status remove_file(const std::string& name) override {
     const S3Object object(locate_file(name), retry_);
-    const Status status = object.send_request(object.make_request("DELETE")).status();
+    const Status status = object.send_request({.method = "DELETE"}).status();
     return status.code() == ErrorCode::kNotFound ? Status() : status;
   }
 
  private:
+  // Probes each bucket once in a process.
+  Result<S3Dialect> find_condition_dialect() {
+    // Another job's probe must not delete this one's object.
+    const std::string name = fmt::format(".write-check-{:016x}", base::generate_system_random());
+    const S3Object object(locate_file(name), retry_);
+    const std::string bucket = parse_s3_url(object.get_url()).bucket;
+    auto& [mutex, dialects] = get_process_local<ConditionDialects>();
+    const std::lock_guard lock(mutex);
+    if (dialects.contains(bucket)) return dialects[bucket];
+    Result<S3Dialect> dialect = probe_conditional_writes(object);
+    if (dialect.ok()) dialects[bucket] = *dialect;
+    // The permission to delete is optional.
+    if (dialect.status().code() != ErrorCode::kUnavailable) static_cast<void>(remove_file(name));
+    return dialect;
+  }
+
   const RetryPolicy retry_;
 };
 

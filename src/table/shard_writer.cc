@@ -80,8 +80,10 @@ class ShardWriter::PartWriter {
     return {};
   }
 
+  bool has_open_file() const { return file_ != nullptr; }
+
   Result<pb::ModelPart> finish() {
-    if (!file_) return pb::ModelPart();
+    if (!file_) return part_.row_count() == 0 ? pb::ModelPart() : part_;
     RETURN_IF_ERROR(file_->finish_file(make_part_header(spec_, part_.row_count())));
     file_.reset();
     part_.set_checksum(XXH3_64bits_digest(&checksum_state_));
@@ -128,6 +130,13 @@ Status ShardWriter::append_records(uint32_t table_index, std::span<std::byte> re
                       parts_.size());
   }
   return parts_[table_index]->append_records(records);
+}
+
+Status ShardWriter::finish_tables_before(uint32_t table_index) {
+  for (size_t index = 0; index < table_index && index < parts_.size(); ++index) {
+    if (parts_[index]->has_open_file()) RETURN_IF_ERROR(parts_[index]->finish().status());
+  }
+  return {};
 }
 
 Result<std::vector<pb::ModelPart>> ShardWriter::finish() {

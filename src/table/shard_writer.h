@@ -41,6 +41,9 @@ class ShardWriter {
   // kFailedPrecondition, naming table and key, for a value that is not finite.
   Status append_records(uint32_t table_index, std::span<std::byte> records);
 
+  // Finishes the files of the earlier tables, which frees their buffers. They take no more records.
+  Status finish_tables_before(uint32_t table_index);
+
   // Makes the files durable and returns one part for each table; a part without rows has no file.
   Result<std::vector<pb::ModelPart>> finish();
 

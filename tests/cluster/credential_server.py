@@ -20,6 +20,10 @@ class CredentialHandler(BaseHTTPRequestHandler):
         self.server.request_count += 1
 
     def send_text(self, status_code, text=""):
+        if self.server.injected_responses:
+            status_code, text = self.server.injected_responses.pop(0)
+        if status_code is None:
+            return
         self.send_response(status_code)
         self.end_headers()
         self.wfile.write(text.encode())
@@ -63,6 +67,7 @@ class CredentialServer(ThreadingHTTPServer):
         self.storage_server = storage_server
         self.lifetime_seconds = 3600
         self.has_role = True
+        self.injected_responses = []  # (status code, text); status code None disconnects.
         self.request_count = 0
         self.url = f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()

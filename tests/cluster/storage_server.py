@@ -1,5 +1,6 @@
 """A loopback HTTP server with range reads, a subset of the S3 API, and injected faults."""
 
+import base64
 import gzip
 import hashlib
 import hmac
@@ -18,6 +19,7 @@ ACCESS_KEY_ID = "test-access-key"
 SECRET_ACCESS_KEY = "test/secret+key"
 REGION = "eu-west-1"
 KEYS_PER_PAGE = 2
+SIGNATURE_SCOPES = {"amz": ("AWS4", REGION, "s3"), "goog": ("GOOG4", "auto", "storage")}
 
 
 def make_environment(endpoint_url, **variables):
@@ -26,7 +28,7 @@ def make_environment(endpoint_url, **variables):
             "AWS_SESSION_TOKEN": "token", **variables}
 
 
-def compute_signature(method, target, headers, signed_names):
+def compute_signature(method, target, headers, signed_names, provider="amz"):
     """Returns the Signature Version 4 of a request, canonicalized as S3 does."""
     url = urlsplit(target)
     query = sorted((quote(name, safe=""), quote(value, safe=""))
@@ -34,14 +36,20 @@ def compute_signature(method, target, headers, signed_names):
     canonical_request = "\n".join([
         method, quote(unquote(url.path)), "&".join(map("=".join, query)),
         *(f"{name}:{headers[name].strip()}" for name in signed_names), "",
-        ";".join(signed_names), headers["x-amz-content-sha256"]])
-    scope = [headers["x-amz-date"][:8], REGION, "s3", "aws4_request"]
-    string_to_sign = "\n".join(["AWS4-HMAC-SHA256", headers["x-amz-date"], "/".join(scope),
+        ";".join(signed_names), headers[f"x-{provider}-content-sha256"]])
+    version, region, service = SIGNATURE_SCOPES[provider]
+    date = headers[f"x-{provider}-date"]
+    scope = [date[:8], region, service, f"{version.lower()}_request"]
+    string_to_sign = "\n".join([f"{version}-HMAC-SHA256", date, "/".join(scope),
                                 hashlib.sha256(canonical_request.encode()).hexdigest()])
-    key = f"AWS4{SECRET_ACCESS_KEY}".encode()
+    key = f"{version}{SECRET_ACCESS_KEY}".encode()
     for message in [*scope, string_to_sign]:
         key = hmac.digest(key, message.encode(), "sha256")
     return key.hex()
+
+
+def compute_content_md5(body):
+    return base64.b64encode(hashlib.md5(body).digest()).decode()
 
 
 class StorageHandler(BaseHTTPRequestHandler):
@@ -61,9 +69,9 @@ class StorageHandler(BaseHTTPRequestHandler):
             self.send_body(503)
         elif self.fault == "request_timeout":
             self.send_body(400, b"<Error><Code>RequestTimeout</Code></Error>")
-        elif self.fault == "wrong_region":
+        elif self.fault == "check_region" and f"/{REGION}/" not in self.headers["Authorization"]:
             self.send_body(301, b"<Error><Code>PermanentRedirect</Code></Error>",
-                           {"x-amz-bucket-region": "ap-south-1"})
+                           {"x-amz-bucket-region": REGION})
         elif self.server.redirect_url:
             self.send_body(307, headers={"Location": self.server.redirect_url + self.path})
         elif self.server.requires_signature and not self.has_valid_signature():
@@ -93,6 +101,10 @@ class StorageHandler(BaseHTTPRequestHandler):
         body_hash = hashlib.sha256(self.body).hexdigest()
         if self.headers.get("x-amz-content-sha256", body_hash) != body_hash:
             self.send_body(400, b"<Error><Code>XAmzContentSHA256Mismatch</Code></Error>")
+        elif self.fault == "object_lock" and self.command == "PUT" and \
+                self.headers["Content-MD5"] != compute_content_md5(self.body):
+            self.send_body(400, b"<Error><Code>InvalidRequest</Code>"
+                                b"<Message>Content-MD5 is required</Message></Error>")
         elif "uploads" in query:
             upload_id = f"{uuid.uuid4()}+/="
             self.server.uploads[upload_id] = {}
@@ -102,11 +114,18 @@ class StorageHandler(BaseHTTPRequestHandler):
         elif self.command == "DELETE":
             self.server.objects.pop(path, None)
             self.send_body(204)
-        elif self.headers["If-None-Match"] == "*" and path in self.server.objects:
+        elif self.fault == "reject_conditions" and "If-None-Match" in self.headers:
+            self.send_body(501, b"<Error><Code>NotImplemented</Code></Error>")
+        elif self.requires_absent_object() and path in self.server.objects:
             self.send_body(412, b"<Error><Code>PreconditionFailed</Code></Error>")
         else:
             self.server.put_object(path, self.body)
             self.send_body(200)
+
+    def requires_absent_object(self):
+        if self.fault == "cloud_storage":
+            return self.headers["x-goog-if-generation-match"] == "0"
+        return self.fault != "ignore_conditions" and self.headers["If-None-Match"] == "*"
 
     def modify_upload(self, path, upload_id, part_number):
         if upload_id not in self.server.uploads:
@@ -117,20 +136,36 @@ class StorageHandler(BaseHTTPRequestHandler):
         elif self.fault == "late_error":
             self.send_body(200, b"  <Error><Code>InternalError</Code></Error>")
         else:
+            if self.fault == "slow_completion":
+                self.send_white_space(duration_seconds=12)
             parts = self.server.uploads.pop(upload_id)
             if self.command == "POST":
                 numbers = re.findall(r"<PartNumber>(\d+)<", self.body.decode())
                 self.server.put_object(path, b"".join(parts[number] for number in numbers))
-            self.send_body(200)
+            if self.fault == "slow_completion":
+                self.wfile.write(b"<Result/>")
+            else:
+                self.send_body(200)
+
+    def send_white_space(self, duration_seconds):
+        self.send_response(200)
+        self.send_header("Connection", "close")
+        self.end_headers()
+        for _ in range(2 * duration_seconds):
+            self.wfile.write(b" ")
+            time.sleep(0.5)
 
     def has_expired_token(self):
         token = self.headers["x-amz-security-token"]
-        return self.server.token_expiration_times.get(token, 0) < time.time()
+        return token and self.server.token_expiration_times.get(token, 0) < time.time()
 
     def has_valid_signature(self):
         match = re.search(r"SignedHeaders=(.*), ?Signature=(\w+)",
                           self.headers.get("Authorization", ""))
         names = match[1].split(";") if match else []
+        if self.fault == "cloud_storage" and "x-goog-if-generation-match" in self.headers:
+            return not any(name.lower().startswith("x-amz-") for name in self.headers) and \
+                match[2] == compute_signature(self.command, self.path, self.headers, names, "goog")
         return "x-amz-security-token" in names and \
             match[2] == compute_signature(self.command, self.path, self.headers, names)
 
@@ -142,8 +177,13 @@ class StorageHandler(BaseHTTPRequestHandler):
         for name, value in {"Content-Length": len(body), **(headers or {})}.items():
             self.send_header(name, value)
         self.end_headers()
-        self.close_connection = self.fault == "truncate"
-        self.wfile.write(body[:len(body) // 2] if self.close_connection else body)
+        self.close_connection = self.fault in ["truncate", "close_connection"]
+        prefix_size = len(body) // 2 if self.fault in ["truncate", "slow_body"] else len(body)
+        self.wfile.write(body[:prefix_size])
+        if self.fault == "slow_body":  # 4 KB/s
+            for offset in range(prefix_size, len(body), 400):
+                time.sleep(0.1)
+                self.wfile.write(body[offset:offset + 400])
 
     def send_object(self, contents, tag):
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))

@@ -91,6 +91,7 @@ def test_training_is_exact_when_tokens_expire(storage, issuer, start_train, tmp_
 def test_a_failing_source_is_named_and_not_skipped(issuer, tmp_path, source, variables,
                                                    expected_message):
     environment = configure_source(source, tmp_path, issuer) | variables
+    environment["SPOTPS_OUTAGE_TIMEOUT_MS"] = "500"
     assert expected_message in run_convert(tmp_path, environment)
 
 

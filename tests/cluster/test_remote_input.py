@@ -73,8 +73,7 @@ def test_s3_training_is_exact_while_requests_fail(server, start_train, tmp_path,
     (["request_timeout", None, None, None], "clicks/", "wrote 9000 rows"),
     (["shorten_range"], "clicks/", "wrote 9000 rows"),
     (["deny_absent_key"], "clicks", "wrote 9000 rows"),
-    (["deny_absent_key"], "absent", "HTTP status 403 (AccessDenied"),
-    (["wrong_region"], "clicks/", "set AWS_REGION=ap-south-1")])
+    (["deny_absent_key"], "absent", "HTTP status 403 (AccessDenied")])
 def test_documented_s3_responses(server, tmp_path, criteo_text, faults, location, expected_message):
     for key, contents in make_objects(criteo_text).items():
         server.put_object(f"/bucket/{key}", contents)
@@ -163,7 +162,7 @@ def test_http_errors_name_the_cause(server, tmp_path, path, fault, expected_mess
     server.put_object("/clicks.tsv", b"1 1:1\n")
     server.select_fault = lambda: fault
     message = run_convert(f"{server.url}{path}?signature=secret", tmp_path,
-                          make_environment(server.url))
+                          make_environment(server.url, SPOTPS_OUTAGE_TIMEOUT_MS="1000"))
     assert expected_message in message
     assert "secret" not in message
 

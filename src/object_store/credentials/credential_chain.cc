@@ -1,7 +1,7 @@
 #include "object_store/credentials/credential_chain.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/time/time.h>
 #include <arpa/inet.h>
@@ -48,18 +48,18 @@ Result<std::string> read_token_file(const std::string& path) {
 }
 
 // Returns kNotFound for status 404.
-Result<std::string> fetch_body(const HttpRequest& request) {
-  ASSIGN_OR_RETURN(HttpResponse response, send_request_once(request));
-  if (response.status_code == 200) return std::move(response.body);
-  pugi::xml_document document;
-  document.load_string(response.body.c_str());
-  const pugi::xml_node error = document.first_element_by_path("ErrorResponse/Error");
-  const std::string details =
-      error ? fmt::format(" ({}: {})", error.child_value("Code"), error.child_value("Message"))
-            : "";
+Result<std::string> get_body(const HttpAttempt& attempt) {
+  if (!attempt.status.ok()) return attempt.status;
+  const HttpResponse& response = attempt.response;
+  if (response.status_code == 200) return response.body;
   return make_error(
       response.status_code == 404 ? ErrorCode::kNotFound : ErrorCode::kPermissionDenied,
-      "HTTP status {}{}", response.status_code, absl::CHexEscape(details));
+      "HTTP status {}{}", response.status_code, describe_aws_error(response));
+}
+
+// The request that needs the credentials retries kUnavailable.
+Result<std::string> fetch_body(const HttpRequest& request) {
+  return get_body(send_request_once(request));
 }
 
 Result<AwsCredentials> make_temporary_credentials(
@@ -96,10 +96,10 @@ Result<AwsCredentials> assume_role_with_web_identity(const AwsProfile& profile,
       "Action=AssumeRoleWithWebIdentity&Version=2011-06-15&RoleArn={}&RoleSessionName={}"
       "&WebIdentityToken={}",
       encode_uri(role), encode_uri(session.empty() ? "spotps" : session), encode_uri(token));
-  const std::string default_url = "https://" + get_aws_host("sts");
+  std::string url = get_aws_endpoint_url("sts");
+  if (url.empty()) url = "https://" + get_aws_host("sts", get_aws_region());
   const HttpRequest request{.method = "POST",
-                            .url = get_environment_value(
-                                {"AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL"}, default_url.c_str()),
+                            .url = url,
                             .headers = {"Content-Type: application/x-www-form-urlencoded"},
                             .body = form};
   ASSIGN_OR_RETURN(const std::string body, fetch_body(request));
@@ -143,20 +143,24 @@ std::string get_instance_metadata_url(const AwsProfile& profile) {
   return absl::EqualsIgnoreCase(mode, "IPv6") ? "http://[fd00:ec2::254]" : "http://169.254.169.254";
 }
 
-// Uses IMDSv2. A machine that issues no token is taken to be outside EC2.
+// Uses IMDSv2. A machine whose service is unreachable or refuses a token is outside EC2.
 Result<AwsCredentials> fetch_instance_credentials(const AwsProfile& profile) {
   if (absl::EqualsIgnoreCase(get_environment_value({"AWS_EC2_METADATA_DISABLED"}), "true")) {
     return AwsCredentials{.origin = "no credentials are configured"};
   }
   const std::string url = get_instance_metadata_url(profile);
-  const Result<std::string> token =
-      fetch_body({.method = "PUT",
-                  .url = url + "/latest/api/token",
-                  .headers = {"X-aws-ec2-metadata-token-ttl-seconds: 60"},
-                  .local_service_timeout = kInstanceMetadataTimeout});
+  const HttpAttempt attempt =
+      send_request_once({.method = "PUT",
+                         .url = url + "/latest/api/token",
+                         .headers = {"X-aws-ec2-metadata-token-ttl-seconds: 60"},
+                         .local_service_timeout = kInstanceMetadataTimeout});
+  const Result<std::string> token = get_body(attempt);
   if (!token.ok()) {
+    const bool is_transient = token.status().code() == ErrorCode::kUnavailable;
+    if (is_transient && attempt.response.status_code != 0) return token.status();
     return AwsCredentials{.origin = "no credentials are configured, and IMDSv2 issued no token: " +
-                                    token.status().message()};
+                                    token.status().message(),
+                          .is_source_unresponsive = is_transient && attempt.has_connected};
   }
   HttpRequest request{.url = url + "/latest/meta-data/iam/security-credentials/",
                       .headers = {"X-aws-ec2-metadata-token: " + *token},

@@ -1,5 +1,6 @@
 #include "server/services/export_service.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "table/shard_writer.h"
@@ -9,6 +10,8 @@ namespace {
 
 // An upload request is answered after this long, so that silence indicates a lost server.
 constexpr base::Duration kProgressInterval = std::chrono::milliseconds(500);
+// The memory of a running upload: its buffers, a chunk, a thread's stack and a connection.
+constexpr uint64_t kUploadMemoryBytes = object_store::kMaxWriterBufferBytes + (12 << 20);
 
 // What the background tasks of an upload use, one at a time. It may outlive the service.
 struct UploadWriter {
@@ -20,6 +23,7 @@ struct UploadWriter {
   Status status;
 
   Status write_chunk(const table::ShardSnapshot::Chunk& chunk) {
+    RETURN_IF_ERROR(shard_writer->finish_tables_before(chunk.table));
     RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
     if (!chunk.is_last) return {};
     ASSIGN_OR_RETURN(parts, shard_writer->finish());
@@ -34,6 +38,7 @@ struct ExportService::Upload {
 
   std::shared_ptr<UploadWriter> writer = std::make_shared<UploadWriter>();
   std::unique_ptr<ShardScan> scan;
+  bool is_queued = false;
   std::optional<Request> waiting_request;
   base::TimePoint last_request_time;
   pb::UploadReply reply;
@@ -64,7 +69,7 @@ Status ExportService::handle_upload_request(const Request& request) {
   if (!uploads_.contains(header.upload_id())) {
     ASSIGN_OR_RETURN(const Replica* const replica, find_sealed_replica(header.shard()));
     Upload& upload = *(uploads_[header.upload_id()] = std::make_unique<Upload>());
-    if (const Status status = start_upload(header, *replica, upload); !status.ok()) {
+    if (const Status status = queue_upload(header, *replica, upload); !status.ok()) {
       end_upload(upload, status);
     }
   }
@@ -75,7 +80,7 @@ Status ExportService::handle_upload_request(const Request& request) {
   return {};
 }
 
-Status ExportService::start_upload(const pb::UploadRequest& request, const Replica& replica,
+Status ExportService::queue_upload(const pb::UploadRequest& request, const Replica& replica,
                                    Upload& upload) {
   const protocol::JobState& state = replicas_.get_log().get_state();
   UploadWriter& writer = *upload.writer;
@@ -91,8 +96,50 @@ Status ExportService::start_upload(const pb::UploadRequest& request, const Repli
       *writer.directory, writer.tables, request.shard().shard(),
       table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()));
   upload.scan = std::make_unique<ShardScan>(context_, replica.get_executor());
-  read_next_chunk(upload);
+  upload.is_queued = true;
+  schedule_uploads();
   return {};
+}
+
+void ExportService::schedule_uploads() {
+  const auto is_queued = [](const auto& entry) { return entry.second->is_queued; };
+  if (std::ranges::none_of(uploads_, is_queued) || std::exchange(is_measuring_memory_, true))
+    return;
+  // MemoryBudget also counts the pool's unused extents as free, but only rows can use those.
+  const auto free_bytes = std::make_shared<uint64_t>();
+  context_.run_in_background(
+      [&options = context_.get_options(), free_bytes] {
+        *free_bytes = options.measure_free_memory(/*trims_heap=*/false);
+        if (*free_bytes < 4 * kUploadMemoryBytes) {
+          *free_bytes = options.measure_free_memory(/*trims_heap=*/true);
+        }
+        return Status();
+      },
+      [this, free_bytes] {
+        is_measuring_memory_ = false;
+        run_queued_uploads(*free_bytes);
+      });
+}
+
+void ExportService::run_queued_uploads(uint64_t free_bytes) {
+  // The other half is for checkpoints, and for the processes that share the machine.
+  const uint64_t max_running_count = std::max<uint64_t>(free_bytes / 2 / kUploadMemoryBytes, 1);
+  uint64_t running_count = std::ranges::count_if(uploads_, [](const auto& entry) {
+    return !entry.second->is_queued && !entry.second->reply.has_ended();
+  });
+  for (const auto& [upload_id, upload] : uploads_) {
+    if (running_count >= max_running_count) return;
+    if (!std::exchange(upload->is_queued, false)) continue;
+    if (free_bytes < kUploadMemoryBytes) {
+      // The submitter then copies the shard, one chunk at a time.
+      end_upload(*upload, make_error(ErrorCode::kUnavailable,
+                                     "it has {} MiB of free memory; an upload requires {} MiB",
+                                     free_bytes >> 20, kUploadMemoryBytes >> 20));
+      continue;
+    }
+    ++running_count;
+    read_next_chunk(*upload);
+  }
 }
 
 void ExportService::read_next_chunk(Upload& upload) {
@@ -111,6 +158,7 @@ void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
         if (writer->stop_source.stop_requested()) return;  // upload no longer exists.
         if (writer->status.ok() && !is_last) return read_next_chunk(upload);
         end_upload(upload, writer->status);
+        schedule_uploads();
       });
 }
 
@@ -166,6 +214,7 @@ void ExportService::run_maintenance() {
   std::erase_if(uploads_, [&](const auto& entry) {
     return now - entry.second->last_request_time > rpc::kReassignmentDeadline;
   });
+  schedule_uploads();
 }
 
 }  // namespace spotps::server

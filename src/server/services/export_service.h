@@ -26,7 +26,10 @@ class ExportService {
   struct Upload;
 
   Result<const Replica*> find_sealed_replica(const pb::SealedShard& shard) const;
-  Status start_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
+  Status queue_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
+  // Measures the free memory, and then runs as many queued uploads as it allows.
+  void schedule_uploads();
+  void run_queued_uploads(uint64_t free_bytes);
   void read_next_chunk(Upload& upload);
   void write_chunk(Upload& upload, const ShardScan::Chunk& chunk);
   void end_upload(Upload& upload, const Status& status);
@@ -36,6 +39,7 @@ class ExportService {
   net::Transport& transport_;
   const ReplicaSet& replicas_;
   std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
+  bool is_measuring_memory_ = false;
 };
 
 }  // namespace spotps::server

@@ -1,0 +1,137 @@
+#include "object_store/table_formats.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "object_store/directory.h"
+#include "object_store/file_patterns.h"
+
+namespace spotps::object_store {
+namespace {
+
+Status make_table_error(const std::string& directory, std::string_view format,
+                        std::string_view marker, std::string_view listing_method) {
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} is {} table (it has {}), whose files include deleted and overwritten rows. "
+      "Write its rows to a plain Parquet directory, or pass each of its current files "
+      "by name: {}",
+      directory, format, marker, listing_method);
+}
+
+// Manifests can precede the table's metadata files in a listing.
+bool is_iceberg_metadata(const std::string& name) {
+  return name.find(".metadata.json") != std::string::npos ||
+         (name.ends_with(".avro") && (name.starts_with("snap-") || name.ends_with("-m0.avro")));
+}
+
+Status check_is_not_table_root(const std::string& directory, MarkerLookup& markers) {
+  ASSIGN_OR_RETURN(const bool is_delta, markers.has_directory(directory + "_delta_log/"));
+  if (is_delta) {
+    return make_table_error(directory, "a Delta Lake", "_delta_log/",
+                            "DeltaTable(path).file_uris(), if it has no deletion vectors");
+  }
+  ASSIGN_OR_RETURN(const bool is_hudi, markers.has_directory(directory + ".hoodie/"));
+  if (!is_hudi) return {};
+  return make_table_error(directory, "a Hudi", ".hoodie/",
+                          "the distinct values of _hoodie_file_name, if it is copy-on-write");
+}
+
+Status check_is_not_iceberg_root(const std::string& directory, MarkerLookup& markers) {
+  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory + "metadata/", ""));
+  const auto name = std::ranges::find_if(names, is_iceberg_metadata);
+  if (name == names.end()) return {};
+  return make_table_error(directory, "an Iceberg", "metadata/" + *name,
+                          "SELECT file_path FROM table.files, if it has no delete files");
+}
+
+Status check_ancestors(std::string directory, MarkerLookup& markers,
+                       std::set<std::string>& checked_directories) {
+  while (checked_directories.insert(directory).second) {
+    RETURN_IF_ERROR(check_is_not_table_root(directory, markers));
+    directory.pop_back();
+    const std::string name = directory.substr(directory.rfind('/') + 1);
+    directory.resize(directory.size() - name.size());
+    const bool is_partition = name.find('=') != std::string::npos;
+    if (directory.empty() || directory == "s3://" || (is_hidden_name(name) && !is_partition)) break;
+    if (name == "data" || name == "metadata") {
+      RETURN_IF_ERROR(check_is_not_iceberg_root(directory, markers));
+    }
+  }
+  return {};
+}
+
+// Returns N for part-00000-tid-N-..., and otherwise "".
+std::string get_transaction_id(const std::string& file_name) {
+  constexpr std::string_view kLabel = "-tid-";
+  const size_t label_index = file_name.find(kLabel);
+  if (label_index == std::string::npos) return "";
+  const size_t id_index = label_index + kLabel.size();
+  return file_name.substr(id_index, file_name.find('-', id_index) - id_index);
+}
+
+Status make_databricks_error(const std::string& directory, std::string_view problem) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is a Databricks directory in which {}. Wait for its writer and run VACUUM "
+                    "on it, or pass each of its current files by name: DataFrame.inputFiles()",
+                    directory, problem);
+}
+
+Status check_files_are_not_removed(const std::string& directory, const std::string& commit_name,
+                                   const std::set<std::string>& file_names) {
+  ASSIGN_OR_RETURN(const auto files, open_directory(directory));
+  ASSIGN_OR_RETURN(const std::string text, files->read_file(commit_name));
+  const auto commit = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto removed_names = commit.find("removed");
+  if (removed_names == commit.end()) return {};
+  for (const nlohmann::json& name : *removed_names) {
+    if (!name.is_string() || !file_names.contains(name.get<std::string>())) continue;
+    return make_databricks_error(
+        directory, fmt::format("{} has removed {}", commit_name, name.get<std::string>()));
+  }
+  return {};
+}
+
+// Transaction N writes _started_N, its files, and then _committed_N, which lists those it replaces.
+Status check_databricks_commits(const std::string& directory,
+                                const std::set<std::string>& file_names, MarkerLookup& markers) {
+  const std::string started_prefix = "_started_";
+  const std::string committed_prefix = "_committed_";
+  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory, "_"));
+  const std::set<std::string> marker_names(names.begin(), names.end());
+  std::set<std::string> transaction_ids;
+  for (const std::string& name : file_names) transaction_ids.insert(get_transaction_id(name));
+  for (const std::string& name : marker_names) {
+    const std::string id = name.substr(name.rfind('_') + 1);
+    if (name.starts_with(started_prefix) && !marker_names.contains(committed_prefix + id) &&
+        (transaction_ids.contains(id) || transaction_ids.contains(""))) {
+      return make_databricks_error(
+          directory, fmt::format("a write is uncommitted ({} has no _committed_{})", name, id));
+    }
+    if (name.starts_with(committed_prefix) && transaction_ids != std::set{id}) {
+      RETURN_IF_ERROR(check_files_are_not_removed(directory, name, file_names));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_files_are_not_in_tables(const std::vector<std::string>& locations,
+                                     MarkerLookup& markers) {
+  std::map<std::string, std::set<std::string>> names_by_directory;
+  for (const std::string& location : locations) {
+    const size_t name_index = location.rfind('/') + 1;
+    names_by_directory[location.substr(0, name_index)].insert(location.substr(name_index));
+  }
+  std::set<std::string> checked_directories;
+  for (const auto& [directory, file_names] : names_by_directory) {
+    RETURN_IF_ERROR(check_ancestors(directory, markers, checked_directories));
+    RETURN_IF_ERROR(check_databricks_commits(directory, file_names, markers));
+  }
+  return {};
+}
+
+}  // namespace spotps::object_store

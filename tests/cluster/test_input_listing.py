@@ -1,0 +1,80 @@
+"""The order of listed files, and the directories that are refused, locally and in a bucket."""
+
+import json
+import os
+
+import pytest
+
+import spotps
+from harness import run_spotps
+from storage_server import StorageServer, make_environment
+
+ROW = "1 1:1\n"
+
+
+@pytest.fixture
+def storage(monkeypatch):
+    with StorageServer() as server:
+        for name, value in make_environment(server.url).items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+@pytest.fixture(params=["local", "bucket"])
+def write_files(request, storage, tmp_path):
+    """write_files({name: text}) returns the path or URL of the files' root."""
+    def write(files):
+        for name, text in files.items():
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name).write_text(text)
+            storage.put_object(f"/bucket/{name}", text.encode())
+        return tmp_path if request.param == "local" else "s3://bucket"
+    return write
+
+
+def run_convert(directory, location):
+    return run_spotps("convert", "--data", location, "--output", directory / "binary",
+                      check=False).stderr
+
+
+@pytest.mark.parametrize("name_format, pattern", [("logs/hour={}/part-0", "logs"),
+                                                  ("day_{}", "day_*")])
+def test_numbers_in_names_sort_as_numbers(write_files, name_format, pattern):
+    root = write_files({name_format.format(number): f"1 {number}:1\n" for number in range(24)})
+    keys = [key for examples in spotps.read_examples(f"{root}/{pattern}") for key in examples.keys]
+    assert keys == list(range(24))
+
+
+@pytest.mark.parametrize("expected_text, markers", [
+    ("Delta Lake", {"_delta_log/00000.json": "{}"}),
+    ("Hudi", {".hoodie/hoodie.properties": ""}),
+    ("Iceberg", {"metadata/v1.metadata.json": "{}"}),
+    ("_started_1 has no _committed_1", {"data/day=1/_started_1": ""}),
+    ("_committed_2 has removed part-tid-1-c0",
+     {"data/day=1/_committed_2": json.dumps({"removed": ["part-tid-1-c0"]})})])
+def test_a_table_with_obsolete_files_is_refused(write_files, tmp_path, expected_text, markers):
+    files = {"data/day=1/part-tid-1-c0": ROW, "data/day=1/part-tid-2-c0": 2 * ROW, **markers}
+    root = write_files({f"table/{name}": text for name, text in files.items()})
+    for suffix in ["/data", "", "/data/day=1/", "/data/day=*", "/data/day=1/part-*"]:
+        assert expected_text in run_convert(tmp_path, f"{root}/table{suffix}")
+    assert not (tmp_path / "binary").exists()
+    assert "wrote 2 rows" in run_convert(tmp_path, f"{root}/table/data/day=1/part-tid-2-c0")
+
+
+def test_committed_output_beside_a_table_is_read(write_files, tmp_path):
+    root = write_files({"table/_delta_log/00000.json": "{}", "metadata/columns.json": "{}",
+                        "data/part-tid-2-c0": 2 * ROW, "data/_started_1": "", "data/_started_2": "",
+                        "data/_committed_2": json.dumps({"removed": ["part-tid-0-c0"]}),
+                        "data/_committed_vacuum3": json.dumps({"removed": ["part-tid-1-c0"]})})
+    assert "wrote 2 rows" in run_convert(tmp_path, f"{root}/data")
+
+
+@pytest.mark.parametrize("fault, expected_text", [("deny", "wrote 2 rows"),
+                                                  ("unavailable", "HTTP status 503")])
+def test_an_ancestor_prefix_may_be_denied_but_not_unavailable(storage, tmp_path, fault,
+                                                              expected_text):
+    storage.put_object("/bucket/logs/day=1/part", 2 * ROW.encode())
+    storage.select_request_fault = lambda request: None if "day" in request.path else fault
+    result = run_spotps("convert", "--data", "s3://bucket/logs/day=1/", "--output", tmp_path / "out",
+                        check=False, env=os.environ | {"SPOTPS_OUTAGE_TIMEOUT_MS": "200"})
+    assert expected_text in result.stderr
