@@ -28,10 +28,6 @@ namespace spotps::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
-// A row's index in one replica's table.
-using RowId = uint32_t;
-constexpr RowId kNoRowId = UINT32_MAX;
-
 enum class Operation : uint8_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key.
