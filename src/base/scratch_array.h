@@ -48,12 +48,14 @@ class ScratchArray {
     return end() - count;
   }
 
+  void push_back(T value) { *extend(1) = value; }
   void clear() { size_ = 0; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   T* data() const { return reinterpret_cast<T*>(memory_.data()); }
   T* begin() const { return data(); }
   T* end() const { return data() + size_; }
+  T& back() const { return end()[-1]; }
   T& operator[](size_t index) const { return data()[index]; }
 
  private:

@@ -28,7 +28,7 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
     info.tables.push_back(
         {.name = table.name(),
          .value_type = table.value_type() == pb::INT64 ? ValueType::kInt64 : ValueType::kFloat32,
-         .dimension = row.pull_dimension,
+         .dimension = row.dimension,
          .update_dimension = row.push_dimension,
          .stored_row_bytes = row.row_bytes,
          .optimizer = std::string(protocol::get_optimizer_name(table.optimizer())),

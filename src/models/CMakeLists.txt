@@ -1,1 +1,3 @@
 spotps_add_library(models spotps_client spotps_table spotps_data nlohmann_json::nlohmann_json)
+# Unlike a replica's arithmetic, a worker's may depend on the instruction set.
+set_source_files_properties(training/local_model.cc PROPERTIES COMPILE_OPTIONS -ffp-contract=fast)

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "models/training/unit_examples.h"
+#include "models/training/encoded_run.h"
 #include "protocol/job.pb.h"
 #include "spotps/unit.h"
 
@@ -15,7 +15,7 @@ class UnitTrainer {
 
   // Pulls the keys of examples, adds the updates to unit and returns its loss sum. examples is
   // empty in a job without input, and a later attempt may use it again.
-  virtual Result<double> update_unit(const UnitExamples& examples, Unit& unit) = 0;
+  virtual Result<double> update_unit(const EncodedRun& examples, Unit& unit) = 0;
 };
 
 // Everything that depends on a job's pb::ModelKind. Immutable.

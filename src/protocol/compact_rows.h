@@ -166,6 +166,8 @@ class FieldReader {
     return reinterpret_cast<const int8_t*>(bytes_ - count);
   }
 
+  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count; }
+
   // Stores the vector's values times multiplier.
   void read_vector(size_t count, float* __restrict values, float multiplier = 1) {
     const float scale = read_number<Bfloat16>() * multiplier;

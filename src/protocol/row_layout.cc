@@ -51,14 +51,8 @@ RowLayout make_row_layout(const pb::TableSpec& spec) {
   layout.row_bytes = layout.metadata_offset + (layout.has_metadata ? layout.value_bytes : 0);
 
   layout.wire_value_bytes = spec.bfloat16_wire() ? sizeof(uint16_t) : layout.value_bytes;
-  layout.push_dimension = layout.dimension + (spec.has_rate_multiplier() ? 1 : 0) +
-                          (spec.max_staleness_multiplier() > 1 ? 1 : 0) + (has_admission ? 1 : 0);
-  layout.pull_dimension = layout.dimension;
-  if (spec.blends_updates()) {
-    layout.pull_dimension += layout.state_count;
-    layout.push_dimension += 2 * spec.column_groups_size();
-  }
-  layout.pull_bytes = layout.pull_dimension * layout.wire_value_bytes;
+  layout.push_dimension = layout.dimension + (has_admission ? 1 : 0);
+  layout.pull_bytes = layout.dimension * layout.wire_value_bytes;
   layout.push_bytes = layout.push_dimension * layout.wire_value_bytes;
   return layout;
 }

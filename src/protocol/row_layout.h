@@ -26,10 +26,8 @@ struct RowLayout {
   uint32_t metadata_offset = 0;
   uint32_t row_bytes = 0;
 
-  // The wire values of each key, which can be more than `dimension` (see table.proto). A client
-  // treats them all alike, and adds the pushed ones of duplicate keys.
+  // The wire values of Operation::kRead and kUpdate. With admission, an update ends with a count.
   uint32_t wire_value_bytes = 0;  // 2, 4 or 8.
-  uint32_t pull_dimension = 0;
   uint32_t push_dimension = 0;
   uint32_t pull_bytes = 0;  // For each key.
   uint32_t push_bytes = 0;  // For each key.

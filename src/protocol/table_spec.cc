@@ -166,22 +166,10 @@ Status validate_fields(const pb::TableSpec& spec) {
     }
     if (spec.bfloat16_wire()) return reject("wire=bfloat16 requires type float32");
     if (spec.admission_count() > 1) return reject("admission_count requires type float32");
-    if (spec.has_rate_multiplier()) return reject("a rate multiplier requires type float32");
     if (spec.has_intercept()) return reject("an intercept requires type float32");
   }
   if (!std::isfinite(spec.intercept().initial_value())) {
     return reject("the intercept's initial_value is {}", spec.intercept().initial_value());
-  }
-  if (const float fraction = spec.min_staleness_fraction(); !(fraction >= 0 && fraction <= 1)) {
-    return reject("min_staleness_fraction is {}; expected 0 to 1", fraction);
-  }
-  const float max_multiplier = spec.max_staleness_multiplier();
-  const bool has_state = make_row_layout(spec).state_count > 0;
-  if (!std::isfinite(max_multiplier) || (max_multiplier > 1 && !has_state)) {
-    return reject(
-        "max_staleness_multiplier is {}; expected a finite number, and at most 1 for an optimizer "
-        "without state",
-        max_multiplier);
   }
   return validate_columns(spec);
 }

@@ -28,15 +28,6 @@ struct ColumnGroupParameters {
   float initial_stddev = 0;
 };
 
-// Returns the parameters under which a feature learns as it would with its values times multiplier.
-inline ColumnGroupParameters apply_rate_multiplier(ColumnGroupParameters group, float multiplier) {
-  constexpr float kMinMultiplier = 1e-12F;
-  multiplier = std::clamp(multiplier, kMinMultiplier, 1.0F);
-  group.learning_rate *= multiplier;
-  group.initial_accumulator /= multiplier * multiplier;
-  return group;
-}
-
 // A view of possibly unaligned wire values. Element is float, or uint16_t for bfloat16.
 template <typename Element>
 struct WireValues {
@@ -149,7 +140,7 @@ struct FtrlRule {
   }
 };
 
-// TableSpec.blends_updates, for a table with Rule's state.
+// Operation::kBlend, for a table with Rule's state.
 template <typename Rule, typename Updates>
 inline void blend_update(const ColumnGroupParameters& group, ColumnBlock block, Updates updates,
                          float squared_gradient_sum, float contraction) {

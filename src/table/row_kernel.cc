@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <limits>
 #include <vector>
 
 #include "base/hash.h"
@@ -144,11 +143,7 @@ class FloatKernel final : public RowKernel {
         table_seed_(table_seed),
         intercept_key_(spec.intercept().key()),
         intercept_value_(spec.intercept().initial_value()),
-        min_staleness_fraction_(spec.min_staleness_fraction()),
-        max_staleness_multiplier_(spec.max_staleness_multiplier()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
-        has_rate_multiplier_(spec.has_rate_multiplier()),
-        blends_updates_(spec.blends_updates()),
         has_random_values_(std::ranges::any_of(
             groups_, [](const auto& group) { return group.initial_stddev > 0; })) {}
 
@@ -168,11 +163,8 @@ class FloatKernel final : public RowKernel {
 
   void read_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
                  std::byte* wire_values) const override {
-    if (get_layout().pull_dimension == 1 && !has_random_values_) {
-      return read_narrow_rows<1>(keys, rows, wire_values);
-    }
-    if (get_layout().pull_dimension == 2 && !has_random_values_) {
-      return read_narrow_rows<2>(keys, rows, wire_values);
+    if (get_layout().dimension == 1 && !has_random_values_) {
+      return read_scalar_rows(keys, rows, wire_values);
     }
     read_wide_rows(keys, rows, wire_values);
   }
@@ -181,10 +173,7 @@ class FloatKernel final : public RowKernel {
                      float staleness_fraction) const override {
     const protocol::RowLayout layout = get_layout();
     protocol::WireValues<Element> updates{wire_values};
-    if (blends_updates_) return blend_updates(rows, updates);
-    staleness_fraction = std::max(staleness_fraction, min_staleness_fraction_);
     if (std::is_same_v<Rule, protocol::AdagradRule> && !layout.has_metadata &&
-        layout.push_dimension == layout.dimension &&
         std::ranges::all_of(groups_, has_batched_kernel)) {
       return apply_adagrad_batches(rows, updates, staleness_fraction);
     }
@@ -213,14 +202,13 @@ class FloatKernel final : public RowKernel {
     std::memcpy(wire_values + index * sizeof(Element), &element, sizeof(Element));
   }
 
-  template <size_t kCount>
-  SPOTPS_VECTORIZED [[gnu::flatten]] void read_narrow_rows(std::span<const uint64_t> keys,
+  SPOTPS_VECTORIZED [[gnu::flatten]] void read_scalar_rows(std::span<const uint64_t> keys,
                                                            std::span<const std::byte* const> rows,
                                                            std::byte* wire_values) const {
-    const float initial_rows[2][kCount] = {{0}, {intercept_value_}};
+    const float initial_rows[2] = {0, intercept_value_};
     const uint64_t intercept_key = intercept_key_;
     // The rows are gathered first, so that their conversion vectorizes.
-    std::array<float, kReadBatchSize * kCount> values;
+    std::array<float, kReadBatchSize> values;
     for (size_t first_index = 0; first_index < rows.size(); first_index += kReadBatchSize) {
       const size_t count = std::min(kReadBatchSize, rows.size() - first_index);
       for (size_t index = 0; index < count; ++index) {
@@ -229,11 +217,10 @@ class FloatKernel final : public RowKernel {
             std::bit_cast<uintptr_t>(&initial_rows[keys[first_index + index] == intercept_key]);
         // A branch on absent rows would be unpredictable.
         const uintptr_t source = row | (initial_row & -uintptr_t{row == 0});
-        std::memcpy(&values[index * kCount], std::bit_cast<const void*>(source),
-                    sizeof(initial_rows[0]));
+        std::memcpy(&values[index], std::bit_cast<const void*>(source), sizeof(initial_rows[0]));
       }
-      for (size_t index = 0; index < count * kCount; ++index) {
-        write_wire_value(values[index], wire_values, first_index * kCount + index);
+      for (size_t index = 0; index < count; ++index) {
+        write_wire_value(values[index], wire_values, first_index + index);
       }
     }
   }
@@ -241,7 +228,7 @@ class FloatKernel final : public RowKernel {
   SPOTPS_VECTORIZED [[gnu::flatten]] void read_wide_rows(std::span<const uint64_t> keys,
                                                          std::span<const std::byte* const> rows,
                                                          std::byte* wire_values) const {
-    const size_t dimension = get_layout().pull_dimension;
+    const size_t dimension = get_layout().dimension;
     for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
       std::byte* const output = wire_values + row_index * dimension * sizeof(Element);
       const auto* const values = reinterpret_cast<const float*>(rows[row_index]);
@@ -297,47 +284,6 @@ class FloatKernel final : public RowKernel {
     return missing_count == 0;
   }
 
-  SPOTPS_VECTORIZED [[gnu::flatten]] void blend_updates(
-      std::span<std::byte* const> rows, protocol::WireValues<Element> updates) const {
-    const protocol::RowLayout layout = get_layout();
-    if (layout.dimension == 1 && !layout.has_metadata) {
-      const protocol::ColumnGroupParameters group = groups_[0];
-      for (std::byte* row_bytes : rows) {
-        auto* const row = reinterpret_cast<float*>(row_bytes);
-        protocol::blend_update<Rule>(group, {row, row + 1, row + 2, 1}, updates, updates[1],
-                                     updates[2]);
-        updates = updates.skip(layout.push_dimension);
-      }
-      return;
-    }
-    for (std::byte* row : rows) {
-      if (!layout.has_metadata || record_occurrences(row, updates)) {
-        blend_row(reinterpret_cast<float*>(row), updates);
-      }
-      updates = updates.skip(layout.push_dimension);
-    }
-  }
-
-  void blend_row(float* row, protocol::WireValues<Element> updates) const {
-    protocol::WireValues<Element> group_terms = updates.skip(get_layout().dimension);
-    for (const protocol::ColumnGroupParameters& group : groups_) {
-      float* const state = row + group.state_offset;
-      const auto blend_columns = [&](size_t count, auto column_updates) {
-        protocol::blend_update<Rule>(group, {row + group.first_column, state, state + 1, count},
-                                     column_updates, group_terms[0], group_terms[1]);
-      };
-      if (group.column_count == kUsualFactorCount) {
-        blend_columns(kUsualFactorCount,
-                      load_columns<kUsualFactorCount>(updates.skip(group.first_column)));
-      } else if (group.column_count == 1) {
-        blend_columns(1, updates.skip(group.first_column));
-      } else {
-        blend_columns(group.column_count, updates.skip(group.first_column));
-      }
-      group_terms = group_terms.skip(2);
-    }
-  }
-
   void apply_adagrad_batches(std::span<std::byte* const> rows,
                              protocol::WireValues<Element> updates,
                              float staleness_fraction) const {
@@ -382,16 +328,7 @@ class FloatKernel final : public RowKernel {
 
   void apply_row_update(float* row, protocol::WireValues<Element> updates,
                         float staleness_fraction) const {
-    const size_t dimension = get_layout().dimension;
-    size_t next_column = dimension;
-    const float rate_multiplier = has_rate_multiplier_ ? updates[next_column++] : 1;
-    if (max_staleness_multiplier_ > 1) {
-      const float accumulator = std::max(row[dimension], std::numeric_limits<float>::min());
-      staleness_fraction *=
-          std::clamp(updates[next_column] / accumulator, 1.0F, max_staleness_multiplier_);
-    }
-    for (protocol::ColumnGroupParameters group : groups_) {
-      if (has_rate_multiplier_) group = protocol::apply_rate_multiplier(group, rate_multiplier);
+    for (const protocol::ColumnGroupParameters group : groups_) {
       apply_group(group, row, updates.skip(group.first_column), staleness_fraction);
     }
   }
@@ -427,11 +364,7 @@ class FloatKernel final : public RowKernel {
   uint64_t table_seed_;
   uint64_t intercept_key_;
   float intercept_value_;
-  float min_staleness_fraction_;
-  float max_staleness_multiplier_;
   uint16_t admission_count_;  // 0 without admission.
-  bool has_rate_multiplier_;
-  bool blends_updates_;
   bool has_random_values_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "client/runtime/encoded_access.h"
 
 namespace spotps::models {
 namespace {
@@ -12,7 +13,7 @@ class FormulaTrainer final : public UnitTrainer {
  public:
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
-  Result<double> update_unit(const UnitExamples& /*examples*/, Unit& unit) override {
+  Result<double> update_unit(const EncodedRun& /*examples*/, Unit& unit) override {
     keys_.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
       keys_[index] = (hash % formula_.key_count()) >> (hash >> 60);
@@ -50,12 +51,10 @@ class FormulaTrainer final : public UnitTrainer {
 // Counts the occurrences of each feature in all rows and in clicked rows.
 class CountingTrainer final : public UnitTrainer {
  public:
-  Result<double> update_unit(const UnitExamples& examples, Unit& unit) override {
+  Result<double> update_unit(const EncodedRun& examples, Unit& unit) override {
     if (examples.keys.empty()) return 0.0;
-    ASSIGN_OR_RETURN(const PendingPull pull, unit.start_pull(kModelTable, examples.keys));
-    rows_.resize(examples.keys.size() * kIntegerDimension);
-    RETURN_IF_ERROR(pull.wait(rows_));
-    std::ranges::fill(rows_, 0);
+    RETURN_IF_ERROR(client::EncodedAccess::pull(unit, examples.key_slices).status());
+    rows_.assign(examples.keys.size() * kIntegerDimension, 0);
     for (size_t row = 0; row < examples.get_row_count(); ++row) {
       const int64_t click_count = examples.labels[row] > 0 ? 1 : 0;
       for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
@@ -65,7 +64,14 @@ class CountingTrainer final : public UnitTrainer {
         counts[1] += click_count;
       }
     }
-    RETURN_IF_ERROR(unit.update_pulled(pull, rows_));
+    const client::BlockFormat format = {protocol::Operation::kUpdate,
+                                        kIntegerDimension * sizeof(int64_t)};
+    const auto copy_rows = [&](client::RowRange<std::byte> range) {
+      std::memcpy(range.rows, &rows_[range.first_key_index * kIntegerDimension],
+                  range.key_count * format.row_bytes);
+    };
+    RETURN_IF_ERROR(client::EncodedAccess::update(
+        unit, kModelTable, examples.key_slices.encode_writes({&format, 1}, copy_rows)));
     return 0.0;
   }
 

@@ -36,6 +36,10 @@ void compute_key_scales(const pb::TrainingSettings& training, const UnitExamples
 
 }  // namespace
 
+float get_max_value_of_input_scale(const pb::TrainingSettings& training) {
+  return static_cast<float>(kMaxScaleRatio * training.value_scale());
+}
+
 void normalize_examples(const pb::TrainingSettings& training, UnitExamples& examples,
                         std::vector<float>& key_scales) {
   for (float& label : examples.labels) label /= static_cast<float>(training.label_stddev());

@@ -12,4 +12,7 @@ namespace spotps::models {
 void normalize_examples(const pb::TrainingSettings& training, UnitExamples& examples,
                         std::vector<float>& key_scales);
 
+// Returns the largest magnitude with which a key that occurs once has the scale value_scale.
+float get_max_value_of_input_scale(const pb::TrainingSettings& training);
+
 }  // namespace spotps::models

@@ -16,36 +16,41 @@ void append_optional_values(std::span<const float> added_values, size_t previous
 
 }  // namespace
 
-size_t UnitExamples::get_byte_count() const {
-  const auto sum_sizes = [](const auto&... arrays) {
-    return ((arrays.capacity() * sizeof(arrays.front())) + ...);
-  };
-  return sum_sizes(labels, weights, row_offsets, key_indexes, values, keys);
+void UnitExamples::clear_rows() {
+  labels.clear();
+  weights.clear();
+  row_offsets.assign(1, 0);
+  values.clear();
+  bad_row_count = 0;
+}
+
+void UnitExamples::append_rows(const data::ExampleBatch& batch) {
+  bad_row_count += batch.bad_row_count;
+  if (batch.get_row_count() == 0) return;
+  const auto first_feature = static_cast<uint32_t>(get_feature_count());
+  append_optional_values(batch.weights, get_row_count(), batch.get_row_count(), weights);
+  append_optional_values(batch.values, first_feature, batch.keys.size(), values);
+  labels.insert(labels.end(), batch.labels.begin(), batch.labels.end());
+  row_offsets.insert(row_offsets.end(), batch.row_offsets.begin() + 1, batch.row_offsets.end());
+  for (uint32_t& offset : std::span(row_offsets).last(batch.get_row_count()))
+    offset += first_feature;
+}
+
+Status make_intercept_key_error() {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the input has feature index {}, which is reserved for the intercept",
+                    kInterceptKey);
 }
 
 void ExampleCollector::start_examples(UnitExamples& examples) {
-  examples.labels.clear();
-  examples.weights.clear();
-  examples.row_offsets.assign(1, 0);
-  examples.values.clear();
-  examples.bad_row_count = 0;
+  examples.clear_rows();
+  examples.key_indexes.clear();
   indexer_.clear();
 }
 
 void ExampleCollector::append_batch(const data::ExampleBatch& batch, UnitExamples& examples) {
-  examples.bad_row_count += batch.bad_row_count;
-  if (batch.get_row_count() == 0) return;
-  const size_t first_feature = examples.get_feature_count();
-  const size_t feature_count = first_feature + batch.keys.size();
-  append_optional_values(batch.weights, examples.get_row_count(), batch.get_row_count(),
-                         examples.weights);
-  append_optional_values(batch.values, first_feature, batch.keys.size(), examples.values);
-  examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
-  for (const uint32_t offset : batch.row_offsets.subspan(1)) {
-    examples.row_offsets.push_back(first_feature + offset);
-  }
-  if (examples.key_indexes.size() < feature_count) examples.key_indexes.resize(feature_count);
-  indexer_.insert_keys(batch.keys, examples.key_indexes.data() + first_feature);
+  examples.append_rows(batch);
+  indexer_.insert_keys(batch.keys, examples.key_indexes.extend(batch.keys.size()));
 }
 
 Status ExampleCollector::finish_examples(bool has_intercept, UnitExamples& examples) {
@@ -53,11 +58,7 @@ Status ExampleCollector::finish_examples(bool has_intercept, UnitExamples& examp
     const size_t feature_key_count = indexer_.get_distinct_keys().size();
     uint32_t index = 0;
     indexer_.insert_keys({&kInterceptKey, 1}, &index);
-    if (index != feature_key_count) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the input has feature index {}, which is reserved for the intercept",
-                        kInterceptKey);
-    }
+    if (index != feature_key_count) return make_intercept_key_error();
   }
   const std::span<const uint64_t> keys = indexer_.get_distinct_keys();
   examples.keys.assign(keys.begin(), keys.end());

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/scratch_array.h"
 #include "data/example_batch.h"
 #include "models/training/key_indexer.h"
 #include "models/workload.h"
@@ -16,11 +17,13 @@ struct UnitExamples {
   std::vector<float> labels;
   std::vector<float> weights;  // Of the rows. Empty if every weight is 1.
   std::vector<uint32_t> row_offsets;
-  // Only the first get_feature_count() elements are valid; the rest is spare capacity.
-  std::vector<uint32_t> key_indexes;
+  base::ScratchArray<uint32_t> key_indexes;
   std::vector<float> values;  // Empty if every value is 1.
   // Distinct. For a predictive model with any rows, the last is kInterceptKey.
   std::vector<uint64_t> keys;
+  // These two are empty unless RunIndexer has set them. The lengths include the singletons.
+  std::vector<uint32_t> occurrence_counts;  // Of each key.
+  std::vector<uint32_t> full_row_lengths;
   uint64_t bad_row_count = 0;
   // The units that these rows are from, numbered by clock and then by partition.
   uint64_t first_unit_index = 0;
@@ -29,11 +32,15 @@ struct UnitExamples {
   size_t get_row_count() const { return labels.size(); }
   size_t get_feature_count() const { return row_offsets.back(); }
   float get_weight(size_t row) const { return weights.empty() ? 1 : weights[row]; }
-  // Returns the memory that the arrays have allocated.
-  size_t get_byte_count() const;
+
+  // These two leave the keys and key_indexes to the caller.
+  void clear_rows();
+  void append_rows(const data::ExampleBatch& batch);
 };
 
-// Builds UnitExamples from batches, and deduplicates their keys. Not thread-safe.
+Status make_intercept_key_error();
+
+// Builds the UnitExamples of a sample, whose keys are in no particular order. Not thread-safe.
 class ExampleCollector {
  public:
   // Empties examples, keeping its memory.

@@ -141,57 +141,6 @@ TEST(RowKernelTest, KeyIsTrainedAndExportedFromItsAdmission) {
   EXPECT_TRUE(protocol::is_row_exported(spec, protocol::make_row_layout(spec), row.get_bytes()));
 }
 
-TEST(RowKernelTest, RateMultiplierScalesOneStepAndPrecedesTheOccurrenceCount) {
-  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:sgd:learning_rate=1");
-  spec.set_has_rate_multiplier(true);
-  spec.set_admission_count(2);
-  TestRow row(spec);
-  row.apply_update({8, 0.25F, 2});
-  row.apply_update({8, 100, 1});
-  EXPECT_THAT(row.get_values(), ElementsAre(-2 - 8));
-}
-
-TEST(RowKernelTest, RateMultiplierCancelsTheScaleOfAFeature) {
-  pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:damped-adagrad");
-  spec.set_has_rate_multiplier(true);
-  constexpr float kScale = 1e6F;
-  TestRow unscaled_row(spec);
-  TestRow scaled_row(spec);
-  for (const float gradient : {0.5F, -3.0F, 1.0F}) {
-    unscaled_row.apply_update({gradient, 1}, 0.1F);
-    scaled_row.apply_update({gradient * kScale, 1 / kScale}, 0.1F);
-    EXPECT_NEAR(scaled_row.get_values()[0] * kScale, unscaled_row.get_values()[0], 1e-6);
-  }
-}
-
-TEST(RowKernelTest, KeyWithLessHistoryThanExpectedIsDampedMore) {
-  pb::TableSpec spec = *protocol::parse_table_spec(
-      "t:float32:1:damped-adagrad:learning_rate=1:initial_accumulator=9:damping=1");
-  spec.set_max_staleness_multiplier(4);
-  for (const auto& [expected_accumulator, multiplier] :
-       {std::pair(0.0F, 1.0F), {16.0F, 1.0F}, {32.0F, 2.0F}, {1e30F, 4.0F}}) {
-    TestRow row(spec);
-    row.apply_update({4, 0});
-    row.apply_update({-std::sqrt(11.0F), expected_accumulator}, 0.1F);
-    EXPECT_NEAR(row.get_values()[0], -0.8 + std::sqrt(11) / (6 + 2.7 * multiplier), 1e-5);
-  }
-}
-
-TEST(RowKernelTest, StalenessFractionIsRaisedToItsMinimum) {
-  pb::TableSpec spec = *protocol::parse_table_spec(
-      "t:float32:1:damped-adagrad:learning_rate=1:initial_accumulator=9:damping=1");
-  spec.set_min_staleness_fraction(0.25F);
-  for (const auto& [fraction, expected_fraction] : {std::pair(0.0F, 0.25F), {0.5F, 0.5F}}) {
-    TestRow row(spec);
-    row.apply_update({4}, fraction);
-    EXPECT_NEAR(row.get_values()[0], -4 / (5 + 16 * expected_fraction), 1e-6);
-  }
-  for (const float fraction : {-0.1F, 1.1F, NAN}) {
-    spec.set_min_staleness_fraction(fraction);
-    EXPECT_FALSE(protocol::validate_table_spec(spec).ok()) << fraction;
-  }
-}
-
 TEST(RowKernelTest, UpdateRestartsExpiry) {
   const pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:add:expiry_runs=1");
   const protocol::RowLayout layout = protocol::make_row_layout(spec);

@@ -1,0 +1,83 @@
+#include "models/training/encoded_run.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "models/model.h"
+#include "models/training/normalization.h"
+#include "protocol/compact_rows.h"
+#include "protocol/row_layout.h"
+
+namespace spotps::models {
+namespace {
+
+// The server's step for a singleton is damped by the key's accumulator.
+bool can_step_singletons(const pb::TableSpec& table) {
+  return table.blends_updates() && protocol::make_row_layout(table).state_count > 0;
+}
+
+client::BlockFormat make_read_format(const pb::TableSpec& table, protocol::Operation operation) {
+  if (!table.blends_updates()) {
+    return {protocol::Operation::kRead, protocol::make_row_layout(table).pull_bytes};
+  }
+  const auto precision =
+      table.bfloat16_wire() ? protocol::Precision::kBfloat16 : protocol::Precision::kFloat32;
+  return {operation,
+          protocol::get_compact_row_bytes(operation, precision, table.dimension() - 1,
+                                          /*has_admission=*/false),
+          precision};
+}
+
+}  // namespace
+
+size_t EncodedRun::get_byte_count() const {
+  const auto sum_sizes = [](const auto&... arrays) {
+    return ((arrays.size() * sizeof(arrays[0])) + ...);
+  };
+  size_t byte_count =
+      sum_sizes(labels, weights, row_offsets, full_row_lengths, key_indexes, values, keys,
+                occurrence_counts, singletons.rows, singletons.values, key_scales);
+  for (const client::ShardRead& read : key_slices.get_reads()) byte_count += read.slice.size();
+  return byte_count;
+}
+
+RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload)
+    : training_(workload.training()),
+      is_predictive_(get_model(workload.model().kind()).is_predictive()),
+      read_formats_{make_read_format(spec.tables(kModelTable), protocol::Operation::kReadState),
+                    make_read_format(spec.tables(kModelTable), protocol::Operation::kReadValues)},
+      indexer_(spec.shard_count(), can_step_singletons(spec.tables(kModelTable))) {}
+
+void RunCollector::start_examples(EncodedRun& run) {
+  run.clear_rows();
+  indexer_.start_run();
+}
+
+void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {
+  run.append_rows(batch);
+  indexer_.add_features(batch.keys);
+  if (!is_predictive_) return;
+  // Singletons share one scale.
+  const float max_value = get_max_value_of_input_scale(training_);
+  for (size_t index = 0; index < batch.values.size(); ++index) {
+    if (std::abs(batch.values[index]) > max_value) indexer_.pin_key(batch.keys[index]);
+  }
+}
+
+Status RunCollector::finish_examples(EncodedRun& run) {
+  const bool has_intercept = is_predictive_ && run.get_row_count() > 0;
+  if (has_intercept) indexer_.pin_key(kInterceptKey);
+  indexer_.finish_run(run, run.singletons);
+  run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
+  run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
+  if (!has_intercept) return {};
+  run.intercept_list_index = indexer_.get_last_pinned_index();
+  if (run.occurrence_counts[run.intercept_list_index] > 0) return make_intercept_key_error();
+  run.keys.push_back(kInterceptKey);
+  run.occurrence_counts.push_back(run.get_row_count());
+  normalize_examples(training_, run, run.key_scales);
+  for (float& value : run.singletons.values) value /= training_.value_scale();
+  return {};
+}
+
+}  // namespace spotps::models

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "client/key_slices.h"
+#include "models/training/run_indexer.h"
+#include "models/training/unit_examples.h"
+#include "protocol/job.pb.h"
+
+namespace spotps::models {
+
+// Everything about a run that does not depend on the model's parameters, so that an attempt only
+// pulls, trains and pushes. The examples are normalized, and their keys are the repeated list
+// followed by the intercept.
+struct EncodedRun : UnitExamples {
+  Singletons singletons;
+  client::KeySlices key_slices;
+  uint32_t intercept_list_index = 0;  // No feature has this index.
+  std::vector<float> key_scales;      // As normalize_examples returns them.
+  double label_sum = 0;               // Before normalization.
+
+  // Returns the memory that the arrays use.
+  size_t get_byte_count() const;
+};
+
+// Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes 2 bytes for
+// each feature and up to 40 more for each feature whose key is not a frequent one.
+class RunCollector {
+ public:
+  RunCollector(const pb::JobSpec& spec, const pb::Workload& workload);
+
+  // Empties run, keeping its memory.
+  void start_examples(EncodedRun& run);
+  void append_batch(const data::ExampleBatch& batch, EncodedRun& run);
+  // Returns kInvalidArgument if a feature has the intercept's key.
+  Status finish_examples(EncodedRun& run);
+
+ private:
+  pb::TrainingSettings training_;
+  bool is_predictive_;
+  std::array<client::BlockFormat, 2> read_formats_;
+  RunIndexer indexer_;
+};
+
+}  // namespace spotps::models

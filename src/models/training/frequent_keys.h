@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace spotps::models {
+
+// Gives small IDs to frequent keys, so that their occurrences need no sorting. It is direct-mapped:
+// a key that loses its slot to a more frequent one has no ID.
+class FrequentKeys {
+ public:
+  using Id = uint16_t;
+
+  static constexpr size_t kMaxKeyCount = 1 << 14;
+  // An ID in [kMaxKeyCount, kIdLimit) means that a key is absent. There are several, so that
+  // counting IDs does not form one dependency chain.
+  static constexpr size_t kIdLimit = kMaxKeyCount + 16;
+
+  FrequentKeys() { replace_keys({}, {}); }
+
+  // Selects the most frequent of these distinct keys.
+  void replace_keys(std::span<const uint64_t> keys, std::span<const uint32_t> occurrence_counts);
+
+  // Returns the key of each ID.
+  std::span<const uint64_t> get_keys() const { return keys_; }
+
+  // Stores the ID of keys[i] in ids[i], and adds 1 to that element of id_counts. Copies the absent
+  // keys to absent_keys, which has room for all keys, and returns their number.
+  size_t find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts,
+                  uint64_t* absent_keys) const;
+
+ private:
+  // A slot has the bits of a hash that its position does not imply, followed by the ID.
+  std::vector<uint64_t> slots_;
+  std::vector<uint64_t> keys_;
+};
+
+}  // namespace spotps::models
