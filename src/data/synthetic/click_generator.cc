@@ -6,6 +6,7 @@
 
 #include "data/feature_keys.h"
 #include "data/synthetic/click_kernels.h"
+#include "data/synthetic/planted_model.h"
 
 namespace spotps::data {
 namespace {
@@ -21,22 +22,9 @@ constexpr uint32_t kTokenCardinality = 1000000;  // Of the extra features in lon
 constexpr int kClusterCount = 64;
 constexpr int kMaxRowLength = 2000;
 constexpr double kLogitDeviation = 1.3;
-constexpr int kCalibrationRowCount = 32768;
 
 // The lanes beyond the fields supply each row's other random numbers.
 enum Lane { kDuplicateLane = kCriteoFieldCount, kLabelLane, kLengthLane, kTokenLane };
-
-// The planted logit's terms before scaling.
-struct Terms {
-  double linear = 0;
-  double pairwise = 0;
-};
-
-double compute_sigmoid(double logit) { return 1 / (1 + std::exp(-logit)); }
-
-double compute_logit(const pb::SyntheticSpec& spec, const Terms& terms) {
-  return spec.bias() + spec.linear_scale() * terms.linear + spec.pairwise_scale() * terms.pairwise;
-}
 
 class ClickGenerator final : public RowGenerator {
  public:
@@ -53,8 +41,8 @@ class ClickGenerator final : public RowGenerator {
     const bool is_click_required = row_index >= (1 - spec_.click_rate()) * spec_.row_count();
     // Sorted data is drawn by rejection sampling, so that it has the same distribution.
     for (uint64_t attempt = 0;; ++attempt) {
-      const Terms terms = draw_features(row_index, attempt, builder);
-      const double probability = compute_sigmoid(compute_logit(spec_, terms));
+      const LogitTerms terms = draw_features(row_index, attempt, builder);
+      const double probability = compute_click_probability(spec_, terms);
       const bool is_click = convert_to_uniform(hashes_[kLabelLane]) < probability;
       if (!is_sorted || is_click == is_click_required) {
         return builder.finish_row(spec_.soft_labels() ? probability : is_click);
@@ -64,7 +52,7 @@ class ClickGenerator final : public RowGenerator {
   }
 
   // Adds a row's features to builder, and leaves the row unfinished.
-  Terms draw_features(uint64_t row_index, uint64_t attempt, BatchBuilder& builder) {
+  LogitTerms draw_features(uint64_t row_index, uint64_t attempt, BatchBuilder& builder) {
     const uint64_t counter = get_row_counter(spec_, row_index);
     draw_fields(counter, attempt);
     if (has_drifted(row_index)) {
@@ -73,7 +61,7 @@ class ClickGenerator final : public RowGenerator {
       }
     }
     convert_to_keys(value_indexes_, keys_);
-    Terms terms;
+    LogitTerms terms;
     std::span<const uint64_t> keys = std::span(keys_).first(kCriteoFieldCount);
     if (spec_.real_values()) {
       terms.linear = add_real_features(builder);
@@ -171,12 +159,12 @@ class ClickGenerator final : public RowGenerator {
   std::vector<uint64_t> resized_keys_;
 };
 
-std::vector<Terms> sample_terms(pb::SyntheticSpec spec) {
+std::vector<LogitTerms> sample_terms(pb::SyntheticSpec spec) {
   spec.set_held_out(true);
   spec.set_first_row(uint64_t{1} << 62);
   ClickGenerator generator(spec);
   BatchBuilder builder;
-  std::vector<Terms> samples;
+  std::vector<LogitTerms> samples;
   for (int index = 0; index < kCalibrationRowCount; ++index) {
     samples.push_back(generator.draw_features(index, 0, builder));
     builder.discard_row();
@@ -184,37 +172,12 @@ std::vector<Terms> sample_terms(pb::SyntheticSpec spec) {
   return samples;
 }
 
-// Returns the factor that gives term the standard deviation, and subtracts its mean from bias.
-double fit_scale(std::span<const Terms> samples, double Terms::*term, double deviation,
-                 double& bias) {
-  double mean = 0;
-  for (const Terms& terms : samples) mean += terms.*term / samples.size();
-  double variance = 0;
-  for (const Terms& terms : samples) variance += std::pow(terms.*term - mean, 2) / samples.size();
-  const double scale = variance < 1 ? 0 : deviation / std::sqrt(variance);
-  bias -= scale * mean;
-  return scale;
-}
-
 }  // namespace
 
 void calibrate_click_model(pb::SyntheticSpec& spec) {
-  const std::vector<Terms> samples = sample_terms(spec);
+  const std::vector<LogitTerms> samples = sample_terms(spec);
   const double deviation = kLogitDeviation / (spec.pairwise() ? std::sqrt(2.0) : 1);
-  double bias = std::log(spec.click_rate() / (1 - spec.click_rate()));
-  spec.set_linear_scale(fit_scale(samples, &Terms::linear, deviation, bias));
-  spec.set_pairwise_scale(fit_scale(samples, &Terms::pairwise, deviation, bias));
-  spec.set_bias(bias);
-  for (int iteration = 0; iteration < 8; ++iteration) {  // Newton's method.
-    double excess = 0;
-    double derivative = 0;
-    for (const Terms& terms : samples) {
-      const double probability = compute_sigmoid(compute_logit(spec, terms));
-      excess += probability - spec.click_rate();
-      derivative += probability * (1 - probability);
-    }
-    spec.set_bias(spec.bias() - std::clamp(excess / derivative, -1.0, 1.0));
-  }
+  fit_planted_model(samples, deviation, deviation, spec);
 }
 
 std::unique_ptr<RowGenerator> make_click_generator(const pb::SyntheticSpec& spec) {

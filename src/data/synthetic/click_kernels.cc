@@ -21,11 +21,6 @@ constexpr uint32_t hash_key(uint32_t seed, uint64_t key) {
   return mix32(static_cast<uint32_t>(key) + static_cast<uint32_t>(key >> 32) * 0x9e3779b9 + seed);
 }
 
-// Returns byte index of hash as an odd number in [-255, 255].
-constexpr int32_t get_centered_byte(uint32_t hash, int index) {
-  return 2 * static_cast<int32_t>(hash >> (8 * index) & 0xff) - 255;
-}
-
 }  // namespace
 
 double get_zipf_range(uint32_t cardinality) { return 1 - std::pow(cardinality + 1.0, -0.1); }

@@ -9,13 +9,6 @@ namespace {
 
 constexpr double kMeanRating = 3;
 
-// Returns an approximately standard normal number: the scaled sum of four uniform ones.
-double convert_to_normal(uint64_t hash) {
-  double sum = 0;
-  for (int shift = 0; shift < 64; shift += 16) sum += static_cast<uint16_t>(hash >> shift);
-  return (sum / 65535 - 2) * std::sqrt(3.0);
-}
-
 // The most frequent 1% of the indexes get 10% of the draws.
 uint32_t draw_skewed_index(uint64_t hash, uint64_t count) {
   const double uniform = convert_to_uniform(hash);

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <numbers>
 
 #include "base/hash.h"
 #include "data/batch_builder.h"
@@ -26,6 +27,19 @@ inline uint64_t get_row_counter(const pb::SyntheticSpec& spec, uint64_t row_inde
 // Maps the top 52 bits of hash to [0, 1).
 constexpr double convert_to_uniform(uint64_t hash) {
   return std::bit_cast<double>(std::bit_cast<uint64_t>(1.0) | hash >> 12) - 1;
+}
+
+// Returns an approximately standard normal number: the scaled sum of four uniform ones.
+constexpr double convert_to_normal(uint64_t hash) {
+  int sum = 0;
+  for (int shift = 0; shift < 64; shift += 16) sum += static_cast<uint16_t>(hash >> shift);
+  return (sum / 65535.0 - 2) * std::numbers::sqrt3;
+}
+
+// Returns byte index of hash as an odd number in [-255, 255].
+template <typename Hash>
+constexpr int32_t get_centered_byte(Hash hash, int index) {
+  return 2 * static_cast<int32_t>(hash >> (8 * index) & 0xff) - 255;
 }
 
 }  // namespace spotps::data

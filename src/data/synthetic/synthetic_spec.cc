@@ -8,7 +8,9 @@
 
 #include <cmath>
 
+#include "data/synthetic/ad_log_generator.h"
 #include "data/synthetic/click_generator.h"
+#include "data/synthetic/interaction_generator.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -46,6 +48,13 @@ constexpr SyntheticParameter kParameters[] = {
      "13 fields are dense real-valued features with different scales"},
     {"uneven_lengths", Spec::kUnevenLengthsFieldNumber, 0, 0, 1,
      "Rows have a heavy-tailed number of features, from 1 to 2000"},
+    {"ad_log", Spec::kAdLogFieldNumber, 0, 0, 1,
+     "A day of 24 correlated fields whose weights, ads and click rate drift"},
+    {"day", Spec::kDayIndexFieldNumber, 0, 0, 365, "Ad log: index of the day"},
+    {"click_farm", Spec::kClickFarmFieldNumber, 0, 0, 1,
+     "Ad log: bursts of clicks from short-lived users"},
+    {"interactions", Spec::kInteractionsFieldNumber, 0, 0, 1,
+     "16 fields with 1 million keys, whose signal is mostly pairwise"},
     {"ratings", Spec::kRatingsFieldNumber, 0, 0, 1, "Low-rank ratings instead of clicks"},
     {"users", Spec::kUserCountFieldNumber, 10000, 1, 4e9, "Ratings: number of users"},
     {"items", Spec::kItemCountFieldNumber, 2000, 1, 4e9, "Ratings: number of items"},
@@ -94,6 +103,17 @@ Status check_parameter_name(const std::string& name) {
                     absl::StrJoin(kParameters, ", ", append_name));
 }
 
+Status check_generator_parameters(const Spec& spec) {
+  if (spec.ad_log() + spec.interactions() + spec.ratings() > 1) {
+    return {ErrorCode::kInvalidArgument,
+            "synthetic parameters ad_log, interactions and ratings exclude each other"};
+  }
+  if (!spec.ad_log() && (spec.day_index() > 0 || spec.click_farm())) {
+    return {ErrorCode::kInvalidArgument, "synthetic parameters day and click_farm require ad_log"};
+  }
+  return {};
+}
+
 }  // namespace
 
 bool SyntheticParameter::is_flag() const {
@@ -112,7 +132,14 @@ Result<Spec> make_synthetic_spec(const std::map<std::string, std::string>& value
     }
     set_field(get_field(parameter), value, spec);
   }
-  if (!spec.ratings()) calibrate_click_model(spec);
+  RETURN_IF_ERROR(check_generator_parameters(spec));
+  if (spec.ad_log()) {
+    calibrate_ad_log_model(spec);
+  } else if (spec.interactions()) {
+    calibrate_interaction_model(spec);
+  } else if (!spec.ratings()) {
+    calibrate_click_model(spec);
+  }
   return spec;
 }
 

@@ -92,11 +92,13 @@ const char* get_extension(pb::InputFormat format) {
 
 Status export_synthetic_text(const pb::SyntheticSpec& spec, pb::InputFormat format,
                              const std::string& path, uint32_t file_count) {
-  const bool requires_libsvm = spec.ratings() || spec.real_values() || spec.uneven_lengths();
+  const bool requires_libsvm = spec.ratings() || spec.ad_log() || spec.interactions() ||
+                               spec.real_values() || spec.uneven_lengths();
   if (format == pb::FORMAT_DETECT) format = requires_libsvm ? pb::FORMAT_LIBSVM : pb::FORMAT_CRITEO;
   if (requires_libsvm && format != pb::FORMAT_LIBSVM) {
     return {ErrorCode::kInvalidArgument,
-            "--ratings, --real-values and --uneven-lengths require --format libsvm"};
+            "--ad-log, --interactions, --ratings, --real-values and --uneven-lengths require "
+            "--format libsvm"};
   }
   const int cpu_count = base::get_cpu_count();
   if (file_count == 0) return export_rows(spec, format, 0, spec.row_count(), path, cpu_count);

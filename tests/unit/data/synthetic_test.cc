@@ -56,6 +56,8 @@ TEST_F(SyntheticTest, ExportedTextParsesToTheSameRows) {
       {"pairwise,scale=250", pb::FORMAT_LIBSVM},
       {"drift=0.5,duplicate_fields=13,sorted_by_label,cluster_run_length=7", pb::FORMAT_CRITEO},
       {"real_values,uneven_lengths,soft_labels", pb::FORMAT_DETECT},
+      {"ad_log,day=3,click_farm", pb::FORMAT_DETECT},
+      {"interactions", pb::FORMAT_DETECT},
       {"ratings", pb::FORMAT_DETECT}};
   int case_index = 0;
   for (const auto& [parameters, format] : test_cases) {
@@ -113,7 +115,39 @@ TEST_F(SyntheticTest, VariantsHaveTheirProperties) {
   EXPECT_NEAR(compute_deviation(ratings, std::mem_fn(&Row::label)), std::sqrt(1.25), 0.05);
 }
 
+TEST_F(SyntheticTest, AdLogHasCorrelatedFieldsAndDrifts) {
+  constexpr size_t kAdField = 13;
+  constexpr size_t kCampaignField = 15;
+  const std::vector<Row> rows = generate_rows("rows=60000,ad_log,soft_labels,click_rate=0.05");
+  EXPECT_NEAR(compute_mean(rows, std::mem_fn(&Row::label)), 0.05, 0.003);
+  std::set<std::pair<uint64_t, uint64_t>> pairs;
+  for (const Row& row : rows) pairs.emplace(row.keys[kAdField], row.keys[kCampaignField]);
+  EXPECT_EQ(pairs.size(), collect_keys(rows, kAdField).size());
+
+  std::set<double> click_rates;
+  for (auto first = rows.begin(); first != rows.end(); first += 10000) {
+    click_rates.insert(compute_mean({first, first + 10000}, std::mem_fn(&Row::label)));
+  }
+  EXPECT_GT(*click_rates.rbegin(), 1.3 * *click_rates.begin());
+
+  const std::set<uint64_t> campaigns = collect_keys(std::span(rows).first(10000), kCampaignField);
+  const auto has_early_campaign = [&](const Row& row) {
+    return campaigns.contains(row.keys[kCampaignField]);
+  };
+  EXPECT_GT(compute_mean({&rows[10000], &rows[10500]}, has_early_campaign), 0.7);
+  EXPECT_LT(compute_mean(generate_rows("rows=500,ad_log,held_out"), has_early_campaign), 0.3);
+}
+
+TEST_F(SyntheticTest, InteractionsAreCalibrated) {
+  const std::vector<Row> rows = generate_rows("rows=30000,interactions,soft_labels");
+  const auto get_logit = [](const Row& row) { return std::log(row.label / (1 - row.label)); };
+  EXPECT_NEAR(compute_mean(rows, std::mem_fn(&Row::label)), 0.25, 0.01);
+  EXPECT_NEAR(compute_deviation(rows, get_logit), std::hypot(0.7, 1.4), 0.1);
+}
+
 TEST_F(SyntheticTest, NamesAnInvalidParameter) {
+  EXPECT_THAT(get_location_error("synthetic:ad_log,ratings"), HasSubstr("exclude each other"));
+  EXPECT_THAT(get_location_error("synthetic:day=1"), HasSubstr("require ad_log"));
   EXPECT_THAT(get_location_error("synthetic:row=5"),
               HasSubstr("unknown synthetic parameter \"row\""));
   EXPECT_THAT(get_location_error("synthetic:rows=1.5"),
