@@ -34,6 +34,7 @@ class Case:
     input_name: str
     prepare_inputs: Callable[[Path], Inputs]  # Takes a directory for the files that it writes.
     max_excess_percent: float | None = 0.5  # None: only the suite's mean against Vowpal Wabbit.
+    checks_calibration: bool = False
 
     def get_name(self) -> str:
         return f"{self.model} {self.input_name}"
@@ -121,12 +122,51 @@ def list_planted_cases(seed: int) -> list[Case]:
 def list_log_cases(seed: int) -> list[Case]:
     drifting = [Case("drift", model,
                      f"drift {row_count:,} rows {'warm' if is_warm else 'cold'} seed={seed}",
-                     partial(write_drifting_files, seed, row_count, is_warm))
+                     partial(write_drifting_files, seed, row_count, is_warm),
+                     checks_calibration=True)
                 for model in CLICK_MODELS for row_count in (1_000_000, 10_000_000)
                 for is_warm in (False, True)]
     return drifting + [Case("noise", model, f"rare noise {row_count:,} rows seed={seed}",
                             partial(write_noisy_files, seed, row_count))
                        for model in CLICK_MODELS for row_count in (200_000, 2_000_000)]
+
+
+def make_delay_case(model: str, parameters: str, row_count: int, is_warm: bool) -> Case:
+    """A warm start follows a run of the same size, for an ad log on the previous day."""
+    has_days = "ad_log" in parameters
+    location = f"synthetic:{parameters}" + ",day=1" * has_days
+    initial = f"synthetic:{parameters},rows={row_count},first_row=1e12"
+    inputs = Inputs(f"{location},rows={row_count}",
+                    f"{location},rows={HELD_OUT_ROW_COUNT},held_out=1,soft_labels=1",
+                    initial if is_warm else None)
+    return Case("delay" if row_count < 100_000_000 else "large", model,
+                f"{parameters} {row_count // 1_000_000}M {'warm' if is_warm else 'cold'}",
+                lambda _: inputs, 0.2 if row_count >= 25_000_000 else 0.5, checks_calibration=True)
+
+
+def list_delay_cases(seed: int) -> list[Case]:
+    """Inputs on which delay costs the most, and that of benchmarks/main_job."""
+    logs = [f"ad_log=1,click_rate=0.05,seed={seed}", f"interactions=1,click_rate=0.2,seed={seed}"]
+    click_farm = f"ad_log=1,click_farm=1,click_rate=0.015,seed={seed}"
+    return [*(make_delay_case(model, parameters, row_count, is_warm)
+              for row_count in (2_000_000, 10_000_000, 25_000_000, 200_000_000)
+              for model in CLICK_MODELS for parameters in logs for is_warm in (False, True)),
+            *(make_delay_case(model, click_farm, 3_000_000, False) for model in CLICK_MODELS),
+            make_delay_case("lr", f"click_rate=0.25,seed={seed}", 25_000_000, False)]
+
+
+def list_stress_cases(seed: int) -> list[Case]:
+    """Inputs on which too little damping diverges. The reference reads only their first 1%."""
+    def make_case(model: str, parameters: str) -> Case:
+        location = f"synthetic:seed={seed},pairwise=1,{parameters}"
+        inputs = Inputs(f"{location},rows=1e9",
+                        f"{location},rows={HELD_OUT_ROW_COUNT},held_out=1,soft_labels=1",
+                        reference_training=f"{location},rows=1e7")
+        return Case("stress", model, f"{parameters},seed={seed} 1e9 rows", lambda _: inputs)
+
+    return [make_case(model, parameters) for model in CLICK_MODELS
+            for parameters in ("max_cardinality=8", "max_cardinality=8,duplicate_fields=26",
+                               "max_cardinality=2000,duplicate_fields=26")]
 
 
 def list_real_cases(data_directory: Path) -> list[Case]:
@@ -158,4 +198,5 @@ def list_cases(seed: int, data_directory: Path | None) -> list[Case]:
             *(replace(case, max_excess_percent=1) for case in ratings),
             *(replace(case, max_excess_percent=None) for case in small),
             *(replace(case, max_excess_percent=0.2)
-              for case in list_plain_cases("large", 100_000_000, [seed]))]
+              for case in list_plain_cases("large", 100_000_000, [seed])),
+            *list_delay_cases(seed), *list_stress_cases(seed)]

@@ -47,7 +47,7 @@ class Result:
             "excess": self.get_excess_percent() > case.max_excess_percent,
             "gain": case.model != "mf" and self.get_kept_gain_percent() < MIN_KEPT_GAIN_PERCENT,
             "baseline": self.baseline_loss is not None and self.loss > self.baseline_loss,
-            "calibration": (case.suite == "drift"
+            "calibration": (case.checks_calibration
                             and abs(self.calibration_ratio - 1) > MAX_CALIBRATION_ERROR),
         }
         return [name for name in is_missed if is_missed[name]]
@@ -79,7 +79,7 @@ class Comparison:
         if case.model == "mf":
             self.baseline_loss = self.compute_once(
                 "offsets", lambda: tune_sequential_model("offsets", self.inputs)["loss"])
-        elif shutil.which("vw") and case.suite != "large":
+        elif shutil.which("vw") and case.suite not in ("delay", "large", "stress"):
             self.baseline_loss = self.compute_once(
                 "vw", lambda: self.compute_loss(predict_with_vowpal_wabbit(self.inputs)))
 
@@ -108,9 +108,10 @@ class Comparison:
                     *arguments, is_quiet=True)
         return json.loads((output_directory / "report.json").read_text())
 
-    def run_cluster(self, worker_count: int, passes_validation: bool) -> Result:
+    def run_cluster(self, worker_count: int, passes_validation: bool,
+                    train_options: list[str]) -> Result:
         """The job sees the held-out rows only if passes_validation, and then with 0/1 labels."""
-        arguments = ["--data", self.inputs.training]
+        arguments = ["--data", self.inputs.training, *train_options]
         if passes_validation:
             arguments += ["--validation", self.inputs.held_out.replace(",soft_labels=1", "")]
         with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:

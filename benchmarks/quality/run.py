@@ -14,7 +14,8 @@ from benchmarks.common import CACHE_DIRECTORY
 from benchmarks.quality.cases import Case, list_cases
 from benchmarks.quality.comparison import Comparison, Result
 
-SUITES = ["real", "drift", "noise", "synthetic", "planted", "mf", "small", "large"]
+SUITES = ["real", "drift", "noise", "synthetic", "planted", "mf", "small", "delay", "large",
+          "stress"]
 MAX_SPREAD_PERCENT = 0.5
 
 
@@ -51,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cache", type=Path, default=CACHE_DIRECTORY / "quality",
                         help="directory of the references' results")
     parser.add_argument("--scratch", type=Path, help="directory for inputs and clusters' files")
+    parser.add_argument("train_options", nargs="*", help="after --: more options for `train`")
     return parser.parse_args()
 
 
@@ -61,7 +63,8 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[list[Result], int
     with tempfile.TemporaryDirectory(prefix="spotps-quality-", dir=options.scratch) as directory:
         comparison = Comparison(case, Path(directory), options.cache)
         for worker_count in options.workers:
-            results = [comparison.run_cluster(worker_count, options.with_validation)
+            results = [comparison.run_cluster(worker_count, options.with_validation,
+                                              options.train_options)
                        for _ in range(options.repeats)]
             for result in results:
                 spread_percent = 100 * (result.loss / min(other.loss for other in results) - 1)
