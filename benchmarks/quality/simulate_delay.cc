@@ -27,8 +27,7 @@ struct Options {
   submit::JobOptions job;
   std::string initial_data;
   std::string test_data;
-  uint32_t units_per_worker = 3;
-  uint32_t max_run_length = 1;
+  uint32_t runs_per_split = 1;
 };
 
 class Table {
@@ -101,10 +100,12 @@ class Table {
   std::vector<std::vector<std::byte>> blocks_;
 };
 
-// A unit is in flight for 1 to 2 time steps, and 1% of the units for up to 8.
+// Workers take splits in order, and each trains one run at a time. The oldest ready run is granted
+// first. An attempt is in flight for 1 to 2 time steps, and 1% of them for up to 8. Another 1% are
+// revoked, and their splits are ready again after 8 steps.
 class Simulation {
  public:
-  explicit Simulation(const Options& options) : options_(options) {}
+  explicit Simulation(const Options& options) : options_(options), random_(options.job.seed) {}
 
   Status run() {
     if (!options_.initial_data.empty()) RETURN_IF_ERROR(train({options_.initial_data}));
@@ -115,12 +116,20 @@ class Simulation {
   }
 
  private:
-  struct PendingUpdate {
+  // The uncommitted units of a split.
+  struct Split {
+    uint64_t end_index;
+    bool is_ready = true;
+  };
+
+  // The commit of an attempt or, if unit_count is 0, the recovery of a revoked split.
+  struct Event {
+    uint64_t first_index;
+    uint64_t unit_count = 0;
     std::vector<std::byte*> rows;
     std::string wire_values;
-    uint64_t unit_count;
-    uint64_t example_count;
-    uint64_t read_progress;
+    uint64_t example_count = 0;
+    uint64_t read_progress = 0;
   };
 
   Status train(const std::vector<std::string>& locations) {
@@ -130,6 +139,7 @@ class Simulation {
       job.worker_count = 1;  // Large units are faster.
       job.validation_locations.clear();
     }
+    worker_count_ = std::max(job.worker_count, 1U);
     const base::TimePoint start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(spec_, submit::plan_job(job, "simulate-delay-input"));
     result_["planning_seconds"] = base::to_seconds(std::chrono::steady_clock::now() - start_time);
@@ -149,7 +159,12 @@ class Simulation {
          {"factor_decay", workload_.training().factor_decay()},
          {"epochs", workload_.layout().epoch_count()},
          {"is_shuffled", workload_.layout().shuffle_block_size() > 0},
-         {"rounds", std::lround(time_ / 1.5)},
+         {"damping", workload_.training().damping_per_feature()},
+         {"initial_accumulator", groups.begin()->initial_accumulator()},
+         {"cooldown_rows", workload_.training().cooldown_row_count()},
+         {"in_flight_fraction", 1.0 * spec_.scheduling().max_units_in_flight() / get_unit_count()},
+         {"rounds", std::lround(round_count_)},
+         {"time_steps", std::lround(time_)},
          {"value_bytes", key_count_ * (layout.pull_bytes + layout.push_bytes) / progress_},
          {"compute_ns", compute_duration_.count() / progress_}});
     return {};
@@ -158,61 +173,98 @@ class Simulation {
   Status run_units() {
     models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
     models::LocalPass rule(spec_, workload_);
-    started_unit_count_ = committed_unit_count_ = 0;
-    while (started_unit_count_ < spec_.clock_count() * uint64_t{spec_.partition_count()}) {
-      const uint32_t partition = started_unit_count_ % spec_.partition_count();
-      const auto run_length = static_cast<uint32_t>(
-          std::min<uint64_t>({1 + random_() % options_.max_run_length,
-                              spec_.partition_count() - partition, get_in_flight_limit()}));
-      while (!pending_updates_.empty() &&
-             started_unit_count_ + run_length > committed_unit_count_ + get_in_flight_limit()) {
-        commit_next_attempt();
+    assigned_unit_count_ = committed_unit_count_ = 0;
+    time_ = round_count_ = 0;
+    while (committed_unit_count_ < get_unit_count()) {
+      assign_splits();
+      std::vector<std::pair<uint64_t, uint32_t>> runs;
+      for (auto& [first_index, split] : splits_) {
+        if (!split.is_ready) continue;
+        const uint32_t run_length = std::min(get_run_length(), split.end_index - first_index);
+        if (!is_grant_allowed(first_index, run_length)) break;
+        split.is_ready = false;
+        if (std::bernoulli_distribution(0.01)(random_)) {
+          events_.emplace(time_ + 8, Event{first_index});
+          continue;
+        }
+        in_flight_unit_count_ += run_length;
+        runs.emplace_back(first_index, run_length);
       }
-      RETURN_IF_ERROR(reader.read_units(
-          partition, run_length,
-          static_cast<int64_t>(started_unit_count_ / spec_.partition_count()), examples_));
-      started_unit_count_ += run_length;
-      if (examples_.get_row_count() == 0) {
-        committed_unit_count_ += run_length;
-      } else {
-        RETURN_IF_ERROR(start_attempt(rule, run_length));
+      for (const auto& [first_index, run_length] : runs) {
+        RETURN_IF_ERROR(reader.read_units(first_index % spec_.partition_count(), run_length,
+                                          get_clock(first_index), examples_));
+        RETURN_IF_ERROR(start_attempt(rule, {first_index, run_length}));
       }
+      process_next_event();
     }
-    while (!pending_updates_.empty()) commit_next_attempt();
     return {};
   }
 
+  uint64_t get_unit_count() const { return spec_.clock_count() * spec_.partition_count(); }
+  int64_t get_clock(uint64_t unit_index) const {
+    return static_cast<int64_t>(unit_index / spec_.partition_count());
+  }
   uint64_t get_in_flight_limit() const {
-    return std::min<uint64_t>(
-        {protocol::get_in_flight_limit(spec_.scheduling(), committed_unit_count_,
-                                       spec_.clock_count() * spec_.partition_count()),
-         uint64_t{options_.units_per_worker} * options_.job.worker_count,
-         (spec_.staleness_bound() + uint64_t{1}) * spec_.partition_count()});
+    return protocol::get_in_flight_limit(spec_.scheduling(), committed_unit_count_,
+                                         get_unit_count());
+  }
+  uint64_t get_run_length() const {
+    return std::clamp<uint64_t>(1 + (get_in_flight_limit() - 1) / worker_count_, 1,
+                                std::max(spec_.scheduling().max_run_length(), 1U));
   }
 
-  Status start_attempt(models::LocalPass& rule, uint32_t unit_count) {
-    std::vector<std::byte*> rows = table_.find_or_create_rows(examples_.keys);
-    table_.pull(examples_.keys, rows, values_);
-    const base::TimePoint start_time = std::chrono::steady_clock::now();
-    RETURN_IF_ERROR(rule.compute_updates(examples_, values_, updates_).status());
-    compute_duration_ += std::chrono::steady_clock::now() - start_time;
-    key_count_ += rows.size();
+  void assign_splits() {
+    while (splits_.size() < worker_count_ && assigned_unit_count_ < get_unit_count()) {
+      const uint64_t end_index =
+          std::min<uint64_t>(assigned_unit_count_ + options_.runs_per_split * get_run_length(),
+                             (get_clock(assigned_unit_count_) + 1) * spec_.partition_count());
+      splits_.emplace(std::exchange(assigned_unit_count_, end_index), Split{end_index});
+    }
+  }
+
+  bool is_grant_allowed(uint64_t first_index, uint32_t run_length) const {
+    const uint64_t oldest_index = splits_.begin()->first;
+    return in_flight_unit_count_ + run_length <= get_in_flight_limit() &&
+           get_clock(first_index) <= get_clock(oldest_index) + spec_.staleness_bound() &&
+           !protocol::would_end_stale(spec_.scheduling(), oldest_index, first_index,
+                                      get_unit_count());
+  }
+
+  Status start_attempt(models::LocalPass& rule, Event commit) {
+    if (examples_.get_row_count() > 0) {
+      commit.rows = table_.find_or_create_rows(examples_.keys);
+      table_.pull(examples_.keys, commit.rows, values_);
+      const base::TimePoint start_time = std::chrono::steady_clock::now();
+      RETURN_IF_ERROR(
+          rule.compute_updates(examples_, values_, updates_, in_flight_unit_count_).status());
+      compute_duration_ += std::chrono::steady_clock::now() - start_time;
+      commit.wire_values = table_.encode_updates(updates_);
+    }
+    commit.example_count = examples_.get_row_count();
+    commit.read_progress = progress_;
+    key_count_ += commit.rows.size();
+    round_count_ += 1.0 * commit.unit_count / get_in_flight_limit();
     const double max_delay = std::bernoulli_distribution(0.01)(random_) ? 8 : 2;
-    pending_updates_.emplace(time_ + std::uniform_real_distribution(1.0, max_delay)(random_),
-                             PendingUpdate{std::move(rows), table_.encode_updates(updates_),
-                                           unit_count, examples_.get_row_count(), progress_});
+    events_.emplace(time_ + std::uniform_real_distribution(1.0, max_delay)(random_),
+                    std::move(commit));
     return {};
   }
 
-  void commit_next_attempt() {
-    const auto entry = pending_updates_.extract(pending_updates_.begin());
-    const PendingUpdate& update = entry.mapped();
+  void process_next_event() {
+    const auto entry = events_.extract(events_.begin());
+    const Event& event = entry.mapped();
     time_ = entry.key();
-    committed_unit_count_ += update.unit_count;
-    progress_ += update.example_count;
-    table_.get_kernel().apply_updates(
-        update.rows, reinterpret_cast<const std::byte*>(update.wire_values.data()),
-        static_cast<float>(progress_ - update.read_progress) / progress_);
+    const uint64_t next_index = event.first_index + event.unit_count;
+    const uint64_t end_index = splits_.extract(event.first_index).mapped().end_index;
+    if (next_index < end_index) splits_.emplace(next_index, Split{end_index});
+    in_flight_unit_count_ -= event.unit_count;
+    committed_unit_count_ += event.unit_count;
+    if (event.example_count == 0) return;
+    const uint64_t missed_count = progress_ - event.read_progress;
+    progress_ += event.example_count;
+    table_.get_kernel().apply_updates(event.rows,
+                                      reinterpret_cast<const std::byte*>(event.wire_values.data()),
+                                      static_cast<float>(missed_count) / progress_);
   }
 
   // Records the log-loss or RMSE, and the mean prediction.
@@ -253,9 +305,13 @@ class Simulation {
   std::vector<float> values_;
   std::vector<float> updates_;
   std::mt19937_64 random_;
-  std::multimap<double, PendingUpdate> pending_updates_;  // By commit time.
+  uint32_t worker_count_ = 1;
+  std::map<uint64_t, Split> splits_;     // By the index of the first uncommitted unit.
+  std::multimap<double, Event> events_;  // By time.
   double time_ = 0;
-  uint64_t started_unit_count_ = 0;
+  double round_count_ = 0;  // The job's length in push latencies, if only the limit restricts it.
+  uint64_t assigned_unit_count_ = 0;
+  uint64_t in_flight_unit_count_ = 0;
   uint64_t committed_unit_count_ = 0;
   uint64_t progress_ = 0;
   uint64_t key_count_ = 0;
@@ -273,8 +329,8 @@ int main(int argc, char** argv) {
   app.add_option("--initial-data", options.initial_data, "Input of an earlier run, by one worker");
   app.add_option("--test-data", options.test_data, "Held-out input")->required();
   app.add_option("--validation", options.job.validation_locations, "Input for the search");
-  app.add_option("--max-run-length", options.max_run_length, "A push merges 1 to N units [1]");
-  app.add_option("--units-per-worker", options.units_per_worker, "Between pull and commit [3]");
+  app.add_option("--runs-per-split", options.runs_per_split, "Consecutive runs of one worker [1]")
+      ->check(CLI::PositiveNumber);
   spotps::cli::set_command_action(app, [&] { return spotps::Simulation(options).run(); });
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <vector>
 
 #include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "models/training/amplification.h"
 
 namespace spotps::models {
 namespace {
@@ -17,8 +19,8 @@ constexpr size_t kLaneCount = 8;
 constexpr size_t kMaxVectorCount = kMaxFactorCount / kLaneCount;
 
 using Lanes [[gnu::vector_size(kLaneCount * sizeof(float)), gnu::aligned(4)]] = float;
-// The fields of a GroupState.
-using StateLanes [[gnu::vector_size(sizeof(GroupState))]] = float;
+// The first four fields of a GroupState.
+using StateLanes [[gnu::vector_size(4 * sizeof(float)), gnu::aligned(4)]] = float;
 
 Lanes& view_lanes(float& first) { return reinterpret_cast<Lanes&>(first); }
 StateLanes& view_lanes(GroupState& state) { return reinterpret_cast<StateLanes&>(state); }
@@ -46,6 +48,12 @@ LossTerms compute_loss_terms(bool has_squared_loss, float score, float label) {
           .curvature = odds * larger_probability * larger_probability};
 }
 
+// A row's score, and the change to it that the concurrent passes are assumed to make.
+struct Score {
+  float value = 0;
+  float displacement = 0;
+};
+
 // What one row contributes to the step of each of its keys.
 struct StepTerms {
   float residual;   // Times the row's weight.
@@ -69,6 +77,10 @@ struct RowSteps {
       steps = learning_rate / (steps + slowdown * steps * steps);
       view_lanes(step_sizes[index]) = steps;
     }
+  }
+
+  float sum_squared_slopes(size_t count) const {
+    return std::accumulate(squared_slopes.data(), squared_slopes.data() + count, 0.0F);
   }
 
   std::vector<float> squared_slopes;  // The squared norm of the score's derivative by the group.
@@ -96,37 +108,70 @@ class RowLearner {
         states_(model.get_states(0)),
         intercept_(*model.get_states(examples.keys.size() - 1)),
         factors_(reinterpret_cast<Lanes*>(model.get_factors(0))),
+        displacements_(reinterpret_cast<Lanes*>(model.get_factor_displacements(0))),
         vector_count_(model.get_factor_stride() / kLaneCount),
         weight_steps_(max_row_length),
         factor_steps_(kHasFactors ? max_row_length : 0) {}
 
   // Only evaluates if schedule is nullptr.
   double run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
+    const bool is_amplified = schedule != nullptr && schedule->concurrent_pass_count > 1;
+    const float max_correction = settings_.has_squared_loss ? HUGE_VALF : 1;
     double loss_sum = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
       const Row row = get_row(rows[index]);
       const float weight = examples_.get_weight(rows[index]);
       if (weight == 0) continue;
       Lanes factor_sums[std::max<size_t>(kVectorCount, 1)];
-      float score = compute_linear_score(row);
-      if constexpr (kHasFactors) score += compute_pairwise_score(row, factor_sums);
-      const LossTerms terms =
-          compute_loss_terms(settings_.has_squared_loss, score, examples_.labels[rows[index]]);
-      prefetch_rows(rows.subspan(index));  // Overlaps the latency of terms.
+      Score score = compute_linear_score(row);
+      if constexpr (kHasFactors) score.value += compute_pairwise_score(row, factor_sums);
+      LossTerms terms = compute_loss_terms(settings_.has_squared_loss, score.value,
+                                           examples_.labels[rows[index]]);
+      prefetch_rows(rows.subspan(index), is_amplified);  // Overlaps the latency of terms.
       loss_sum += weight * terms.loss;
       if (schedule == nullptr) continue;
+      const float decay = kHasFactors ? compute_decay(terms.residual, weight) : 0;
+      if constexpr (kHasFactors) {
+        score.displacement += gather_factor_slopes(row, factor_sums, is_amplified);
+      }
+      if (is_amplified) {
+        terms.residual +=
+            std::clamp(terms.curvature * score.displacement, -max_correction, max_correction);
+      }
       const StepTerms step = make_step_terms(
           row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
       update_weights(row, step);
       if constexpr (kHasFactors) {
-        const double centering =
-            std::min<double>(schedule->concurrent_pass_count - 1, kMaxCenteringRatio) /
-            static_cast<double>(rows.size());
-        update_factors(row, center_residual(step, factor_sums, centering), factor_sums,
-                       compute_decay(terms.residual, weight));
+        const double centering = schedule->centering_ratio / static_cast<double>(rows.size());
+        update_factors(row, center_residual(step, factor_sums, centering), factor_sums, decay,
+                       is_amplified);
       }
     }
     return loss_sum;
+  }
+
+  // Returns the means over a sample of rows.
+  RowCurvatures measure_curvatures(std::span<const uint32_t> rows) {
+    constexpr size_t kMaxSampleSize = 256;
+    const size_t sample_size = std::min(rows.size(), kMaxSampleSize);
+    RowCurvatures means;
+    for (size_t index = 0; index < sample_size; ++index) {
+      const uint32_t row_index = rows[index * rows.size() / sample_size];
+      const Row row = get_row(row_index);
+      float score = compute_linear_score(row).value;
+      if constexpr (kHasFactors) {
+        Lanes factor_sums[kVectorCount];
+        score += compute_pairwise_score(row, factor_sums);
+        gather_factor_slopes(row, factor_sums, false);
+      }
+      const float curvature = compute_loss_terms(settings_.has_squared_loss, score, 0).curvature *
+                              examples_.get_weight(row_index) * get_length_weight(row) /
+                              static_cast<float>(sample_size);
+      means.weights += curvature * weight_steps_.sum_squared_slopes(row.length + 1);
+      if constexpr (kHasFactors)
+        means.factors += curvature * factor_steps_.sum_squared_slopes(row.length);
+    }
+    return means;
   }
 
  private:
@@ -155,9 +200,17 @@ class RowLearner {
   Lanes* get_factors(Row row, size_t index) const {
     return factors_ + row.key_indexes[index] * get_vector_count();
   }
+  Lanes* get_displacements(Row row, size_t index) const {
+    return displacements_ + row.key_indexes[index] * get_vector_count();
+  }
+  // The errors of a long row's many weights add up in its residual, so it counts less.
+  float get_length_weight(Row row) const {
+    const auto length = static_cast<float>(row.length + 1);
+    return std::min(kFullWeightLengthRatio * (settings_.mean_row_length + 1) / length, 1.0F);
+  }
 
   // Prefetches the features of one later row, and the parameters of a nearer one.
-  void prefetch_rows(std::span<const uint32_t> rows) const {
+  void prefetch_rows(std::span<const uint32_t> rows, bool is_amplified) const {
     constexpr size_t kFeatureDistance = 12;
     constexpr size_t kParameterDistance = 2;
     if (rows.size() <= 2 * kFeatureDistance) return;
@@ -173,30 +226,35 @@ class RowLearner {
     for (size_t index = 0; index < near_row.length; ++index) {
       base::prefetch_line(get_states(near_row, index));
       if constexpr (kHasFactors) base::prefetch_line(get_factors(near_row, index));
+      if (kHasFactors && is_amplified) base::prefetch_line(get_displacements(near_row, index));
     }
   }
 
   // Also gathers the weights' accumulators.
-  float compute_linear_score(Row row) {
+  Score compute_linear_score(Row row) {
     float* const accumulators = weight_steps_.accumulators.data();
     float* const squared_slopes = weight_steps_.squared_slopes.data();
-    const auto gather_term = [&](size_t index) {
-      GroupState& state = *get_states(row, index);
-      const float value = row.get_value(index);
-      accumulators[index] = state.accumulator;
+    // Two sums of each kind halve the dependency chains.
+    StateLanes sums[2] = {};
+    StateLanes amplified_sums[2] = {};
+    const auto add_term = [&](size_t index, GroupState& state, float value, size_t chain) {
+      const StateLanes lanes = view_lanes(state);
+      const StateLanes amplified = lanes * state.amplification;
+      accumulators[index] = state.initial_accumulator + amplified[1];
       if constexpr (kHasValues) squared_slopes[index] = value * value;
-      return view_lanes(state) * value;
+      sums[chain] += lanes * value;
+      amplified_sums[chain] += amplified * value;
     };
-    StateLanes sums = view_lanes(intercept_);
     size_t index = 0;
-    for (; index + 4 <= row.length; index += 4) {
-      sums += (gather_term(index) + gather_term(index + 1)) +
-              (gather_term(index + 2) + gather_term(index + 3));
+#pragma GCC unroll 2
+    for (; index + 2 <= row.length; index += 2) {
+      add_term(index, *get_states(row, index), row.get_value(index), 0);
+      add_term(index + 1, *get_states(row, index + 1), row.get_value(index + 1), 1);
     }
-    for (; index < row.length; ++index) sums += gather_term(index);
-    accumulators[row.length] = intercept_.accumulator;
-    if constexpr (kHasValues) squared_slopes[row.length] = 1;
-    return sums[0] + sums[3];
+    if (index < row.length) add_term(index, *get_states(row, index), row.get_value(index), 0);
+    add_term(row.length, intercept_, 1, 1);
+    const StateLanes total = sums[0] + sums[1];
+    return {total[0] + total[3], (amplified_sums[0] + amplified_sums[1] - total)[0]};
   }
 
   float compute_pairwise_score(Row row, Lanes* factor_sums) const {
@@ -215,33 +273,38 @@ class RowLearner {
     return sum_lanes(interactions);
   }
 
-  void gather_factor_slopes(Row row, const Lanes* factor_sums) {
+  // Returns the factors' part of the score's displacement.
+  float gather_factor_slopes(Row row, const Lanes* factor_sums, bool is_amplified) {
+    Lanes displacement = {};
     float* const accumulators = factor_steps_.accumulators.data();
     float* const squared_slopes = factor_steps_.squared_slopes.data();
     for (size_t index = 0; index < row.length; ++index) {
       const Lanes* const factors = get_factors(row, index);
       const float value = row.get_value(index);
       Lanes squares = {};
+      Lanes products = {};
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
         const Lanes slopes = factor_sums[vector] - factors[vector] * value;
         squares = vector == 0 ? slopes * slopes : squares + slopes * slopes;
+        if (is_amplified) products += slopes * get_displacements(row, index)[vector];
       }
+      displacement += products * value;
       squared_slopes[index] = sum_lanes(squares) * value * value;
-      accumulators[index] = get_states(row, index)[1].accumulator;
+      accumulators[index] = get_states(row, index)[1].get_accumulator();
     }
+    return sum_lanes(displacement);
   }
 
-  // The errors of a long row's many weights add up in its residual, so it counts less.
   StepTerms make_step_terms(Row row, LossTerms terms, float weight,
                             float remaining_row_count) const {
     const auto length = static_cast<float>(row.length + 1);
-    weight *= std::min(kFullWeightLengthRatio * (settings_.mean_row_length + 1) / length, 1.0F);
+    weight *= get_length_weight(row);
     return {
         .residual = weight * terms.residual,
         .curvature = weight * terms.curvature * length,
         .slowdown = remaining_row_count < settings_.cooldown_row_count && settings_.has_accumulators
                         ? (settings_.cooldown_row_count / remaining_row_count - 1) /
-                              std::sqrt(intercept_.accumulator)
+                              std::sqrt(intercept_.get_accumulator())
                         : 0};
   }
 
@@ -291,11 +354,11 @@ class RowLearner {
     view_lanes(intercept_) += increments - gradients * step_sizes[row.length];
   }
 
-  void update_factors(Row row, StepTerms step, const Lanes* factor_sums, float decay) {
+  void update_factors(Row row, StepTerms step, const Lanes* factor_sums, float decay,
+                      bool is_amplified) {
     // The factors share the mean of their accumulators.
     const float squared_residual =
         settings_.has_accumulators ? step.residual * step.residual / settings_.factor_count : 0;
-    gather_factor_slopes(row, factor_sums);
     factor_steps_.compute_step_sizes(row.length, settings_.factor_learning_rate, squared_residual,
                                      step.slowdown);
     const float* const step_sizes = factor_steps_.step_sizes.data();
@@ -307,10 +370,14 @@ class RowLearner {
       const float scale = step_sizes[index] * step.residual * value;
       const float growth =
           decay == 0 ? scale * value : scale * value - std::min(step_sizes[index] * decay, 1.0F);
+      GroupState& state = get_states(row, index)[1];
+      const float other_pass_count = state.amplification - 1;
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-        factors[vector] += growth * factors[vector] - scale * factor_sums[vector];
+        const Lanes change = growth * factors[vector] - scale * factor_sums[vector];
+        factors[vector] += change;
+        if (is_amplified) get_displacements(row, index)[vector] += other_pass_count * change;
       }
-      view_lanes(get_states(row, index)[1]) += increments * squared_slopes[index];
+      view_lanes(state) += increments * squared_slopes[index];
     }
   }
 
@@ -319,6 +386,7 @@ class RowLearner {
   GroupState* const states_;
   GroupState& intercept_;
   Lanes* const factors_;
+  Lanes* const displacements_;
   const size_t vector_count_;
   RowSteps weight_steps_;
   RowSteps factor_steps_;
@@ -353,6 +421,28 @@ auto select_pass(const UnitExamples& examples, size_t factor_stride) {
                                  : select_pass<true>(factor_stride);
 }
 
+template <bool kHasValues>
+RowCurvatures measure_curvatures(const LearnerSettings& settings, const LocalModel& model,
+                                 const UnitExamples& examples, std::span<const uint32_t> rows) {
+  const size_t max_row_length = find_max_row_length(examples);
+  if (settings.factor_count == 0) {
+    return RowLearner<kHasValues, 0>(settings, model, examples, max_row_length)
+        .measure_curvatures(rows);
+  }
+  return RowLearner<kHasValues, kMaxVectorCount>(settings, model, examples, max_row_length)
+      .measure_curvatures(rows);
+}
+
+// An occurrence counts as the square of its value, as it does in the key's accumulator.
+void count_occurrences(const UnitExamples& examples, std::vector<float>& counts) {
+  counts.assign(examples.keys.size(), 0);
+  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
+    const float value = examples.values.empty() ? 1 : examples.values[offset];
+    counts[examples.key_indexes[offset]] += value * value;
+  }
+  counts.back() = static_cast<float>(examples.get_row_count());
+}
+
 }  // namespace
 
 LocalModel::LocalModel(const LearnerSettings& settings)
@@ -370,8 +460,26 @@ void LocalModel::resize(size_t key_count) {
   states_ = reinterpret_cast<GroupState*>(memory_.data() + factor_bytes);
 }
 
+void LocalModel::amplify_keys(const UnitExamples& examples, std::span<const uint32_t> rows,
+                              double concurrent_pass_count) {
+  const size_t key_count = examples.keys.size();
+  const size_t displacement_bytes = key_count * factor_stride_ * sizeof(float);
+  if (displacement_memory_.size() < displacement_bytes) {
+    displacement_memory_ = base::allocate_for_random_access(displacement_bytes);
+  }
+  std::fill_n(get_factor_displacements(0), key_count * factor_stride_, 0);
+  const RowCurvatures curvatures = examples.values.empty()
+                                       ? measure_curvatures<false>(settings_, *this, examples, rows)
+                                       : measure_curvatures<true>(settings_, *this, examples, rows);
+  count_occurrences(examples, occurrence_counts_);
+  set_amplifications(settings_, curvatures, concurrent_pass_count, occurrence_counts_, *this);
+}
+
 double LocalModel::train(const UnitExamples& examples, std::span<const uint32_t> rows,
                          const PassSchedule& schedule) {
+  if (schedule.concurrent_pass_count > 1 && !rows.empty()) {
+    amplify_keys(examples, rows, schedule.concurrent_pass_count);
+  }
   return select_pass(examples, factor_stride_)(settings_, *this, examples, rows, &schedule);
 }
 

@@ -8,7 +8,6 @@
 #include "base/vectorize.h"
 #include "models/model.h"
 #include "models/training/normalization.h"
-#include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 
 namespace spotps::models {
@@ -38,6 +37,7 @@ LearnerSettings make_learner_settings(const WireRowCodec& codec, const pb::Workl
           .factor_count = workload.model().factor_count(),
           .learning_rate = codec.get_groups().front().learning_rate,
           .factor_learning_rate = codec.get_groups().back().learning_rate,
+          .initial_accumulator = codec.get_groups().front().initial_accumulator,
           .factor_decay = workload.training().factor_decay(),
           .cooldown_row_count = workload.training().cooldown_row_count(),
           .mean_row_length = static_cast<float>(workload.manifest().mean_feature_count())};
@@ -54,7 +54,6 @@ void shuffle_rows(uint64_t seed, std::span<uint32_t> rows) {
 
 LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
     : training_(workload.training()),
-      scheduling_(spec.scheduling()),
       job_unit_count_(spec.clock_count() * spec.partition_count()),
       unit_row_count_(static_cast<double>(spec.estimated_example_count()) /
                       static_cast<double>(job_unit_count_)),
@@ -65,14 +64,16 @@ LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
 
 Result<double> LocalPass::compute_updates(UnitExamples& examples,
                                           std::span<const float> pulled_rows,
-                                          std::vector<float>& updates) {
+                                          std::vector<float>& updates,
+                                          uint64_t in_flight_unit_count) {
   normalize_examples(training_, examples, key_scales_);
   codec_.load_rows(pulled_rows, key_scales_, model_);
 
   rows_.resize(examples.get_row_count());
   std::iota(rows_.begin(), rows_.end(), 0);
   if (shuffles_rows_) shuffle_rows(examples.first_unit_index, rows_);
-  const double loss_sum = model_.train(examples, rows_, make_schedule(examples));
+  const double loss_sum =
+      model_.train(examples, rows_, make_schedule(examples, in_flight_unit_count));
 
   codec_.write_updates(pulled_rows, key_scales_, model_, updates);
   if (has_admission_) write_occurrence_counts(examples, updates);
@@ -87,13 +88,12 @@ Result<double> LocalPass::compute_updates(UnitExamples& examples,
          (weight_sum > 0 ? static_cast<double>(rows_.size()) / weight_sum : 1);
 }
 
-PassSchedule LocalPass::make_schedule(const UnitExamples& examples) const {
-  const uint64_t first_index = examples.first_unit_index;
-  const uint64_t in_flight_limit =
-      protocol::get_in_flight_limit(scheduling_, first_index, job_unit_count_);
-  return {
-      static_cast<double>(job_unit_count_ - first_index - examples.unit_count) * unit_row_count_,
-      std::max(static_cast<double>(in_flight_limit) / examples.unit_count, 1.0)};
+PassSchedule LocalPass::make_schedule(const UnitExamples& examples,
+                                      uint64_t in_flight_unit_count) const {
+  const uint64_t later_unit_count =
+      job_unit_count_ - examples.first_unit_index - examples.unit_count;
+  return {static_cast<double>(later_unit_count) * unit_row_count_,
+          std::max(static_cast<double>(in_flight_unit_count) / examples.unit_count, 1.0)};
 }
 
 }  // namespace spotps::models

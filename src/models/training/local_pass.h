@@ -19,14 +19,14 @@ class LocalPass {
 
   // Trains on examples, which it normalizes. pulled_rows and updates have a row for each of its
   // keys. Returns the weighted mean loss times the row count, or kFailedPrecondition on overflow.
+  // in_flight_unit_count is that of the grant, and includes the units of examples.
   Result<double> compute_updates(UnitExamples& examples, std::span<const float> pulled_rows,
-                                 std::vector<float>& updates);
+                                 std::vector<float>& updates, uint64_t in_flight_unit_count = 1);
 
  private:
-  PassSchedule make_schedule(const UnitExamples& examples) const;
+  PassSchedule make_schedule(const UnitExamples& examples, uint64_t in_flight_unit_count) const;
 
   pb::TrainingSettings training_;
-  pb::SchedulingSpec scheduling_;
   uint64_t job_unit_count_;
   double unit_row_count_;
   bool has_admission_;

@@ -13,6 +13,7 @@ namespace {
 constexpr float kStepSize = 0x1p-16F;
 // These jobs were planned for a tenth of the gradient along the directions that all keys share.
 constexpr float kCenteringRatio = 10;
+constexpr double kFactorCenteringRatio = 16;
 
 struct KeyStatistics {
   float count = 0;
@@ -48,7 +49,8 @@ SummedGradients::SummedGradients(const pb::JobSpec& spec, const pb::Workload& wo
 
 Result<double> SummedGradients::compute_updates(UnitExamples& examples,
                                                 std::span<const float> pulled_rows,
-                                                std::vector<float>& updates) {
+                                                std::vector<float>& updates,
+                                                uint64_t /*in_flight_unit_count*/) {
   for (float& label : examples.labels) label /= get_label_scale(training_, 0);
   const std::vector<KeyStatistics> statistics = compute_key_statistics(examples);
   load_rows(examples, pulled_rows);
@@ -57,19 +59,19 @@ Result<double> SummedGradients::compute_updates(UnitExamples& examples,
     const float accumulator =
         std::pow(std::max(statistics[key].square_sum / (statistics[key].count + 1), 1.0F), 2.0F);
     for (int group = 0; group < table_.column_groups_size(); ++group)
-      model_.get_states(key)[group].accumulator = accumulator;
+      model_.get_states(key)[group].initial_accumulator = accumulator;
   }
   std::vector<uint32_t> rows(examples.get_row_count());
   std::iota(rows.begin(), rows.end(), 0);
   shuffle_rows(examples.first_unit_index, rows);
-  const double loss_sum = model_.train(examples, rows, {.concurrent_pass_count = HUGE_VAL});
+  const double loss_sum = model_.train(examples, rows, {.centering_ratio = kFactorCenteringRatio});
 
   updates.clear();
   for (size_t key = 0; key < statistics.size(); ++key) {
     const float count = std::max(statistics[key].count, 1.0F);
     const GroupState& state = *model_.get_states(key);
-    const float scale =
-        -std::sqrt(state.accumulator) / kStepSize / (training_.averages_gradients() ? count : 1);
+    const float scale = -std::sqrt(state.initial_accumulator) / kStepSize /
+                        (training_.averages_gradients() ? count : 1);
     updates.push_back(scale * state.weight_change);
     for (size_t column = 1; column < table_.dimension(); ++column) {
       const float initial_factor =
@@ -104,7 +106,8 @@ void SummedGradients::load_rows(const UnitExamples& examples, std::span<const fl
       has_squared_loss_ ? 1 : training_.label_mean() * (1 - training_.label_mean());
   const double step_size =
       kCenteringRatio / (curvature * examples.get_row_count() + 2 * kCenteringRatio);
-  model_.get_states(examples.keys.size() - 1)->accumulator = std::pow(kStepSize / step_size, 2);
+  model_.get_states(examples.keys.size() - 1)->initial_accumulator =
+      std::pow(kStepSize / step_size, 2);
 }
 
 }  // namespace spotps::models

@@ -15,7 +15,7 @@ class SummedGradients {
   SummedGradients(const pb::JobSpec& spec, const pb::Workload& workload);
 
   Result<double> compute_updates(UnitExamples& examples, std::span<const float> pulled_rows,
-                                 std::vector<float>& updates);
+                                 std::vector<float>& updates, uint64_t in_flight_unit_count = 1);
 
  private:
   void load_rows(const UnitExamples& examples, std::span<const float> pulled_rows);

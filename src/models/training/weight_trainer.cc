@@ -22,7 +22,8 @@ class WeightTrainer final : public UnitTrainer {
   Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
     rows_.resize(examples.keys.size() * pull_dimension_);
     RETURN_IF_ERROR(pull.wait(rows_));
-    ASSIGN_OR_RETURN(const double loss_sum, rule_.compute_updates(examples, rows_, updates_));
+    ASSIGN_OR_RETURN(const double loss_sum, rule_.compute_updates(examples, rows_, updates_,
+                                                                  unit.get_in_flight_unit_count()));
     RETURN_IF_ERROR(unit.update_pulled(pull, updates_));
     return loss_sum;
   }

@@ -5,6 +5,7 @@
 
 #include "base/bfloat16.h"
 #include "base/vectorize.h"
+#include "models/training/amplification.h"
 
 namespace spotps::models {
 namespace {
@@ -57,38 +58,31 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void load_model(PulledRows rows, Group weight
   for (size_t key = 0; key < rows.get_key_count(); ++key) {
     const PulledRow row = rows.get_row(key);
     GroupState* const states = model.get_states(key);
-    states[0] = {.accumulator = row.get_accumulator(weights),
-                 .initial_weight = row.values[0] * row.key_scale * (1 / weights.label_scale)};
+    states[0] = {.initial_weight = row.values[0] * row.key_scale * (1 / weights.label_scale),
+                 .initial_accumulator = row.get_accumulator(weights)};
     if (factor_count == 0) continue;
-    states[1] = {.accumulator = row.get_accumulator(factors)};
+    states[1] = {.initial_accumulator = row.get_accumulator(factors)};
     load_factors(factors, row, factor_count, {model.get_factors(key), model.get_factor_stride()});
   }
 }
 
 // Rounds c as the wire would, so that u can contain its exact product.
-float compute_contraction(const Group& group, float accumulator, float curvature) {
-  curvature *= group.learning_rate * group.damping_per_feature;
-  return base::decode_bfloat16(
-      base::encode_bfloat16(curvature / (curvature + std::sqrt(accumulator))));
+float compute_wire_contraction(const Group& group, const GroupState& state) {
+  return base::decode_bfloat16(base::encode_bfloat16(
+      compute_contraction(group.learning_rate * group.damping_per_feature, state)));
 }
 
 // The states of consecutive keys are `stride` apart.
 void compute_contractions(const Group& group, const GroupState* states, size_t stride,
                           std::span<float> contractions) {
-  float accumulators[kBlockSize];
   for (size_t index = 0; index < contractions.size(); ++index) {
-    accumulators[index] = states[index * stride].accumulator;
-    contractions[index] = states[index * stride].curvature;
-  }
-  for (size_t index = 0; index < contractions.size(); ++index) {
-    contractions[index] = compute_contraction(group, accumulators[index], contractions[index]);
+    contractions[index] = compute_wire_contraction(group, states[index * stride]);
   }
 }
 
 // Writes q and c.
-void write_group_terms(const Group& group, PulledRow row, const GroupState& state,
-                       float contraction, float* terms) {
-  terms[0] = (state.accumulator - row.get_accumulator(group)) * row.key_scale * row.key_scale;
+void write_group_terms(PulledRow row, const GroupState& state, float contraction, float* terms) {
+  terms[0] = state.squared_gradient_sum * row.key_scale * row.key_scale;
   terms[1] = contraction;
 }
 
@@ -119,12 +113,12 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_block(PulledRows rows, Group weigh
     const float change = states[0].weight_change * weights.label_scale;
     update[0] = (row.key_scale == 1 ? change : change / row.key_scale) +
                 contractions[0][index] * row.values[0];
-    write_group_terms(weights, row, states[0], contractions[0][index], update + dimension);
+    write_group_terms(row, states[0], contractions[0][index], update + dimension);
     if (group_count == 1) continue;
     const float contraction = row.has_unscaled_factors(factors) ? 1 : contractions[1][index];
     write_factor_updates(factors, row, model.get_factors(first_key + index), contraction,
                          {update + 1, dimension - 1});
-    write_group_terms(factors, row, states[1], contraction, update + dimension + 2);
+    write_group_terms(row, states[1], contraction, update + dimension + 2);
     // The next pass must not scale them again, even if every gradient was 0.
     if (row.has_unscaled_factors(factors)) update[dimension + 2] += 1e-30F;
   }
@@ -141,10 +135,8 @@ SPOTPS_VECTORIZED void load_plain_weights(std::span<const float> rows, Group wei
                                           GroupState* __restrict states) {
   const float scale = 1 / weights.label_scale;
   for (size_t key = 0; key < rows.size() / 2; ++key) {
-    states[key].weight_change = 0;
-    states[key].accumulator = weights.initial_accumulator + rows[2 * key + 1];
-    states[key].curvature = 0;
-    states[key].initial_weight = rows[2 * key] * scale;
+    states[key] = {.initial_weight = rows[2 * key] * scale,
+                   .initial_accumulator = weights.initial_accumulator + rows[2 * key + 1]};
   }
 }
 
@@ -153,9 +145,9 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_plain_weights(std::span<const floa
                                                             float* __restrict updates) {
   for (size_t key = 0; key < rows.size() / 2; ++key) {
     const GroupState& state = states[key];
-    const float contraction = compute_contraction(weights, state.accumulator, state.curvature);
+    const float contraction = compute_wire_contraction(weights, state);
     updates[3 * key] = state.weight_change * weights.label_scale + contraction * rows[2 * key];
-    updates[3 * key + 1] = state.accumulator - (weights.initial_accumulator + rows[2 * key + 1]);
+    updates[3 * key + 1] = state.squared_gradient_sum;
     updates[3 * key + 2] = contraction;
   }
 }

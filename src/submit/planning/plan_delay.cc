@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "models/model.h"
-#include "models/training/local_model.h"
 #include "protocol/in_flight_limit.h"
 #include "submit/planning/plan_table.h"
 
@@ -36,12 +35,13 @@ void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::Job
   protocol::limit_units_in_flight(options.damping == 0 ? 0 : get_clock_fraction(workload), spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   scheduling.set_ramp_fraction(scheduling.ramp_fraction() / get_delay_sensitivity(workload));
-  const double unit_row_count = static_cast<double>(spec.estimated_example_count()) /
-                                static_cast<double>(spec.clock_count()) / spec.partition_count();
-  const double centering_ratio = unit_row_count / models::kMaxCenteringRatio;
-  if (model.has_factors() && centering_ratio < models::kMaxCenteringRatio) {
+  const double unit_row_count =
+      options.unit_size.value_or(static_cast<double>(spec.estimated_example_count()) /
+                                 static_cast<double>(spec.clock_count()) / spec.partition_count());
+  constexpr double kMinRowsPerPass = 16;  // For each concurrent pass; factors diverge with fewer.
+  if (model.has_factors() && unit_row_count < kMinRowsPerPass * kMinRowsPerPass) {
     scheduling.set_max_units_in_flight(
-        std::min<uint64_t>(scheduling.max_units_in_flight(), 1 + centering_ratio));
+        std::min<uint64_t>(scheduling.max_units_in_flight(), 1 + unit_row_count / kMinRowsPerPass));
   }
   // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
   if (spec.partition_count() == 1) spec.set_staleness_bound(0);

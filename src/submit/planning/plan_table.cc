@@ -34,19 +34,21 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
 
 }  // namespace
 
-// Delayed blending is stable if it assumes at least half of the true curvature in every direction.
-// The most curved one moves all of a row's L weights together, and has L times a key's curvature.
-// Factors take half of that margin. Centring removes their common direction, which leaves those of
-// coupled features and of a single pair. journal/update-rule.md derives the formula.
+// Delayed blending is stable if it assumes at least half of the true curvature in every direction,
+// which d = 1/2 always does. Amplification covers the directions of frequent keys. That leaves
+// those of coupled features and of a single pair. Factors take half of the weights' margin.
+// journal/amplified-pass.md derives the formula.
 void plan_damping(const JobOptions& options, const SampledRows& sample, pb::Workload& workload) {
+  constexpr double kMinDamping = 1.0 / 8;
   const double row_length = 1 + workload.manifest().mean_feature_count();
-  const double damping = options.damping ? *options.damping / row_length : 0.5;
+  const double scale = options.damping ? 2 * *options.damping / row_length : 1;
+  // A table without accumulators has no history, so its passes are not amplified.
+  const double coupling = options.optimizer == "sgd" ? 1 : measure_feature_coupling(sample);
+  const double damping = scale * std::clamp(std::max(coupling, 2 / row_length), kMinDamping, 0.5);
   pb::TrainingSettings& training = *workload.mutable_training();
   if (workload.model().factor_count() == 0) return training.set_damping_per_feature(damping);
-  const double coupling = measure_feature_coupling(sample);
   training.set_damping_per_feature(2 * damping);
-  training.set_factor_damping_per_feature(
-      2 * damping * std::max({coupling * coupling, 1 / row_length, kMinFactorDamping}));
+  training.set_factor_damping_per_feature(scale * std::max(coupling * coupling, 1 / row_length));
 }
 
 Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameters& parameters,

@@ -31,7 +31,6 @@ struct Problem {
     spec.set_partition_count(1);
     spec.set_clock_count(100);
     spec.set_estimated_example_count(1'000'000);
-    spec.mutable_scheduling()->set_max_units_in_flight(1);
     pb::TableSpec& table = *spec.add_tables();
     table.set_dimension(1 + factor_count);
     table.set_optimizer(pb::OPTIMIZER_DAMPED_ADAGRAD);
@@ -65,11 +64,22 @@ struct Problem {
   }
 
   template <typename UpdateRule = LocalPass>
-  std::vector<float> compute_updates() const {
+  std::vector<float> compute_updates(uint64_t in_flight_unit_count = 1) const {
     UnitExamples copy = examples;
     std::vector<float> updates;
-    EXPECT_TRUE(UpdateRule(spec, workload).compute_updates(copy, pulled_rows, updates).ok());
+    EXPECT_TRUE(UpdateRule(spec, workload)
+                    .compute_updates(copy, pulled_rows, updates, in_flight_unit_count)
+                    .ok());
     return updates;
+  }
+
+  // Sets the accumulators of a model that has seen each key in half of many rows.
+  void add_history() {
+    for (size_t index = 0; index < pulled_rows.size(); ++index) {
+      const bool is_intercept = index / layout.pull_dimension == kKeyCount - 1;
+      if (index % layout.pull_dimension >= layout.dimension)
+        pulled_rows[index] = is_intercept ? 2e4 : 1e4;
+    }
   }
 
   // Returns the derivative of the predictor's loss on the only row; of half of a squared error.
@@ -137,6 +147,52 @@ TEST(LocalPassTest, DampingChangesNothingWithoutConcurrentUpdates) {
     EXPECT_THAT(contraction, testing::AllOf(testing::Gt(0.5), testing::Lt(1)));
     EXPECT_NEAR(updates[column] - contraction * problem.pulled_rows[column], changes[column], 1e-6);
   }
+}
+
+TEST(LocalPassTest, ConcurrentPassesAddUpToASequentialPassOverAllTheirRows) {
+  constexpr uint32_t kPassCount = 8;
+  constexpr size_t kRowCount = 1000;
+  for (const auto& model : kModels) {
+    // Rows repeat with a period of 8, so all passes have the same ones.
+    const auto compute_changes = [&](size_t row_count, uint32_t in_flight_unit_count) {
+      Problem problem(model.first, model.second, row_count);
+      problem.pulled_rows = Problem(model.first, model.second, 0).pulled_rows;
+      problem.add_history();
+      for (size_t row = 0; row < row_count; ++row) {
+        problem.examples.labels[row] = row % 2 == 0 ? 0.3F : 0.7F;
+        for (uint32_t field = 0; field < 3; ++field) {
+          problem.examples.key_indexes[3 * row + field] = 2 * field + (row >> field) % 2;
+        }
+      }
+      std::vector<float> updates = problem.compute_updates(in_flight_unit_count);
+      updates.resize(problem.layout.dimension);
+      return updates;
+    };
+    const std::vector<float> expected_changes = compute_changes(kPassCount * kRowCount, 1);
+    const auto compute_relative_error = [&](uint32_t in_flight_unit_count) {
+      const std::vector<float> changes = compute_changes(kRowCount, in_flight_unit_count);
+      float error = 0;
+      float norm = 0;
+      for (size_t column = 0; column < changes.size(); ++column) {
+        error = std::hypot(error, kPassCount * changes[column] - expected_changes[column]);
+        norm = std::hypot(norm, expected_changes[column]);
+      }
+      return error / norm;
+    };
+    EXPECT_LT(compute_relative_error(kPassCount), 0.2) << model.second;
+    EXPECT_GT(compute_relative_error(1), 0.3) << model.second;
+  }
+}
+
+TEST(LocalPassTest, KeyWithoutHistoryIsNotAmplified) {
+  Problem problem(pb::MODEL_LR, 0, 2000);
+  problem.add_history();
+  problem.workload.mutable_training()->set_damping_per_feature(50);
+  problem.pulled_rows[1] = 0;
+  const std::vector<float> updates = problem.compute_updates(10);
+  // A saturated c is 1 / amplification.
+  EXPECT_NEAR(updates[2], 1, 0.01);
+  EXPECT_NEAR(updates[5], 0.1, 0.01);
 }
 
 TEST(LocalPassTest, RowWeightsSetTheFittedClickRate) {
