@@ -75,6 +75,7 @@ def test_an_ancestor_prefix_may_be_denied_but_not_unavailable(storage, tmp_path,
                                                               expected_text):
     storage.put_object("/bucket/logs/day=1/part", 2 * ROW.encode())
     storage.select_request_fault = lambda request: None if "day" in request.path else fault
-    result = run_spotps("convert", "--data", "s3://bucket/logs/day=1/", "--output", tmp_path / "out",
-                        check=False, env=os.environ | {"SPOTPS_OUTAGE_TIMEOUT_MS": "200"})
+    result = run_spotps("convert", "--data", "s3://bucket/logs/day=1/", "--output",
+                        tmp_path / "out", check=False,
+                        env=os.environ | {"SPOTPS_OUTAGE_TIMEOUT_MS": "200"})
     assert expected_text in result.stderr
