@@ -55,3 +55,6 @@ An upload held two 16 MiB strings for each table, and every shard started at onc
 mappings, a table's file is finished before the next starts, and uploads are admitted by measured free
 memory. `MemoryBudget` was the first candidate, but it counts the row pool's unused extents as free,
 and an upload cannot use those.
+
+With 40 MiB free the export then succeeded, but a server could abort afterwards: deleting the job's
+files starts up to 16 threads with 8 MiB of stack each. A pool that cannot start a thread now uses those it has.

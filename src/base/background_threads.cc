@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <system_error>
 
 #include "base/control_groups.h"
 
@@ -25,7 +26,12 @@ void BackgroundThreads::submit(Task task) {
     if (is_shut_down_) return;
     tasks_.push_back(std::move(task));
     if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      threads_.emplace_back([this] { run_tasks(); });
+      try {
+        threads_.emplace_back([this] { run_tasks(); });
+      } catch (const std::system_error&) {
+        // Without memory for another stack, the task waits for an existing thread.
+        if (threads_.empty()) throw;
+      }
     }
   }
   state_changed_.notify_one();

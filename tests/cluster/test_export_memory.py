@@ -6,14 +6,19 @@ import threading
 
 import pytest
 
-from harness import allocate_loopback_host, wait_until
+from harness import allocate_loopback_host, get_status, wait_until
 from storage_server import StorageServer, make_environment
 from test_resource_limits import MEBIBYTE, read_data_bytes
 
 SHARD_COUNT = 16
-# The model has about 150 MB.
+# The model has about 300 MB.
 JOB = ["--model", "integer", "--partitions", 2, "--clocks", 8, "--keys", 10**15,
        "--keys-per-unit", 400_000, "--shards", SHARD_COUNT, "--workers", 1, "--servers", 2]
+
+
+def has_applied_all_updates(status):
+    return status and status["phase"] == "sealed" and \
+        all(server["staged_bytes"] == 0 < server["row_count"] for server in status["servers"])
 
 
 @pytest.mark.parametrize("free_mebibytes, expected_writer", [
@@ -34,6 +39,7 @@ def test_export_stays_within_the_free_memory(start_spotps, tmp_path, free_mebiby
         wait_until(lambda: "partitions" in submitter.read_log(), "the job's start")
         submitter.kill()
         start_role("worker").wait_for_success()
+        wait_until(lambda: has_applied_all_updates(get_status(f"{host}:7001")), "the final rows")
 
         if free_mebibytes is None:
             barrier = threading.Barrier(SHARD_COUNT)
