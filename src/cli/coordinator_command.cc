@@ -82,10 +82,12 @@ Result<etcd::EtcdStoreOptions> make_existing_store_options(const CoordinatorArgu
   if (arguments.etcd_credentials_directory.empty()) {
     RETURN_IF_ERROR(check_loopback(endpoints, "--etcd-credentials"));
   }
-  return etcd::EtcdStoreOptions{
+  etcd::EtcdStoreOptions options{
       .endpoints = endpoints,
       .security = {arguments.etcd_credentials_directory, /*verifies_host_name=*/true},
       .history_retention = kSharedHistoryRetention};
+  RETURN_IF_ERROR(etcd::check_endpoint_versions(options));
+  return options;
 }
 
 etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member) {

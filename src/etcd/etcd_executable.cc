@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <optional>
 #include <regex>
 
 #include "base/environment.h"
@@ -31,20 +32,40 @@ std::string identify_file(const std::string& path) {
                      attributes.st_ctim.tv_nsec);
 }
 
-Result<Version> read_version(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string output,
-                   base::capture_output({path, "--version"}, make_etcd_environment()));
+std::optional<Version> find_version(const std::string& text, const std::string& prefix) {
   std::smatch match;
-  if (!std::regex_search(output, match,
-                         std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} --version prints \"{}\"; expected \"etcd Version: X.Y.Z\"", path,
-                      std::string(absl::StripAsciiWhitespace(output)));
+  if (!std::regex_search(text, match, std::regex(prefix + R"((\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
+    return std::nullopt;
   }
   return Version{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
 }
 
+Status check_min_version(const std::string& member_name, const Version& version) {
+  const Version& min_version = version < Version{3, 5, 0} ? kMinVersion34 : kMinVersion35;
+  if (version >= min_version) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} has version {}, which can lose acknowledged writes; expected {} or later",
+                    member_name, fmt::join(version, "."), fmt::join(min_version, "."));
+}
+
+Result<Version> read_version(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string output,
+                   base::capture_output({path, "--version"}, make_etcd_environment()));
+  if (const auto version = find_version(output, "etcd Version: ")) return *version;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} --version prints \"{}\"; expected \"etcd Version: X.Y.Z\"", path,
+                    std::string(absl::StripAsciiWhitespace(output)));
+}
+
 }  // namespace
+
+Status check_durable_version(const std::string& member_name, const std::string& version_text) {
+  if (const auto version = find_version(version_text, "^")) {
+    return check_min_version(member_name, *version);
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{} has version \"{}\"; expected X.Y.Z",
+                    member_name, version_text);
+}
 
 Result<std::string> find_etcd_executable() {
   Result<std::string> path = base::find_executable("etcd");
@@ -54,12 +75,7 @@ Result<std::string> find_etcd_executable() {
   }
   if (base::get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
   ASSIGN_OR_RETURN(const Version version, read_version(*path));
-  const Version& min_version = version < Version{3, 5, 0} ? kMinVersion34 : kMinVersion35;
-  if (version < min_version) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has version {}, which can lose acknowledged writes; expected {} or later",
-                      *path, fmt::join(version, "."), fmt::join(min_version, "."));
-  }
+  RETURN_IF_ERROR(check_min_version(*path, version));
   if (version >= kMinUntestedVersion &&
       base::get_environment_value({kAllowUntestedVariable}) != "1") {
     return make_error(ErrorCode::kFailedPrecondition,

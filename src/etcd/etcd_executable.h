@@ -7,6 +7,10 @@
 
 namespace spotps::etcd {
 
+// Returns kFailedPrecondition if etcd's release version_text, such as "3.4.23", can lose
+// acknowledged writes. member_name is for the message.
+Status check_durable_version(const std::string& member_name, const std::string& version_text);
+
 // Returns the path of the etcd in PATH, or an error if its version is not supported.
 Result<std::string> find_etcd_executable();
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
+#include "etcd/etcd_executable.h"
 #include "etcd/leadership_transfer.h"
 #include "etcd/membership_records.h"
 
@@ -27,6 +28,16 @@ constexpr base::Duration kConnectRetryDelay = 4ms;
 // At first all members must vote, so that a job starts with full redundancy.
 constexpr base::Duration kInitialPeriod = 5s;
 constexpr base::Duration kWarningInterval = 5s;
+
+Status check_member_version(EtcdClient& client, const std::string& endpoint) {
+  const Result<etcd_pb::StatusResponse> status = client.get_status();
+  // Only releases since 3.5.28 reserve this call for the root role.
+  if (status.status().message().find("etcdserver: permission denied") != std::string::npos) {
+    return {};
+  }
+  RETURN_IF_ERROR(status.status());
+  return check_durable_version("etcd at " + endpoint, status->version());
+}
 
 // A connection to one member, whose results a recovery cannot undo.
 class DurableClient {
@@ -141,7 +152,8 @@ class ConnectionPool {
 
   Result<DurableClient> connect_to(const std::string& endpoint) const {
     ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
-    if (options_.supervised_member_count > 0) RETURN_IF_ERROR(check_membership(client, endpoint));
+    RETURN_IF_ERROR(options_.supervised_member_count > 0 ? check_membership(client, endpoint)
+                                                         : check_member_version(client, endpoint));
     return DurableClient(std::move(client), options_.supervised_member_count);
   }
 
@@ -278,6 +290,17 @@ class EtcdStore final : public KeyValueStore {
 };
 
 }  // namespace
+
+Status check_endpoint_versions(const EtcdStoreOptions& options) {
+  for (const std::string& endpoint : options.endpoints) {
+    Result<EtcdClient> client = EtcdClient::connect(endpoint, options.security, kConnectPeriod);
+    if (!client.ok()) continue;
+    if (const auto status = client->get_status(); status.ok()) {
+      RETURN_IF_ERROR(check_durable_version("etcd at " + endpoint, status->version()));
+    }
+  }
+  return {};
+}
 
 std::unique_ptr<KeyValueStore> make_etcd_store(EtcdStoreOptions options, base::Executor& executor) {
   return std::make_unique<EtcdStore>(std::move(options), executor);

@@ -20,6 +20,10 @@ struct EtcdStoreOptions {
   base::Duration history_retention{0};
 };
 
+// Fails if an endpoint answers with a version that can lose acknowledged writes. The store checks
+// each connection to an existing etcd too, and never uses such a member.
+Status check_endpoint_versions(const EtcdStoreOptions& options);
+
 // Calls block in executor's background threads; shut executor down before destroying the store.
 std::unique_ptr<KeyValueStore> make_etcd_store(EtcdStoreOptions options, base::Executor& executor);
 

@@ -22,7 +22,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                         return
                     with self.server.link_lock:
                         time.sleep(len(data) / self.server.bytes_per_second)
-                    peers[source].sendall(data)
+                    peers[source].sendall(self.server.transform_bytes(data))
 
 
 class ThrottlingProxy(socketserver.ThreadingTCPServer):
@@ -35,6 +35,7 @@ class ThrottlingProxy(socketserver.ThreadingTCPServer):
         self.target = target
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.bytes_per_second = math.inf
+        self.transform_bytes = bytes
         self.link_lock = threading.Lock()
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
