@@ -27,6 +27,11 @@ uint64_t convert_to_milliseconds(const timespec& time) {
   return std::max<int64_t>(time.tv_sec, 0) * 1000 + time.tv_nsec / 1'000'000;
 }
 
+// Archives and some file systems keep fewer decimals than file.version has.
+bool has_modification_time(const FileInfo& file, std::string_view time) {
+  return file.version.starts_with(time.substr(0, time.find_last_not_of('0') + 1));
+}
+
 Result<uint64_t> hash_contents(const FileInfo& file, int max_thread_count) {
   const bool is_sampled = file.fingerprint.sample_time_ms != 0;
   const uint64_t block_bytes = is_sampled ? kSampleBytes : kBlockBytes;
@@ -76,9 +81,14 @@ Status add_fingerprints(std::span<FileInfo> files) {
 
 Result<bool> matches_fingerprint(const FileInfo& file, const struct stat& attributes) {
   const auto [expected_hash, sample_time_ms] = file.fingerprint;
-  if (expected_hash == 0 || std::cmp_not_equal(attributes.st_size, file.byte_count) ||
-      (sample_time_ms != 0 && convert_to_milliseconds(attributes.st_mtim) >= sample_time_ms)) {
-    return false;
+  if (expected_hash == 0 || std::cmp_not_equal(attributes.st_size, file.byte_count)) return false;
+  const std::string time =
+      fmt::format("{}.{:09}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
+  if (sample_time_ms != 0 && !has_modification_time(file, time)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} changed during the job, or is a copy that is too large to verify: its "
+                      "modification time is {}; expected {}. Copy input with cp -p or rsync -t",
+                      file.location, time, file.version);
   }
   auto key =
       std::tuple(file.location, expected_hash, attributes.st_ctim.tv_sec,

@@ -14,8 +14,8 @@ namespace spotps::object_store {
 Status add_fingerprints(std::span<FileInfo> files);
 
 // Returns whether the local file, which now has attributes, has the contents that file describes.
-// Samples cannot rule out an edit, so a sampled file must not have been modified since they were
-// taken. Caches positive results for the process. Thread-safe.
+// Samples cannot rule out an edit, so a sampled file needs its modification time, which may have
+// lost precision; otherwise it is an error. Caches positive results for the process. Thread-safe.
 Result<bool> matches_fingerprint(const FileInfo& file, const struct stat& attributes);
 
 }  // namespace spotps::object_store

@@ -101,14 +101,21 @@ TEST_F(LocalFilesTest, AFullyHashedFileIsIdentifiedByItsBytesAlone) {
   EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
 }
 
-TEST_F(LocalFilesTest, ASampledFileMustAlsoPredateItsFingerprint) {
-  const FileInfo file = create_fingerprinted_file(1 << 30);
-  set_file_age(file, 1h);
+TEST_F(LocalFilesTest, ASampledFileNeedsItsModificationTime) {
+  const std::string path = create_file("input", 1 << 30);
+  const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(fs::last_write_time(path));
+  fs::last_write_time(path, whole_seconds - 500ms);
+  std::vector<FileInfo> files = *list_local_files(path);
+  ASSERT_TRUE(add_fingerprints(files).ok());
+  const FileInfo& file = files[0];
+  fs::last_write_time(path, whole_seconds - 1s);  // A copy that keeps only whole seconds.
   EXPECT_EQ(read_first_byte(file), ErrorCode::kOk);
   overwrite_byte(file, 1234567);  // Outside the samples.
   EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
+  set_file_age(file, 24h);
+  EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
   overwrite_byte(file, (1 << 30) - 1);
-  set_file_age(file, 2h);
+  fs::last_write_time(path, whole_seconds - 1s);
   EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
 }
 
