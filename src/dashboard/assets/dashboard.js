@@ -131,12 +131,12 @@ function renderFigures(status) {
   const createRateFigure = (name, recentRate, count) => [`${name} per second`,
     formatCount(isFinal ? count / (counters.training_seconds || 1) : recentRate),
     `${formatCount(count)} ${name.toLowerCase()} ${isFinal ? `in ${formatSeconds(counters.training_seconds)}` : "so far"}`];
-  const loss = isFinal ? status.smoothed_loss || status.recent_loss : status.recent_loss;
+  const loss = isFinal ? totals.loss_sum / totals.example_count : status.recent_loss;
   const figures = [
     totals.example_count > 0 ?
         createRateFigure("Examples", status.examples_per_second, totals.example_count) :
         createRateFigure("Units", status.units_per_second, status.committed_unit_count),
-    ["Training loss", loss ? formatLoss(loss) : "–", "of recent units"],
+    ["Training loss", loss ? formatLoss(loss) : "–", isFinal ? "of the whole job" : "of recent units"],
     ["Workers", formatInteger(status.worker_count),
       `${formatInteger(status.partition_count)} partitions`],
     ["Revocations", formatInteger(counters.revocation_count),
