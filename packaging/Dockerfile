@@ -1,8 +1,12 @@
 # From the repository's root: docker build -f packaging/Dockerfile -t spotps:0.3.0 .
+FROM mambaorg/micromamba:2 AS micromamba
+
 FROM debian:12-slim AS build
-RUN apt-get update && apt-get install -y --no-install-recommends make
+# With micromamba, the build takes Apache Arrow from conda-forge, and the package reads Parquet.
+COPY --from=micromamba /bin/micromamba /usr/local/bin/
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates make
 COPY . /source
-RUN make -C /source deb
+RUN /source/tools/conda-environment install arrow && make -C /source deb
 
 FROM debian:12-slim
 COPY --from=build /source/dist/*.deb /tmp/
