@@ -4,11 +4,11 @@ kind: Job
 metadata:
   name: spotps-submit
 spec:
-  # Status 1 is a paused, cancelled or rejected job. A retry after a cancel would start a new one.
+  # These are a rejected, paused or cancelled job. A retry after a cancel would start a new one.
   podFailurePolicy:
     rules:
       - {action: Ignore, onPodConditions: [{type: DisruptionTarget, status: "True"}]}
-      - {action: FailJob, onExitCodes: {operator: In, values: [1]}}
+      - {action: FailJob, onExitCodes: {operator: In, values: [3, 4, 5]}}
   template:
     spec:
       restartPolicy: Never

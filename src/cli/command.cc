@@ -1,13 +1,26 @@
 #include "cli/command.h"
 
+#include "submit/job_errors.h"
+
 namespace spotps::cli {
+namespace {
+
+int get_exit_status(const Status& error) {
+  if (error.code() == submit::kModelRejected) return 3;
+  if (error.code() == submit::kJobPaused) return 4;
+  if (error.code() == submit::kJobCancelled) return 5;
+  if (error.code() == submit::kOtherJobUnfinished) return 6;
+  return 1;
+}
+
+}  // namespace
 
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([&command, action = std::move(action)] {
     const Status status = action();
     if (status.ok()) return;
     fmt::print(stderr, "spotps {}: error: {}\n", command.get_name(), status.message());
-    throw CLI::RuntimeError(1);
+    throw CLI::RuntimeError(get_exit_status(status));
   });
 }
 

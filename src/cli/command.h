@@ -7,7 +7,7 @@
 
 namespace spotps::cli {
 
-// Runs action when command is selected. An error is printed and makes the exit status 1.
+// Runs action when command is selected. An error is printed, and its code sets the exit status.
 void set_command_action(CLI::App& command, std::function<Status()> action);
 
 // Each adds one subcommand to app.

@@ -1,5 +1,7 @@
 #include "cli/run_options.h"
 
+#include "submit/init_model.h"
+
 namespace spotps::cli {
 
 CLI::Validator make_number_validator(double min_value) {
@@ -53,8 +55,19 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
       ->capture_default_str()
       ->group(kGroup);
   command
-      .add_option("--init-model", options.init_model_directory,
-                  "Exported model to continue from, optimizer state included")
+      .add_option("--max-regression", limits.max_regression,
+                  "Reject a model that loses a larger share of --init-model's gain on --validation")
+      ->check(make_number_validator(0) | CLI::IsMember({"inf"}).description(""))
+      ->capture_default_str()
+      ->group(kGroup);
+  const auto set_init_model = [&options](const std::string& location) {
+    (submit::is_model_pattern(location) ? options.init_model_pattern
+                                        : options.init_model_directory) = location;
+  };
+  command
+      .add_option_function<std::string>(
+          "--init-model", set_init_model,
+          "Model to continue from; with wildcards, the last published match")
       ->type_name("LOCATION")
       ->group(kGroup);
   auto* spot_price =

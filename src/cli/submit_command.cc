@@ -4,6 +4,7 @@
 #include "cli/connection_options.h"
 #include "cli/job_options.h"
 #include "cli/run_options.h"
+#include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
@@ -32,7 +33,9 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
     job = submit::fetch_latest_job(command.run);
     RETURN_IF_ERROR(job.status());
   }
-  if (protocol::is_unfinished(job->phase())) return submit::make_resumed_spec(command, job->spec());
+  if (protocol::is_unfinished(job->phase())) {
+    return submit::make_resumed_spec(command, job->spec(), job->phase() == pb::PHASE_SEALED);
+  }
   if (new_spec) return *std::move(new_spec);
   return submit::make_new_spec(command);
 }
@@ -41,13 +44,15 @@ Status submit_job(const SubmitOptions& options) {
   submit::RunOptions run = options.run;
   run.cluster = get_cluster_access(options.connection);
   run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
+  object_store::set_outage_timeout(
+      std::chrono::duration_cast<std::chrono::milliseconds>(run.outage_timeout));
   RETURN_IF_ERROR(submit::resolve_output(run));
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
-  // A finished job needs no plan: run_job only completes or refuses it.
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
-  if (has_model) return submit::run_job(run, {});
+  ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run));
+  if (has_model) return submit::confirm_published_model(run);
   const std::string scratch_directory = run.output_directory + "/converted-input";
   ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;
@@ -72,7 +77,7 @@ void add_submit_command(CLI::App& app) {
   add_run_options(command, options->run);
   command
       .add_option("--outage-timeout-seconds", options->outage_timeout_seconds,
-                  "Give up after this long without a coordinator; the job stays resumable")
+                  "Give up after this long without a coordinator or a store; the job is kept")
       ->capture_default_str()
       ->check(make_number_validator(0.1));
   set_command_action(command, [options] { return submit_job(*options); });

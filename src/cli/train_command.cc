@@ -14,7 +14,9 @@
 #include "cli/run_options.h"
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
+#include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
+#include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/planning/job_settings.h"
 
@@ -84,7 +86,9 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
     remover = std::jthread([&run] { static_cast<void>(remove_train_state(run.output_directory)); });
   }
   const Status cluster_status = cluster->stop();
-  return cluster_status.ok() || !state.is_resumable ? job_status : cluster_status;
+  // The workers of a paused job exit, which is a consequence and not the cause.
+  const bool has_job_outcome = !state.is_resumable || job_status.code() == submit::kJobPaused;
+  return cluster_status.ok() || has_job_outcome ? job_status : cluster_status;
 }
 
 Status run_train(TrainArguments& arguments) {
@@ -93,6 +97,7 @@ Status run_train(TrainArguments& arguments) {
   arguments.launch.coordinator_environment = etcd::make_checked_etcd_environment(etcd_path);
   std::error_code error;
   submit::RunOptions& run = arguments.run;
+  object_store::set_outage_timeout(std::chrono::milliseconds(arguments.launch.outage_timeout_ms));
   RETURN_IF_ERROR(submit::resolve_output(run));
   run.output_directory = std::filesystem::weakly_canonical(
       std::filesystem::absolute(run.output_directory, error), error);
@@ -101,6 +106,7 @@ Status run_train(TrainArguments& arguments) {
   LaunchOptions& launch = arguments.launch;
   ASSIGN_OR_RETURN(TrainState state,
                    open_train_state(arguments.job, run, launch.layout.coordinator_count));
+  if (state.is_published) return {};
   launch.output_directory = run.output_directory;
   launch.layout = state.layout;
   // The workers of a custom model can also be started elsewhere.

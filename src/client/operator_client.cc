@@ -1,6 +1,7 @@
 #include "client/operator_client.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -13,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kStopPollInterval = 50ms;
+// A call without an answer logs why after this time, and then whenever its duration has doubled.
+constexpr base::Duration kFirstWarningDelay = 5s;
 
 Status check_reply_type(const pb::Message& reply, pb::Message::BodyCase reply_type) {
   if (reply.has_refusal()) return protocol::convert_refusal(reply.refusal());
@@ -52,7 +55,16 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
   request.set_request_id(++pending_request_id_);
   coordinator_request_ = std::move(request);
   link_->start();
-  const Status interruption = run_until(loop_.now() + timeout);
+  const base::TimePoint start_time = loop_.now();
+  Status interruption;
+  for (base::Duration wait_time = kFirstWarningDelay;; wait_time *= 2) {
+    interruption = run_until(start_time + std::min(wait_time, timeout));
+    if (!interruption.ok() || outcome_ || wait_time >= timeout) break;
+    spdlog::warn("waiting: no active coordinator answered within {:g} s: {}",
+                 base::to_seconds(wait_time), link_->describe_errors());
+    link_->stop();
+    link_->start();
+  }
   const std::string errors = link_->describe_errors();
   link_->suspend();
   coordinator_request_.Clear();

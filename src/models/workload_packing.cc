@@ -25,6 +25,19 @@ Result<std::string> read_workload_file(const pb::PackedWorkload& packed) {
       frame.status().message());
 }
 
+// Returns "" if even the summary is too large.
+std::string summarize_workload(const std::string& serialized_workload) {
+  pb::Workload workload;
+  if (!workload.ParseFromString(serialized_workload)) return "";
+  const auto remove_files = [](pb::Manifest& manifest) {
+    manifest.clear_files();
+    manifest.clear_layouts();
+  };
+  remove_files(*workload.mutable_manifest());
+  if (workload.has_validation_manifest()) remove_files(*workload.mutable_validation_manifest());
+  return workload.ByteSizeLong() <= kMaxInlineBytes ? workload.SerializeAsString() : "";
+}
+
 }  // namespace
 
 Result<std::string> pack_workload(const std::string& serialized_workload,
@@ -39,12 +52,20 @@ Result<std::string> pack_workload(const std::string& serialized_workload,
   packed.set_checksum(base::hash_bytes(serialized_workload));
   if (frame.size() <= kMaxInlineBytes) {
     packed.set_frame(std::move(frame));
-  } else {
-    packed.set_directory(directory);
-    ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
-    RETURN_IF_ERROR(files->write_file(get_file_name(packed), frame));
+    return workload.SerializeAsString();
   }
-  return workload.SerializeAsString();
+  packed.set_directory(directory);
+  ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
+  RETURN_IF_ERROR(files->write_file(get_file_name(packed), frame));
+  // Concatenated messages are parsed as one.
+  return summarize_workload(serialized_workload) + workload.SerializeAsString();
+}
+
+std::optional<pb::Workload> parse_workload_summary(const std::string& packed_workload) {
+  pb::Workload workload;
+  if (!workload.ParseFromString(packed_workload) || !workload.has_manifest()) return std::nullopt;
+  workload.clear_packed();
+  return workload;
 }
 
 Result<std::string> unpack_workload(const pb::PackedWorkload& packed) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/errors.h"
@@ -16,6 +17,10 @@ Result<std::string> pack_workload(const std::string& serialized_workload,
 
 // Returns the serialized workload.
 Result<std::string> unpack_workload(const pb::PackedWorkload& packed);
+
+// Returns what a result of pack_workload that refers to a file keeps without that file: the
+// workload except for its manifests' files and layouts. Release 0.2.0 kept nothing.
+std::optional<pb::Workload> parse_workload_summary(const std::string& packed_workload);
 
 // Removes the file that a result of pack_workload refers to, if any.
 Status remove_workload_file(const std::string& packed_workload);

@@ -1,7 +1,5 @@
 #include "submit/custom_validation.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 
 #include "data/input_files.h"
@@ -30,10 +28,7 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
 protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status) {
   if (!workload.has_validation_manifest()) return protocol::Json::object();
   const pb::UnitMetrics& totals = status.validation_totals();
-  if (totals.example_count() == 0 || totals.loss_sum() == 0) {
-    spdlog::warn("the model is not validated: no validation unit has a loss_sum in its metrics");
-    return protocol::Json::object();
-  }
+  if (totals.example_count() == 0 || totals.loss_sum() == 0) return protocol::Json::object();
   const double loss = totals.loss_sum() / totals.example_count();
   const double mean_label = totals.label_sum() / totals.example_count();
   protocol::Json fields = {{"validation_example_count", totals.example_count()},

@@ -3,6 +3,7 @@
 #include "models/model.h"
 #include "models/store/stored_model.h"
 #include "submit/planning/job_settings.h"
+#include "submit/planning/model_settings.h"
 #include "submit/prepare_job.h"
 
 namespace spotps::submit {
@@ -22,6 +23,7 @@ Result<JobOptions> add_model_input_options(JobOptions options,
   // prepare_job refuses a model of another type.
   if (metadata->model() == options.model) {
     options.input.model_schema = metadata->input_schema();
+    RETURN_IF_ERROR(inherit_model_settings(*metadata, options));
   }
   return options;
 }

@@ -16,8 +16,6 @@
 namespace spotps::submit {
 namespace {
 
-constexpr const char* kPartialDirectoryName = "model.partial";
-
 // Publishes by renaming a directory. The command's lock on the output excludes other writers.
 class LocalOutput final : public JobOutput {
  public:
@@ -25,10 +23,7 @@ class LocalOutput final : public JobOutput {
     if (is_exporting_) static_cast<void>(files_.remove_path(get_partial_path()));
   }
 
-  Result<bool> has_model() override {
-    std::error_code ignored_error;
-    return std::filesystem::exists(get_model_location(), ignored_error);
-  }
+  Result<bool> has_model() override { return check_path_exists(get_model_location()); }
 
   Status check_is_writable() override {
     return files_.create_directories(get_directory().locate_file(""));
@@ -45,13 +40,13 @@ class LocalOutput final : public JobOutput {
   }
 
   Result<std::string> keep_rejected_model(const pb::ModelMetadata& metadata) override {
-    const std::string path = get_directory().locate_file("rejected-model");
+    const std::string path = get_directory().locate_file(kRejectedModelName);
     RETURN_IF_ERROR(files_.remove_path(path));
     return rename_model(metadata, path);
   }
 
  private:
-  std::string get_partial_path() { return get_directory().locate_file(kPartialDirectoryName); }
+  std::string get_partial_path() { return get_directory().locate_file(kPartialModelName); }
 
   Result<std::string> rename_model(const pb::ModelMetadata& metadata, const std::string& path) {
     RETURN_IF_ERROR(get_part_directory().write_file(models::kManifestName,
@@ -145,6 +140,13 @@ Result<std::string> make_default_work_directory(const std::string& url) {
 
 }  // namespace
 
+Result<bool> check_path_exists(const std::string& path) {
+  std::error_code error;
+  const bool exists = std::filesystem::exists(path, error);
+  if (error) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", path, error.message());
+  return exists;
+}
+
 Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
   const bool is_local = options.output_url.empty();
   std::unique_ptr<JobOutput> output;
@@ -157,18 +159,15 @@ Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
       std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
       options.stop_token};
   ASSIGN_OR_RETURN(output->directory_,
-                   object_store::open_directory(
-                       is_local ? options.output_directory : options.output_url, retry));
+                   object_store::open_directory(options.get_output_location(), retry));
   ASSIGN_OR_RETURN(
       output->part_directory_,
       object_store::open_directory(
-          output->directory_->locate_file(is_local ? kPartialDirectoryName : "model"), retry));
+          output->directory_->locate_file(is_local ? kPartialModelName : "model"), retry));
   return output;
 }
 
-Result<bool> inspect_output(RunOptions options) {
-  // A mistyped endpoint should fail soon.
-  options.outage_timeout = std::chrono::seconds(4);
+Result<bool> inspect_output(const RunOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   ASSIGN_OR_RETURN(const bool has_model, output->has_model());
   if (!has_model) RETURN_IF_ERROR(output->check_is_writable());

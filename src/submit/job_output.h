@@ -9,6 +9,10 @@
 
 namespace spotps::submit {
 
+// Directories beside model/ in a local output.
+inline constexpr const char* kPartialModelName = "model.partial";
+inline constexpr const char* kRejectedModelName = "rejected-model";
+
 // The value of --output: a local directory or an S3 prefix, whose model is absent or complete.
 class JobOutput {
  public:
@@ -40,9 +44,11 @@ class JobOutput {
   std::unique_ptr<object_store::Directory> part_directory_;
 };
 
+Result<bool> check_path_exists(const std::string& path);
+
 // Returns whether the output holds a model, which implies commits.tsv and report.json. If it does
 // not, checks that one can be written.
-Result<bool> inspect_output(RunOptions options);
+Result<bool> inspect_output(const RunOptions& options);
 
 // If options.output_directory is a URL, moves it to output_url and chooses the local directory. The
 // default depends only on the URL and its endpoint, so that the same command resumes a job.

@@ -9,8 +9,9 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
-#include "object_store/byte_source.h"
 #include "submit/commit_history.h"
+#include "submit/job_command.h"
+#include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/model_subset.h"
 #include "submit/prepare_job.h"
@@ -49,7 +50,7 @@ class ResultWriter {
     measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
-    report["input_paths"] = list_input_paths();
+    report.update(make_input_report(workload_));
     const bool is_rejected = !evaluation.rejection_reason.empty();
     if (is_rejected) report["rejection_reason"] = evaluation.rejection_reason;
     RETURN_IF_ERROR(write_report(report, history));
@@ -58,16 +59,6 @@ class ResultWriter {
   }
 
  private:
-  std::vector<std::string> list_input_paths() const {
-    std::vector<std::string> paths;
-    for (const auto& file : workload_.manifest().files()) {
-      paths.push_back(
-          object_store::redact_location((file.has_source() ? file.source() : file).location()));
-    }
-    paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
-    return paths;
-  }
-
   Status check_has_rows(const pb::JobStatus& status) const {
     if (!workload_.has_manifest() || workload_.model().kind() == pb::MODEL_CUSTOM ||
         status.totals().example_count() > 0) {
@@ -77,9 +68,11 @@ class ResultWriter {
                       status.totals().bad_row_count());
   }
 
-  // kFailedPrecondition recurs on every retry, so the job must not stay sealed. Returns status.
+  // These errors recur on every retry, so the job must not stay sealed. Returns status.
   Status fail_job_if_invalid(const Status& status) {
-    if (status.code() != ErrorCode::kFailedPrecondition) return status;
+    if (status.code() != ErrorCode::kFailedPrecondition && status.code() != kModelRejected) {
+      return status;
+    }
     const Status finish_status = finish_job(client_, job_.spec().job_id(), status.message());
     if (!finish_status.ok()) spdlog::warn("cannot log the failure: {}", finish_status.message());
     pb::JobStatus failed_status;
@@ -105,6 +98,7 @@ class ResultWriter {
     *metadata.mutable_model_settings() = workload_.model();
     *metadata.mutable_input_schema() = models::get_model_schema(workload_);
     *metadata.mutable_job_settings() = spec.settings();
+    store_command_identity(options_.command_identity, metadata);
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());
     return metadata;
@@ -157,8 +151,8 @@ class ResultWriter {
 
   Status reject_model(const pb::ModelMetadata& metadata, const std::string& reason) {
     ASSIGN_OR_RETURN(const std::string location, output_.keep_rejected_model(metadata));
-    return fail_job_if_invalid(make_error(ErrorCode::kFailedPrecondition,
-                                          "{}. The rejected model is {}", reason, location));
+    return fail_job_if_invalid(
+        make_error(kModelRejected, "{}. The rejected model is {}", reason, location));
   }
 
   const RunOptions& options_;

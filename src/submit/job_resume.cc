@@ -5,17 +5,18 @@
 #include <array>
 #include <atomic>
 #include <deque>
-#include <filesystem>
 #include <set>
 
-#include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "data/features/schema_compatibility.h"
 #include "data/input_files.h"
-#include "data/synthetic/synthetic_spec.h"
 #include "models/workload.h"
+#include "submit/init_model.h"
+#include "submit/job_errors.h"
 #include "submit/job_input.h"
 #include "submit/planning/job_settings.h"
+#include "submit/planning/model_settings.h"
+#include "submit/workload_recovery.h"
 
 namespace spotps::submit {
 namespace {
@@ -26,38 +27,13 @@ using Settings = google::protobuf::Map<std::string, std::string>;
 constexpr std::array kContentSettings = {"data", "format", "init-model", "validation"};
 constexpr const char* kMaxBadRowsSetting = "max-bad-rows";
 
-// Removes the working directory's influence from a path, and the signature from a URL.
-std::string normalize_location(const std::string& location) {
-  if (object_store::is_url(location)) return object_store::redact_location(location);
-  if (location.empty() || location.starts_with(data::kSyntheticPrefix)) return location;
-  std::error_code ignored_error;
-  return (std::filesystem::absolute(location, ignored_error) / "").lexically_normal();
-}
-
-uint64_t compute_command_fingerprint(const JobCommand& command) {
-  std::vector<std::string> locations = command.job.input.locations;
-  locations.push_back(command.run.output_url.empty() ? command.run.output_directory
-                                                     : command.run.output_url);
-  locations.push_back(command.run.init_model_directory);
-  // Only a custom job stores its validation input.
-  if (command.job.model == "custom") {
-    std::ranges::copy(command.run.validation_paths, std::back_inserter(locations));
-  }
-  uint64_t hash = base::hash_bytes(command.job.input.schema.SerializeAsString());
-  for (const std::string& location : locations) {
-    hash = base::hash_bytes(normalize_location(location), hash);
-  }
-  return hash;
-}
-
 // Release 0.1.0 stored no fingerprint, and read some input differently, so that a new plan could
 // differ from its jobs'. They are recognized by their file names.
-bool matches_unmarked_job(const JobCommand& command, const pb::Manifest& manifest) {
+Result<bool> matches_unmarked_job(const JobCommand& command, const pb::Manifest& manifest) {
   std::multiset<std::string> listed_locations;
   for (const std::string& location : command.job.input.locations) {
-    const auto files = data::list_input_files(location);
-    if (!files.ok()) return false;
-    for (const auto& file : *files) listed_locations.insert(normalize_location(file.location()));
+    ASSIGN_OR_RETURN(const auto files, list_remaining_files(location));
+    for (const auto& file : files) listed_locations.insert(normalize_location(file.location()));
   }
   const auto is_listed = [&](const pb::InputFile& file) {
     return file.is_converted() || listed_locations.contains(normalize_location(file.location()));
@@ -70,10 +46,11 @@ bool matches_unmarked_job(const JobCommand& command, const pb::Manifest& manifes
 Result<Settings> describe_requested_settings(const JobCommand& command,
                                              const pb::JobSpec& stored_spec,
                                              const pb::Workload& workload) {
-  const bool is_unmarked = stored_spec.command_fingerprint() == 0;
-  const bool is_same_command =
-      is_unmarked ? matches_unmarked_job(command, workload.manifest())
-                  : stored_spec.command_fingerprint() == compute_command_fingerprint(command);
+  bool is_same_command =
+      stored_spec.command_fingerprint() == compute_command_fingerprint(command.job, command.run);
+  if (stored_spec.command_fingerprint() == 0) {
+    ASSIGN_OR_RETURN(is_same_command, matches_unmarked_job(command, workload.manifest()));
+  }
   Settings settings;
   const auto keep_setting = [&](const char* name) {
     if (stored_spec.settings().contains(name)) settings[name] = stored_spec.settings().at(name);
@@ -88,6 +65,7 @@ Result<Settings> describe_requested_settings(const JobCommand& command,
   for (const auto& [name, value] : describe_job_settings(command.job, workload))
     settings[name] = value;
   std::ranges::for_each(kContentSettings, keep_setting);
+  add_inherited_settings(stored_spec, settings);
   return settings;
 }
 
@@ -107,8 +85,8 @@ void renew_urls(const std::vector<std::string>& locations, pb::Manifest& manifes
   }
 }
 
-Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec) {
-  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(stored_spec.workload()));
+Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                pb::Workload workload) {
   pb::JobSpec requested_spec;
   ASSIGN_OR_RETURN(*requested_spec.mutable_settings(),
                    describe_requested_settings(command, stored_spec, workload));
@@ -131,11 +109,18 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
   return spec;
 }
 
+bool has_source_location(const pb::Manifest& manifest, const std::string& location) {
+  return std::ranges::any_of(manifest.files(), [&](const pb::InputFile& file) {
+    return (file.has_source() ? file.source() : file).location() == location;
+  });
+}
+
 // Fails if the job's own command lists a new file and lacks one of the manifest's: it then asks for
-// a new job. A location that cannot be listed has no files.
-Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec& spec) {
-  if (spec.command_fingerprint() != compute_command_fingerprint(command)) return {};
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+// a new job.
+Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec& spec,
+                                   const pb::Workload& workload) {
+  if (spec.command_fingerprint() != compute_command_fingerprint(command.job, command.run))
+    return {};
   std::set<std::string> stored_locations;
   for (const pb::InputFile& file : workload.manifest().files()) {
     if (file.byte_count() == 0) continue;
@@ -146,8 +131,13 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
   std::set<std::string> missing_locations = stored_locations;
   std::string new_location;
   for (const std::string& location : command.job.input.locations) {
-    const auto files = data::list_input_files(location);
-    if (!files.ok()) continue;
+    const auto files = list_remaining_files(location);
+    // The job's own signature shows that the command is not a later night's.
+    if (is_expired_url(location, files.status()) &&
+        has_source_location(workload.manifest(), location)) {
+      continue;
+    }
+    if (!files.ok()) return make_unverified_input_error(spec, files.status());
     for (const pb::InputFile& file : *files) {
       if (file.byte_count() == 0) continue;
       const std::string listed_location = normalize_location(file.location());
@@ -159,7 +149,7 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
   }
   if (new_location.empty() || missing_locations.empty()) return {};
   return make_error(
-      ErrorCode::kFailedPrecondition,
+      kOtherJobUnfinished,
       "cannot resume job {}: --data lacks {} of its {} files and has new ones such as "
       "{}. Move the new files away and repeat the command to get the model of the "
       "earlier files, or {} to discard the job",
@@ -167,20 +157,36 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
       command.run.discard_instruction);
 }
 
+Status read_first_byte(const pb::InputFile& file) {
+  ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
+  std::array<char, 1> bytes{};
+  return file.byte_count() == 0 ? Status() : source->read_at(0, bytes);
+}
+
 }  // namespace
 
-Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
+Result<pb::JobSpec> plan_command(const JobCommand& command) {
   ASSIGN_OR_RETURN(JobOptions job,
                    add_model_input_options(command.job, command.run.init_model_directory));
   job.validation_locations = command.run.validation_paths;
   ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
-  spec.set_command_fingerprint(compute_command_fingerprint(command));
+  spec.set_command_fingerprint(compute_command_fingerprint(command.job, command.run));
+  mark_inherited_settings(command.job, spec);
   return prepare_job(command.run, std::move(spec));
 }
 
-Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec) {
-  RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec));
-  Result<pb::JobSpec> spec = revise_spec(command, stored_spec);
+Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
+  RunOptions run = command.run;
+  RETURN_IF_ERROR(select_last_init_model(run));
+  return plan_command({command.job, run, command.scratch_directory});
+}
+
+Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                      bool is_sealed) {
+  Result<pb::Workload> workload = recover_workload(command, stored_spec, is_sealed);
+  if (workload.ok()) RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec, *workload));
+  Result<pb::JobSpec> spec =
+      workload.ok() ? revise_spec(command, stored_spec, *std::move(workload)) : workload.status();
   if (spec.ok()) return spec;
   return make_error(
       spec.status().code(),
@@ -191,29 +197,28 @@ Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSp
 Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed) {
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   const auto& files = workload.manifest().files();
-  const auto read_first_byte = [&](uint64_t index) -> Status {
-    const pb::InputFile& stored_file = files[static_cast<int>(index)];
-    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
-    ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
-    std::array<char, 1> bytes{};
-    return file.byte_count() == 0 ? Status() : source->read_at(0, bytes);
-  };
   std::atomic_flag has_warned;
   const auto warn_once = [&](const Status& error) {
     if (is_sealed || has_warned.test_and_set()) return;
     spdlog::warn("{}; the job pauses if a worker needs this file and cannot read it",
                  error.message());
   };
-  // A deleted file must not hide a changed one. Any other error ends the check.
-  Status status = base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
-    Status error = read_first_byte(index);
-    if (error.code() != ErrorCode::kNotFound) return error;
+  return base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
+    const pb::InputFile& stored_file = files[static_cast<int>(index)];
+    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
+    Status error = read_first_byte(file);
+    if (error.code() != ErrorCode::kNotFound && !is_expired_url(file.location(), error)) {
+      return error;
+    }
     warn_once(error);
     return Status();
   });
-  if (status.ok() || status.code() == ErrorCode::kFailedPrecondition) return status;
-  warn_once(status);
-  return {};
+}
+
+Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error) {
+  return make_error(error.code(),
+                    "cannot check that --data is still the input of the unfinished job {}: {}",
+                    spec.job_id(), error.message());
 }
 
 }  // namespace spotps::submit

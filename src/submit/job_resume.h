@@ -1,29 +1,28 @@
 #pragma once
 
-#include "submit/planning/plan_job.h"
-#include "submit/run_job.h"
+#include "submit/job_command.h"
 
 namespace spotps::submit {
 
-// What a `train` or `submit` command asks for.
-struct JobCommand {
-  const JobOptions& job;
-  const RunOptions& run;
-  std::string scratch_directory;  // See plan_job.
-};
+// Plans and prepares a new job, with command.run.init_model_directory as its warm start.
+Result<pb::JobSpec> plan_command(const JobCommand& command);
 
-// Plans and prepares a new job.
+// Like plan_command, but first resolves a pattern of --init-model.
 Result<pb::JobSpec> make_new_spec(const JobCommand& command);
 
 // Returns stored_spec with command's --max-bad-rows, which may be higher, and with its renewed
-// URLs. Returns kFailedPrecondition if command asks for another job.
+// URLs and recovered files. Returns kOtherJobUnfinished if command asks for another job.
 //
 // If command has the job's own --data, --init-model and --output, files may have been added or be
 // gone, but not both. Other paths must name the same files as the stored manifest.
-Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec);
+Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                      bool is_sealed);
 
-// Returns kFailedPrecondition if a file of spec's manifest has changed. A file that cannot be read
-// is no error, as the workers may reach it or have finished it; unless is_sealed, it is logged.
+// Returns kFailedPrecondition if a file of spec's manifest has changed. A deleted file or an
+// expired URL is no error, as the workers may have finished it; unless is_sealed, it is logged.
 Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed);
+
+// Explains an error that leaves it unknown whether the input is still that of spec.
+Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error);
 
 }  // namespace spotps::submit

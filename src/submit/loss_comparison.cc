@@ -19,24 +19,31 @@ constexpr uint64_t kMinClickOnlyRowCount = 30;
 
 }  // namespace
 
-void LossAccumulator::add_example(float prediction, float label, float weight) {
+void LossAccumulator::add_example(float prediction, float label, float weight,
+                                  std::optional<float> initial_prediction) {
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   if (row_count_++ == 0 && is_squared_loss) label_offset_ = label;
   const double loss = models::get_model(kind_).compute_loss(prediction, label);
+  const double initial_loss =
+      initial_prediction ? models::get_model(kind_).compute_loss(*initial_prediction, label) : 0;
   const double shifted_label = label - label_offset_;
   const double squared_label = shifted_label * shifted_label;
   weight_sum_ += weight;
   loss_sum_ += weight * loss;
+  initial_loss_sum_ += weight * initial_loss;
   label_sum_ += weight * shifted_label;
   squared_label_sum_ += weight * squared_label;
-  const double terms[3] = {weight, weight * shifted_label,
-                           weight * (is_squared_loss ? loss - squared_label : loss)};
-  for (int row = 0; row < 3; ++row) {
-    for (int column = 0; column < 3; ++column) moments_[row][column] += terms[row] * terms[column];
+  const double loss_offset = is_squared_loss ? squared_label : 0;
+  const double terms[kTermCount] = {weight, weight * shifted_label, weight * (loss - loss_offset),
+                                    weight * (initial_loss - loss_offset)};
+  for (int row = 0; row < kTermCount; ++row) {
+    for (int column = 0; column < kTermCount; ++column) {
+      moments_[row][column] += terms[row] * terms[column];
+    }
   }
 }
 
-LossComparison LossAccumulator::compare_with_constant() const {
+LossComparison LossAccumulator::compare_with_initial_model(double lost_share) const {
   if (weight_sum_ == 0) return {.row_count = row_count_};
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   const double mean = label_sum_ / weight_sum_;
@@ -47,12 +54,19 @@ LossComparison LossAccumulator::compare_with_constant() const {
   const double loss = loss_sum_ / weight_sum_;
   const double constant_loss = std::max(
       intercept + slope * mean + (is_squared_loss ? squared_label_sum_ / weight_sum_ : 0), 0.0);
-  if (!std::isfinite(loss)) return {row_count_, loss, constant_loss};
+  // The warm-start model's loss may not be finite, so a coefficient of 0 would not remove it.
+  const bool uses_initial_model = lost_share != 1;
+  const int term_count = uses_initial_model ? kTermCount : kTermCount - 1;
+  const double baseline_loss =
+      uses_initial_model ? std::lerp(initial_loss_sum_ / weight_sum_, constant_loss, lost_share)
+                         : constant_loss;
+  if (!std::isfinite(loss)) return {row_count_, loss, baseline_loss};
 
-  const double coefficients[3] = {constant_loss - loss - intercept, -slope, 1};
+  const double coefficients[kTermCount] = {baseline_loss - loss - lost_share * intercept,
+                                           -lost_share * slope, 1, lost_share - 1};
   double squared_deviation_sum = 0;
-  for (int row = 0; row < 3; ++row) {
-    for (int column = 0; column < 3; ++column) {
+  for (int row = 0; row < term_count; ++row) {
+    for (int column = 0; column < term_count; ++column) {
       squared_deviation_sum += coefficients[row] * coefficients[column] * moments_[row][column];
     }
   }
@@ -72,7 +86,7 @@ LossComparison LossAccumulator::compare_with_constant() const {
   const bool is_inconclusive =
       is_squared_loss ? squared_label_sum_ == 0 : mean == 1 && row_count_ < kMinClickOnlyRowCount;
   if (is_inconclusive) margin = INFINITY;
-  return {row_count_, loss, constant_loss, margin};
+  return {row_count_, loss, baseline_loss, margin};
 }
 
 LossComparison compare_mean_log_losses(uint64_t row_count, double loss, double constant_loss) {

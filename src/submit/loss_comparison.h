@@ -1,20 +1,21 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "models/workload.pb.h"
 
 namespace spotps::submit {
 
-// A model's mean loss against that of the best constant prediction on the same rows.
+// A model's mean loss against that of a baseline on the same rows.
 struct LossComparison {
   uint64_t row_count = 0;
   double loss = 0;
-  double constant_loss = 0;
+  double baseline_loss = 0;
   double margin = 0;  // Sampling noise exceeds this difference about once in 1,000 comparisons.
 
-  bool is_significantly_worse() const { return !(loss <= constant_loss + margin); }
-  bool is_significantly_better() const { return loss < constant_loss - margin; }
+  bool is_significantly_worse() const { return !(loss <= baseline_loss + margin); }
+  bool is_significantly_better() const { return loss < baseline_loss - margin; }
 };
 
 // Makes a paired comparison in one pass and in constant memory. See journal/quality-gate.md.
@@ -22,10 +23,15 @@ class LossAccumulator {
  public:
   explicit LossAccumulator(pb::ModelKind kind) : kind_(kind) {}
 
-  void add_example(float prediction, float label, float weight);
+  // initial_prediction is that of the warm-start model, for every example or for none.
+  void add_example(float prediction, float label, float weight,
+                   std::optional<float> initial_prediction = std::nullopt);
 
-  // All losses are 0 if no example has a weight.
-  LossComparison compare_with_constant() const;
+  // The baseline is the best constant prediction. All losses are 0 if no example has a weight.
+  LossComparison compare_with_constant() const { return compare_with_initial_model(1); }
+
+  // The baseline has lost lost_share of the warm-start model's gain over the best constant.
+  LossComparison compare_with_initial_model(double lost_share) const;
 
  private:
   pb::ModelKind kind_;
@@ -33,11 +39,13 @@ class LossAccumulator {
   double label_offset_ = 0;  // Subtracted from real labels, against cancellation.
   double weight_sum_ = 0;
   double loss_sum_ = 0;
+  double initial_loss_sum_ = 0;
   double label_sum_ = 0;
   double squared_label_sum_ = 0;
-  // The sum of the outer products of weight * (1, label, loss term). Whatever the constant, a row's
-  // difference of the two losses is a linear function of that vector.
-  double moments_[3][3] = {};
+  // The sum of the outer products of weight * (1, label, loss term, initial loss term). Whatever
+  // the baseline, a row's difference of the two losses is a linear function of that vector.
+  static constexpr int kTermCount = 4;
+  double moments_[kTermCount][kTermCount] = {};
 };
 
 // Compares log-losses that are known only as means, with a conservative margin.

@@ -9,6 +9,7 @@
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/custom_validation.h"
+#include "submit/job_errors.h"
 #include "submit/quality_gate.h"
 #include "submit/warm_start.h"
 
@@ -89,7 +90,7 @@ Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& r
         fmt::format("{} was {} and is now {}", name, running_value, requested_value));
   }
   if (differences.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "an unfinished job has different settings: {}",
+  return make_error(kOtherJobUnfinished, "an unfinished job has different settings: {}",
                     fmt::join(differences, "; "));
 }
 

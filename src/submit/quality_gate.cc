@@ -9,6 +9,7 @@
 #include "models/model.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
+#include "submit/init_model.h"
 #include "submit/prepare_job.h"
 #include "submit/validation.h"
 
@@ -35,8 +36,41 @@ std::string describe_excess_loss(const LossComparison& comparison, std::string_v
       "the model is worse than a constant prediction: on {} {} rows its mean loss is {:.5g}, "
       "against {:.5g}; check the labels; if the input drifts, pass its latest rows as "
       "--validation; if training diverged, {}",
-      comparison.row_count, row_source, comparison.loss, comparison.constant_loss,
+      comparison.row_count, row_source, comparison.loss, comparison.baseline_loss,
       describe_remedy(workload));
+}
+
+// Returns "" unless the model loses significantly more than max_regression of the gain of
+// initial_model. One without a gain sets no higher bar than the constant does.
+std::string describe_regression(const LossAccumulator& losses, double max_regression,
+                                const std::string& initial_model) {
+  const double constant_loss = losses.compare_with_constant().baseline_loss;
+  const LossComparison comparison = losses.compare_with_initial_model(0);
+  const double initial_gain = constant_loss - comparison.baseline_loss;
+  if (!(initial_gain > 0) ||
+      !losses.compare_with_initial_model(max_regression).is_significantly_worse()) {
+    return "";
+  }
+  return fmt::format(
+      "the model is worse than {}, which it continues: on {} validation rows its mean loss is "
+      "{:.5g}, against {:.5g}; it loses {:.2f} of the gain over a constant prediction, and "
+      "--max-regression is {}; check the labels and features of --data",
+      initial_model, comparison.row_count, comparison.loss, comparison.baseline_loss,
+      (comparison.loss - comparison.baseline_loss) / initial_gain, max_regression);
+}
+
+struct InitialModel {
+  std::string location;
+  models::ModelScorer scorer;
+};
+
+Result<std::unique_ptr<InitialModel>> open_initial_model(const RunOptions& options,
+                                                         const pb::JobSpec& spec) {
+  if (!has_warm_start(spec) || std::isinf(options.quality_limits.max_regression)) return nullptr;
+  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
+  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(location));
+  RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
+  return std::make_unique<InitialModel>(InitialModel{location, models::ModelScorer(model)});
 }
 
 // Returns the first of these fields that is a number, or else NaN.
@@ -78,7 +112,12 @@ class QualityGate {
     Evaluation evaluation{make_custom_validation(workload_, status_),
                           find_final_divergence(options_.quality_limits, workload_, status_)};
     const protocol::Json& validation = evaluation.validation;
-    if (evaluation.rejection_reason.empty() && validation.contains("validation_base_log_loss")) {
+    if (!evaluation.rejection_reason.empty()) return evaluation;
+    if (workload_.has_validation_manifest() && validation.empty()) {
+      evaluation.rejection_reason =
+          "the model is not validated: no validation unit has reported a loss; call "
+          "set_loss or set_metrics in those units, or omit --validation";
+    } else if (validation.contains("validation_base_log_loss")) {
       const LossComparison comparison = compare_mean_log_losses(
           status_.validation_totals().example_count(), validation.at("validation_log_loss"),
           validation.at("validation_base_log_loss"));
@@ -90,13 +129,21 @@ class QualityGate {
   Result<Evaluation> evaluate_predictive_model() const {
     Evaluation evaluation;
     if (!options_.validation_paths.empty()) {
-      const Result<QualityMetrics> metrics = score_validation_rows();
+      const auto initial_model = open_initial_model(options_, spec_);
+      if (!initial_model.ok()) {
+        return make_error(initial_model.status().code(),
+                          "cannot compare the model with --init-model: {}; repeat the command once "
+                          "it is readable, or with --max-regression inf",
+                          initial_model.status().message());
+      }
+      const Result<QualityMetrics> metrics = score_validation_rows(initial_model->get());
       RETURN_IF_ERROR(name_option("--validation", metrics.status()));
-      const LossComparison comparison = metrics->compare_with_constant();
+      const LossComparison comparison = metrics->get_losses().compare_with_constant();
       evaluation = {metrics->convert_to_json(),
                     describe_excess_loss(comparison, "validation", workload_)};
+      if (*initial_model) add_regression(metrics->get_losses(), **initial_model, evaluation);
       // If the model looks worse on too few rows to be sure, the training rows decide.
-      if (comparison.is_significantly_worse() || comparison.loss <= comparison.constant_loss) {
+      if (!evaluation.rejection_reason.empty() || comparison.loss <= comparison.baseline_loss) {
         return evaluation;
       }
     }
@@ -119,7 +166,19 @@ class QualityGate {
   }
 
  private:
-  Result<QualityMetrics> score_validation_rows() const {
+  void add_regression(const LossAccumulator& losses, const InitialModel& initial_model,
+                      Evaluation& evaluation) const {
+    const double initial_loss = losses.compare_with_initial_model(0).baseline_loss;
+    evaluation.validation["validation_init_model"] = initial_model.location;
+    evaluation.validation["validation_init_model_loss"] =
+        models::get_model(workload_.model().kind()).has_real_labels() ? std::sqrt(initial_loss)
+                                                                      : initial_loss;
+    if (!evaluation.rejection_reason.empty()) return;
+    evaluation.rejection_reason =
+        describe_regression(losses, options_.quality_limits.max_regression, initial_model.location);
+  }
+
+  Result<QualityMetrics> score_validation_rows(const InitialModel* initial_model) const {
     ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options_, spec_));
     const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
       return data::scan_rows<bool>(
@@ -128,7 +187,8 @@ class QualityGate {
           .status();
     };
     ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
-    return validate_model(*scorer, manifest);
+    return validate_model(*scorer, initial_model == nullptr ? nullptr : &initial_model->scorer,
+                          manifest);
   }
 
   Result<LossComparison> compare_on_training_rows() const {
@@ -154,6 +214,9 @@ class QualityGate {
 
   Result<LossComparison> compare_on_sample(SampleSize size) const {
     const pb::Manifest& manifest = workload_.manifest();
+    if (manifest.files().empty() && !manifest.has_synthetic()) {
+      return Status(ErrorCode::kNotFound, "the input and its file list are lost");
+    }
     const size_t probe_count = std::min<size_t>(
         size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
     const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {

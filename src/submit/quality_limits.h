@@ -9,6 +9,8 @@ struct QualityLimits {
   std::optional<double> max_validation_loss;    // The log-loss, or for mf the RMSE.
   std::optional<double> max_calibration_error;  // Of predicted over actual clicks, from 1.
   double max_loss_growth = 3;                   // The final training loss over the initial one.
+  // The share of the warm-start model's gain over the constant that may be lost on --validation.
+  double max_regression = 0.1;
 };
 
 }  // namespace spotps::submit

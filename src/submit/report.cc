@@ -1,9 +1,12 @@
 #include "submit/report.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "base/text_format.h"
 #include "client/job_status.h"
+#include "object_store/byte_source.h"
 
 namespace spotps::submit {
 namespace {
@@ -13,15 +16,20 @@ double get_number(const protocol::Json& report, const char* name) {
 }
 
 std::string format_validation(const protocol::Json& report) {
+  constexpr const char* kInitialLoss = "validation_init_model_loss";
+  const std::string initial_loss =
+      report.contains(kInitialLoss)
+          ? fmt::format(", --init-model: {:.5f}", get_number(report, kInitialLoss))
+          : "";
   if (report.contains("validation_rmse")) {
-    return fmt::format("Validation RMSE {:.5f} (best constant: {:.5f})\n",
+    return fmt::format("Validation RMSE {:.5f} (best constant: {:.5f}{})\n",
                        get_number(report, "validation_rmse"),
-                       get_number(report, "validation_base_rmse"));
+                       get_number(report, "validation_base_rmse"), initial_loss);
   }
   if (report.at("validation_log_loss").is_null()) return "";
-  std::string text = fmt::format("Validation log-loss {:.5f} (base rate: {:.5f})",
+  std::string text = fmt::format("Validation log-loss {:.5f} (base rate: {:.5f}{})",
                                  get_number(report, "validation_log_loss"),
-                                 get_number(report, "validation_base_log_loss"));
+                                 get_number(report, "validation_base_log_loss"), initial_loss);
   if (!report.at("validation_auc").is_null()) {
     text += fmt::format(", AUC {:.4f}, predicted/actual clicks {:.3f}",
                         get_number(report, "validation_auc"),
@@ -78,6 +86,30 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
   }
   report.update(measurements.timeline.convert_to_json());
   return report;
+}
+
+protocol::Json make_input_report(const pb::Workload& workload) {
+  std::vector<std::string> paths;
+  for (const pb::InputFile& file : workload.manifest().files()) {
+    paths.push_back(
+        object_store::redact_location((file.has_source() ? file.source() : file).location()));
+  }
+  paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
+  protocol::Json report = {{"input_paths", paths}};
+  if (paths.empty()) return report;
+  report["input_order"] = workload.layout().shuffle_block_size() == 0 ? "time" : "shuffle";
+  report["first_input_file"] = paths.front();
+  report["last_input_file"] = paths.back();
+  return report;
+}
+
+void log_input_order(const pb::Workload& workload) {
+  const protocol::Json report = make_input_report(workload);
+  const protocol::Json& paths = report.at("input_paths");
+  if (paths.size() < 2) return;
+  spdlog::info("input: {} files in {} order, from {} to {}", paths.size(),
+               report.at("input_order").get<std::string>(), paths.front().get<std::string>(),
+               paths.back().get<std::string>());
 }
 
 std::string format_report_summary(const protocol::Json& report) {

@@ -28,6 +28,12 @@ inline double get_seconds_since(base::TimePoint time) {
 protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
                            const RunMeasurements& measurements, const protocol::Json& validation);
 
+// Returns the fields of report.json that describe the input's files and their order.
+protocol::Json make_input_report(const pb::Workload& workload);
+
+// Logs the order, if the input has several files.
+void log_input_order(const pb::Workload& workload);
+
 // Returns a few lines for the end of the log.
 std::string format_report_summary(const protocol::Json& report);
 

@@ -12,6 +12,8 @@
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
 #include "submit/divergence.h"
+#include "submit/init_model.h"
+#include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_resume.h"
@@ -24,8 +26,32 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kPollInterval = 20ms;
-// How long a request waits before the display reports that no coordinator answers.
-constexpr base::Duration kVisibleTimeout = 5s;
+// For requests whose failure does not change the command's outcome.
+constexpr base::Duration kOptionalRequestTimeout = 5s;
+
+Status load_planned_model(RunOptions options, const pb::JobSpec& spec,
+                          const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(options.init_model_directory, locate_planned_init_model(options, spec));
+  return load_warm_start(options, spec, stop_token);
+}
+
+// A command may have crashed between the model's publication and the log record.
+Status finish_job_if_sealed(const RunOptions& options, uint64_t job_id) {
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
+  ASSIGN_OR_RETURN(const pb::JobReply job,
+                   client->fetch_job(0, std::min(options.outage_timeout, kOptionalRequestTimeout)));
+  if (job.phase() != pb::PHASE_SEALED || job.spec().job_id() != job_id) return {};
+  return finish_job(*client, job_id, "");
+}
+
+// The model is complete, whether or not the coordinator learns of it.
+void warn_if_unfinished(const Status& finish_status) {
+  if (finish_status.ok()) return;
+  spdlog::warn(
+      "the end of the job may not be logged; repeat the command if the cluster keeps the job: {}",
+      finish_status.message());
+}
 
 class JobRunner {
  public:
@@ -43,52 +69,26 @@ class JobRunner {
                      models::pack_workload(requested_spec.workload(), output));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
     RETURN_IF_ERROR(wait_until_sealed(spec));
-    ASSIGN_OR_RETURN(const pb::JobReply job,
-                     client_.fetch_job(spec.job_id(), options_.outage_timeout));
+    ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
+    job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
     RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
     static_cast<void>(models::remove_workload_file(spec.workload()));
-    // The model is complete, whether or not the coordinator learns of it.
-    if (const Status status = finish_job(client_, spec.job_id(), ""); !status.ok()) {
-      spdlog::warn(
-          "the end of the job may not be logged; repeat the command if the cluster keeps "
-          "the job: {}",
-          status.message());
-    }
+    warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
     return {};
-  }
-
-  // Completes a run that crashed between the model's publication and the log record.
-  Status finish_exported_job(const std::string& model_directory) {
-    const auto metadata = models::read_model_metadata(model_directory);
-    if (metadata.ok()) {
-      const auto job = client_.fetch_job(0, kVisibleTimeout);
-      if (job.ok() && job->phase() == pb::PHASE_SEALED &&
-          job->spec().job_id() == metadata->job_id()) {
-        RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options_.output_directory));
-        return finish_job(client_, metadata->job_id(), "");
-      }
-    }
-    return make_error(ErrorCode::kFailedPrecondition, "{} already exists; choose another --output",
-                      model_directory);
-  }
-
-  Result<pb::JobReply> fetch_latest_job() {
-    pb::Message request;
-    request.mutable_job_request();
-    ASSIGN_OR_RETURN(pb::Message reply, call_through_outage(request, pb::Message::kJobReply));
-    return std::move(*reply.mutable_job_reply());
   }
 
  private:
   // Returns the spec of the job in force.
   Result<pb::JobSpec> submit_job(const pb::JobSpec& requested_spec) {
-    ASSIGN_OR_RETURN(const pb::JobReply latest_job, fetch_latest_job());
+    ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = requested_spec;
-    ASSIGN_OR_RETURN(const pb::Message reply, call_through_outage(request, pb::Message::kJobReply));
+    ASSIGN_OR_RETURN(
+        const pb::Message reply,
+        client_.call_coordinator(request, pb::Message::kJobReply, options_.outage_timeout));
     const pb::JobReply& job = reply.job_reply();
     if (job.spec().job_id() != requested_spec.job_id() && protocol::is_unfinished(job.phase())) {
       return resume_job(job, requested_spec);
@@ -106,8 +106,11 @@ class JobRunner {
     // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
     const bool is_sealed = job.sealed_index() != 0;
     if (const Status error = check_input_is_unchanged(spec, is_sealed); !error.ok()) {
-      return make_error(error.code(), "cannot resume job {}: {}. {}, or {} to discard the job",
-                        spec.job_id(), error.message(),
+      if (error.code() != ErrorCode::kFailedPrecondition)
+        return make_unverified_input_error(spec, error);
+      return make_error(kOtherJobUnfinished,
+                        "cannot resume job {}: {}. {}, or {} to discard the job", spec.job_id(),
+                        error.message(),
                         is_sealed ? "Its training on the earlier contents is complete. Move the "
                                     "file away and repeat the command to export that model"
                                   : "Restore the file",
@@ -115,8 +118,9 @@ class JobRunner {
     }
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     resume.set_log_index(job.log_index());
-    if (spec.workload() != job.spec().workload() ||
-        spec.max_bad_row_count() != job.spec().max_bad_row_count()) {
+    const bool is_revised = spec.workload() != job.spec().workload() ||
+                            spec.max_bad_row_count() != job.spec().max_bad_row_count();
+    if (is_revised && job.phase() != pb::PHASE_SEALED) {
       *resume.mutable_spec() = spec;
       resume.clear_log_index();  // The old spec may pause the job at any moment.
     }
@@ -132,6 +136,7 @@ class JobRunner {
 
   Status wait_until_sealed(const pb::JobSpec& spec) {
     ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+    log_input_order(workload);
     ProgressDisplay display;
     std::stop_source loader_stop_source;
     std::future<Status> loader;
@@ -144,8 +149,8 @@ class JobRunner {
       if (status.min_clock() < 0) {
         measurements_.warm_start_seconds = get_seconds_since(start_time);
         if (!std::exchange(is_loader_started, true)) {
-          loader = std::async(std::launch::async, load_warm_start, std::cref(options_),
-                              std::cref(spec), loader_stop_source.get_token());
+          loader = std::async(std::launch::async, load_planned_model, options_, std::cref(spec),
+                              loader_stop_source.get_token());
         }
         if (loader.valid() && loader.wait_for(0s) == std::future_status::ready) {
           RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader.get()));
@@ -164,7 +169,7 @@ class JobRunner {
         client_.control_job(job_id,
                             client::make_control_request(pb::ControlRequest::PAUSE,
                                                          "--init-model: " + status.message()),
-                            kVisibleTimeout);
+                            kOptionalRequestTimeout);
     if (job.ok()) RETURN_IF_ERROR(check_job_phase(*job));
     return status;
   }
@@ -182,8 +187,9 @@ class JobRunner {
     request.set_job_id(job_id);
     request.mutable_status_request();
     while (true) {
-      ASSIGN_OR_RETURN(const pb::Message reply,
-                       call_through_outage(request, pb::Message::kStatusReply));
+      ASSIGN_OR_RETURN(
+          const pb::Message reply,
+          client_.call_coordinator(request, pb::Message::kStatusReply, options_.outage_timeout));
       const pb::JobStatus& status = reply.status_reply();
       options_.on_status(status);
       measurements_.timeline.add_status(get_seconds_since(options_.start_time), status);
@@ -201,31 +207,16 @@ class JobRunner {
       case pb::PHASE_SEALED:
         return {};
       case pb::PHASE_PAUSED:
-        return make_error(ErrorCode::kFailedPrecondition,
+        return make_error(kJobPaused,
                           "job {} is paused: {}\nIts committed work is kept. Repeat the command to "
                           "resume it, or {} to discard it.",
                           job_id, job.failure_reason(), options_.discard_instruction);
       case pb::PHASE_CANCELLED:
-        return make_error(ErrorCode::kAborted, "job {} was cancelled", job_id);
+        return make_error(kJobCancelled, "job {} was cancelled", job_id);
       case pb::PHASE_FAILED:
-        return make_error(ErrorCode::kFailedPrecondition, "the job failed: {}",
-                          job.failure_reason());
+        return make_error(kModelRejected, "the job failed: {}", job.failure_reason());
       default:
         return make_error(ErrorCode::kAborted, "another command has ended job {}", job_id);
-    }
-  }
-
-  // Repeats request for up to outage_timeout, and logs the reason for the wait.
-  Result<pb::Message> call_through_outage(const pb::Message& request,
-                                          pb::Message::BodyCase reply_type) {
-    const base::TimePoint start_time = std::chrono::steady_clock::now();
-    for (base::Duration timeout = kVisibleTimeout;; timeout *= 2) {
-      const base::Duration remaining_time =
-          start_time + options_.outage_timeout - std::chrono::steady_clock::now();
-      auto reply = client_.call_coordinator(request, reply_type, std::min(timeout, remaining_time));
-      if (reply.status().code() != ErrorCode::kUnavailable || remaining_time <= timeout)
-        return reply;
-      spdlog::warn("waiting: {}", reply.status().message());
     }
   }
 
@@ -239,17 +230,30 @@ class JobRunner {
 Result<pb::JobReply> fetch_latest_job(const RunOptions& options) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
-  return JobRunner(options, *client).fetch_latest_job();
+  return client->fetch_job(0, options.outage_timeout);
 }
 
 Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
-  JobRunner runner(options, *client);
+  return JobRunner(options, *client).run_new_or_unfinished_job(spec);
+}
+
+Status confirm_published_model(const RunOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  ASSIGN_OR_RETURN(const bool has_model, output->has_model());
-  return has_model ? runner.finish_exported_job(output->get_model_location())
-                   : runner.run_new_or_unfinished_job(spec);
+  const std::string location = output->get_model_location();
+  const Result<pb::ModelMetadata> metadata = models::read_model_metadata(location);
+  if (!metadata.ok()) {
+    return make_error(metadata.status().code(), "{} already exists, and cannot be read: {}",
+                      location, metadata.status().message());
+  }
+  RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options.output_directory));
+  if (!options.cluster.coordinators.empty()) {
+    warn_if_unfinished(finish_job_if_sealed(options, metadata->job_id()));
+  }
+  RETURN_IF_ERROR(check_command_identity(options.command_identity, *metadata, location));
+  fmt::print(stderr, "This command has already published its model.\nModel: {}\n", location);
+  return {};
 }
 
 }  // namespace spotps::submit

@@ -12,7 +12,17 @@
 
 namespace spotps::submit {
 
+// A published model records this, so that a repetition of its command can be recognized.
+struct CommandIdentity {
+  std::string options_fingerprint;
+  std::string input_fingerprint;  // Of the names, sizes and versions of the files of --data.
+};
+
 struct RunOptions {
+  const std::string& get_output_location() const {
+    return output_url.empty() ? output_directory : output_url;
+  }
+
   client::ClusterAccess cluster;
   // After resolve_output, always local. It receives the results unless output_url is set.
   std::string output_directory;
@@ -21,7 +31,10 @@ struct RunOptions {
   QualityLimits quality_limits;
   // Files, directories or globs in the format of the training data.
   std::vector<std::string> validation_paths;
+  // --init-model sets one of these two. See init_model.h.
   std::string init_model_directory;
+  std::string init_model_pattern;
+  CommandIdentity command_identity;
   pb::WorkerPrices prices;
   // The longest time without an active coordinator, or without any holder of a shard at export.
   base::Duration outage_timeout = std::chrono::minutes(10);
@@ -40,7 +53,7 @@ struct RunOptions {
 // input, in the output directory.
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec);
 
-// Returns kFailedPrecondition, naming each setting that differs, unless requested_spec may resume
+// Returns kOtherJobUnfinished, naming each setting that differs, unless requested_spec may resume
 // the job of running_spec. Both come from prepare_job.
 Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec);
 
@@ -52,7 +65,11 @@ Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
 // commits.tsv, report.json and model/ in options.output_directory; and has "exported" logged.
 //
 // Blocks, and may be called before the coordinators listen. After a crash or an error at any point,
-// the same call resumes the job.
+// the same call resumes the job. job_errors.h has the codes of the job's own outcomes.
 Status run_job(const RunOptions& options, const pb::JobSpec& spec);
+
+// For an output that already has a model: succeeds if the same command has published it from the
+// same input. If options name a cluster that still has the model's job, that job is ended.
+Status confirm_published_model(const RunOptions& options);
 
 }  // namespace spotps::submit

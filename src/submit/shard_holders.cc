@@ -10,6 +10,7 @@
 #include "base/ordered_tasks.h"
 #include "client/job_status.h"
 #include "protocol/shard_map.h"
+#include "submit/job_errors.h"
 
 namespace spotps::submit {
 namespace {
@@ -124,7 +125,10 @@ Status ShardHolder::report_failure(std::string_view reason) {
 Status check_is_sealed(const pb::JobReply& job, uint64_t job_id) {
   const bool is_same_job = job.spec().job_id() == job_id;
   if (is_same_job && job.phase() == pb::PHASE_SEALED) return {};
-  return make_error(ErrorCode::kAborted, "another command has {} job {} during its export",
+  ErrorCode code = ErrorCode::kAborted;
+  if (is_same_job && job.phase() == pb::PHASE_CANCELLED) code = kJobCancelled;
+  if (is_same_job && job.phase() == pb::PHASE_PAUSED) code = kJobPaused;
+  return make_error(code, "another command has {} job {} during its export",
                     is_same_job ? client::get_phase_name(job.phase()) : "ended", job_id);
 }
 

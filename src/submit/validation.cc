@@ -23,6 +23,7 @@ size_t get_bin_index(float probability) {
 
 struct ScoredChunk {
   std::vector<float> predictions;
+  std::vector<float> initial_predictions;
   std::vector<float> labels;
   std::vector<float> weights;
 };
@@ -46,13 +47,14 @@ QualityMetrics::QualityMetrics(pb::ModelKind kind)
       losses_(kind),
       bins_(models::get_model(kind).has_real_labels() ? 0 : kBinCount) {}
 
-void QualityMetrics::add_example(float prediction, float label, float weight) {
+void QualityMetrics::add_example(float prediction, float label, float weight,
+                                 std::optional<float> initial_prediction) {
   const Bin example{.row_count = 1,
                     .weight = weight,
                     .label_sum = double{weight} * label,
                     .prediction_sum = double{weight} * prediction};
   total_.add_bin(example);
-  losses_.add_example(prediction, label, weight);
+  losses_.add_example(prediction, label, weight, initial_prediction);
   if (!bins_.empty()) bins_[get_bin_index(prediction)].add_bin(example);
 }
 
@@ -61,10 +63,10 @@ protocol::Json QualityMetrics::convert_to_json() const {
   protocol::Json json = {{"validation_example_count", total_.row_count},
                          {"validation_mean_label", mean_label},
                          {"validation_mean_prediction", total_.prediction_sum / total_.weight}};
-  const LossComparison comparison = compare_with_constant();
+  const LossComparison comparison = losses_.compare_with_constant();
   if (models::get_model(kind_).has_real_labels()) {
     json["validation_rmse"] = std::sqrt(comparison.loss);
-    json["validation_base_rmse"] = std::sqrt(comparison.constant_loss);
+    json["validation_base_rmse"] = std::sqrt(comparison.baseline_loss);
     return json;
   }
   json["validation_log_loss"] = comparison.loss;
@@ -110,10 +112,12 @@ protocol::Json QualityMetrics::make_calibration_table() const {
 }
 
 Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
+                                      const models::ModelScorer* initial_scorer,
                                       const pb::Manifest& manifest) {
   QualityMetrics metrics(scorer.get_kind());
   const auto score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
     scorer.predict_batch(batch, chunk.predictions);
+    if (initial_scorer != nullptr) initial_scorer->predict_batch(batch, chunk.initial_predictions);
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       chunk.weights.push_back(batch.get_weight(row));
@@ -121,7 +125,10 @@ Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
   };
   const auto add_chunk = [&](ScoredChunk& chunk) {
     for (size_t index = 0; index < chunk.labels.size(); ++index) {
-      metrics.add_example(chunk.predictions[index], chunk.labels[index], chunk.weights[index]);
+      std::optional<float> initial_prediction;
+      if (initial_scorer != nullptr) initial_prediction = chunk.initial_predictions[index];
+      metrics.add_example(chunk.predictions[index], chunk.labels[index], chunk.weights[index],
+                          initial_prediction);
     }
     return Status();
   };

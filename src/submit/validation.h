@@ -16,10 +16,11 @@ class QualityMetrics {
  public:
   explicit QualityMetrics(pb::ModelKind kind);
 
-  void add_example(float prediction, float label, float weight = 1);
+  void add_example(float prediction, float label, float weight = 1,
+                   std::optional<float> initial_prediction = std::nullopt);
 
   bool has_weight() const { return total_.weight > 0; }
-  LossComparison compare_with_constant() const { return losses_.compare_with_constant(); }
+  const LossAccumulator& get_losses() const { return losses_; }
 
   // Returns the validation_* fields of report.json. Requires has_weight().
   protocol::Json convert_to_json() const;
@@ -44,8 +45,9 @@ class QualityMetrics {
   std::vector<Bin> bins_;  // Ascending; empty for mf.
 };
 
-// Scores every row of manifest.
+// Scores every row of manifest. initial_scorer is the warm-start model's, or null.
 Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
+                                      const models::ModelScorer* initial_scorer,
                                       const pb::Manifest& manifest);
 
 }  // namespace spotps::submit

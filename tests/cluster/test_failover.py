@@ -257,7 +257,7 @@ def test_etcd_restored_from_a_backup_fails_the_job(start_job, tmp_path):
         shutil.rmtree(member["data_directory"])
         shutil.move(tmp_path / f"backup-{member['index']}", member["data_directory"])
     train = job.start_train()
-    assert train.wait_for_exit() == 1
+    assert train.wait_for_exit() == 4
     assert "etcd was rolled back" in train.read_log()
     assert not (train.output_directory / "model").exists()
 

@@ -48,7 +48,7 @@ def test_bad_rows_are_counted_once_across_epochs(start_train, tmp_path):
         (tmp_path / name).write_text(generate_criteo_text(2000) + "malformed\n")
     arguments = ["--data", tmp_path / "*.tsv", "--model", "integer", "--epochs", 3]
     train = start_train(*arguments, "--max-bad-rows", 1)
-    assert train.wait_for_exit() == 1 and "at least 2 malformed rows" in train.read_log()
+    assert train.wait_for_exit() == 4 and "at least 2 malformed rows" in train.read_log()
     train = start_train(*arguments, "--max-bad-rows", 2)
     train.wait_for_success()
     report = train.read_report()

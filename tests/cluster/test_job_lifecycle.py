@@ -65,14 +65,16 @@ def cancel_job(cluster, output_name):
     assert cluster.wait_for_status()["phase"] == "running"
     cluster.run_command("cancel")
     for process in [submitter, *workers]:
-        assert process.wait_for_exit() == 1 and "cancelled" in process.read_log()
+        assert process.wait_for_exit() == (5 if process is submitter else 1)
+        assert "cancelled" in process.read_log()
     assert cluster.wait_for_status()["phase"] == "cancelled"
 
 
 def pause_and_resume_job(cluster, output_name, arguments):
     submitter, workers = cluster.start_job(output_name, arguments)
     for process in [submitter, *workers]:
-        assert process.wait_for_exit() == 1 and "is paused" in process.read_log()
+        assert process.wait_for_exit() == (4 if process is submitter else 1)
+        assert "is paused" in process.read_log()
     status = cluster.wait_for_status()
     assert status["phase"] == "paused" and "day.tsv" in status["failure_reason"]
     submitter, workers = cluster.start_job(output_name, [*arguments, "--max-bad-rows", 1])
@@ -180,7 +182,7 @@ def test_sealed_job_is_exported_from_its_stored_manifest(cluster, tmp_path, crit
         # The next night's command must not get this night's model.
         refusal = cluster.run_command("submit", *arguments, "--output", tmp_path / "next",
                                       check=False)
-        assert refusal.returncode == 1 and "spotps cancel" in refusal.stderr
+        assert refusal.returncode == 6 and "spotps cancel" in refusal.stderr
     else:
         shutil.rmtree(tmp_path / "input")
     cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
@@ -198,7 +200,7 @@ def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
     (tmp_path / "input" / "day.tsv").unlink()
     path.write_bytes(encode(generate_criteo_text(900).encode()))
     refusal = cluster.run_command("submit", *arguments, check=False)
-    assert refusal.returncode == 1 and not (tmp_path / "out" / "model").exists()
+    assert refusal.returncode == 6 and not (tmp_path / "out" / "model").exists()
     for expected_text in [f"{path} changed", "Move the file away", "spotps cancel"]:
         assert expected_text in refusal.stderr
     path.rename(tmp_path / "moved")
@@ -222,7 +224,7 @@ def test_sealed_job_is_not_exported_for_files_with_new_names(cluster, tmp_path, 
     (input_directory / "monday").rename(tmp_path / "monday")
     (input_directory / "tuesday").write_bytes(encode(generate_criteo_text(900).encode()))
     refusal = cluster.run_command("submit", *arguments, check=False)
-    assert refusal.returncode == 1 and not (tmp_path / "out" / "model").exists()
+    assert refusal.returncode == 6 and not (tmp_path / "out" / "model").exists()
     for expected_text in [f"lacks 1 of its {1 + kept_file_count} files",
                           f"{input_directory}/tuesday", "spotps cancel"]:
         assert expected_text in refusal.stderr
@@ -288,7 +290,7 @@ def test_warm_start_error_pauses_the_job(cluster, tmp_path):
     submitter.kill()
     (tmp_path / "first").rename(tmp_path / "moved")
     submitter, _ = cluster.start_job("second", arguments, worker_count=0)
-    assert submitter.wait_for_exit() == 1 and "is paused: --init-model" in submitter.read_log()
+    assert submitter.wait_for_exit() == 4 and "is paused: --init-model" in submitter.read_log()
 
     (tmp_path / "moved").rename(tmp_path / "first")
     for index in range(3):
@@ -303,13 +305,13 @@ def test_train_resumes_with_a_higher_bad_row_limit(start_train, tmp_path, criteo
                                                    expected_counts):
     arguments = write_input(tmp_path, criteo_text + "bad\n")
     train = start_train(*arguments)
-    assert train.wait_for_exit() == 1 and "is paused" in train.read_log()
+    assert train.wait_for_exit() == 4 and "is paused" in train.read_log()
 
     input_path = tmp_path / "input" / "day.tsv"
     input_path.rename(tmp_path / "original.tsv")
     input_path.write_text(criteo_text)
     refusal = run_spotps("train", *arguments, "--output", train.output_directory, check=False)
-    assert refusal.returncode == 1 and "day.tsv changed" in refusal.stderr
+    assert refusal.returncode == 6 and "day.tsv changed" in refusal.stderr
     assert f"delete {train.output_directory}/cluster" in refusal.stderr
     (tmp_path / "original.tsv").rename(input_path)
 
@@ -323,7 +325,7 @@ def test_cancelled_train_deletes_its_state(start_train):
     train = start_train(*make_job_arguments(100_000))
     train.wait_for_commits()
     run_spotps("cancel", "--coordinators", train.get_coordinators())
-    assert train.wait_for_exit() == 1 and "cancelled" in train.read_log()
+    assert train.wait_for_exit() == 5 and "cancelled" in train.read_log()
     assert not (train.output_directory / "cluster").exists()
 
 

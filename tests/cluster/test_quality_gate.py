@@ -1,4 +1,4 @@
-"""A bad model is kept under another name, and its job ends with exit status 1."""
+"""A bad model is kept under another name, and its job ends with exit status 3."""
 
 import json
 import shlex
@@ -20,6 +20,14 @@ with spotps.Worker() as worker:
         unit.set_metrics(100, 100 * (0.7 if unit.clock < 10 else float(sys.argv[1])))
         unit.push()
 """
+WORKER_WITHOUT_LOSS = """
+import spotps
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        if not unit.is_validation:
+            unit.update("counts", [0], [[1]])
+        unit.start_push()
+"""
 
 
 def write_clicks(path, row_count, seed, click_rates=(0.1, 0.4)):
@@ -32,7 +40,7 @@ def write_clicks(path, row_count, seed, click_rates=(0.1, 0.4)):
 
 
 def check_rejection(train, expected_text):
-    assert train.wait_for_exit() == 1
+    assert train.wait_for_exit() == 3
     output = train.output_directory
     assert expected_text in train.read_log()
     assert expected_text in json.loads((output / "report.json").read_text())["rejection_reason"]
@@ -55,6 +63,28 @@ def test_a_model_of_relabelled_clicks_is_rejected(start_train, tmp_path):
     check_rejection(train, "worse than a constant prediction: on 2000 validation rows")
     start_train("--data", write_clicks(tmp_path / "good", 20000, 2), *validation).wait_for_success()
     assert "rejection_reason" not in train.read_report()
+
+
+def test_a_model_that_is_worse_than_its_init_model_is_rejected(start_train, tmp_path):
+    start_train("--data", write_clicks(tmp_path / "first", 20000, 1), *SMALL_CLUSTER,
+                output_directory=tmp_path / "previous").wait_for_success()
+    # Half of these labels are shuffled, so the model still beats the constant.
+    arguments = ["--data", write_clicks(tmp_path / "second", 100_000, 2, (0.175, 0.325)),
+                 "--validation", write_clicks(tmp_path / "validation", 50_000, 3),
+                 "--init-model", tmp_path / "previous" / "model", *SMALL_CLUSTER]
+    train = start_train(*arguments)
+    check_rejection(train, "which it continues: on 50000 validation rows")
+    report = train.read_report()
+    assert report["validation_init_model_loss"] < report["validation_log_loss"] < \
+        report["validation_base_log_loss"]
+    start_train(*arguments, "--max-regression", 0.5).wait_for_success()
+
+
+def test_a_custom_model_without_a_validation_loss_is_rejected(start_train):
+    train = start_train("--model", "custom", "--table", "counts:int64:1:add", *SMALL_CLUSTER,
+                        "--data", "synthetic:rows=1000", "--validation", "synthetic:rows=100",
+                        "--worker-command", shlex.join([sys.executable, "-c", WORKER_WITHOUT_LOSS]))
+    check_rejection(train, "no validation unit has reported a loss")
 
 
 def test_a_model_that_fits_only_the_end_of_its_input_is_rejected(start_train, tmp_path):

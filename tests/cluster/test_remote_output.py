@@ -104,7 +104,7 @@ def test_servers_upload_through_latency_errors_and_expiring_tokens(storage, tmp_
         environment = os.environ | issuer.make_instance_environment()
         run_spotps("train", *JOB, "--output", OUTPUT_URL, cwd=tmp_path, env=environment)
         repetition = run_spotps("train", *JOB, "--output", OUTPUT_URL, check=False, env=environment)
-    assert f"{OUTPUT_URL} already holds a finished model" in repetition.stderr
+    assert repetition.returncode == 0 and "already published" in repetition.stderr
     assert not (tmp_path / "s3:").exists()
     assert storage.expired_request_count > 0
     assert all("-server" in name for name in list_part_names(storage))
@@ -212,7 +212,7 @@ def test_cancel_says_whether_the_model_may_exist(storage, start_cluster, start_s
     hold.wait_for_requests()
     result = run_spotps("cancel", "--coordinators", address)
     hold.released.set()
-    assert submitter.wait_for_exit() == (0 if is_published else 1)
+    assert submitter.wait_for_exit() == (0 if is_published else 5)
     assert ("may exist" in result.stdout + result.stderr) == is_published
     assert (MANIFEST_PATH in storage.objects) == is_published
 
@@ -228,7 +228,7 @@ def test_a_rejected_model_has_another_manifest(storage):
     result = run_spotps("train", "--data", "synthetic:rows=2000", "--output", OUTPUT_URL,
                         "--validation", "synthetic:rows=100", "--max-validation-loss", 0.001,
                         check=False)
-    assert result.returncode == 1
+    assert result.returncode == 3
     assert MANIFEST_PATH not in storage.objects
     assert read_export(result.stderr.partition("The rejected model is ")[2].strip(), float)
 

@@ -133,7 +133,7 @@ def test_model_that_cannot_fit_pauses_and_resumes_on_more_servers(cluster, resou
     assert "the model does not fit" in status["failure_reason"]
     assert f"is out of {resource_name}" in status["failure_reason"]
     assert status["committed_unit_count"] > 0
-    assert cluster.submitter.wait_for_exit() == 1
+    assert cluster.submitter.wait_for_exit() == 4
 
     cluster.start_servers("cd")
     cluster.start_worker()

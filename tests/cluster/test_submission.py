@@ -74,7 +74,7 @@ def test_submit_reattaches_only_with_the_same_settings(coordinators, start_spotp
     first_submitter.kill()
 
     refusal = run_spotps(*submit, *make_job_arguments(5), check=False)
-    assert refusal.returncode == 1 and 'clocks was "30" and is now "5"' in refusal.stderr
+    assert refusal.returncode == 6 and 'clocks was "30" and is now "5"' in refusal.stderr
     worker = start_spotps("worker", "--coordinators", coordinators)
     worker.wait_for_success()
     assert get_status(coordinators)["phase"] == "sealed"
@@ -84,7 +84,7 @@ def test_submit_reattaches_only_with_the_same_settings(coordinators, start_spotp
 
     run_spotps(*submit, *make_job_arguments(CLOCK_COUNT))
     check_job_result(tmp_path / "out", CLOCK_COUNT)
-    refusal = run_spotps(*submit, *make_job_arguments(CLOCK_COUNT), check=False)
+    refusal = run_spotps(*submit, *make_job_arguments(5), check=False)
     assert refusal.returncode == 1 and "already exists" in refusal.stderr
 
 

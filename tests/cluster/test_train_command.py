@@ -50,7 +50,7 @@ def test_success_leaves_results_and_no_process_and_is_not_repeated(start_train):
     files = list_files(train.output_directory)
     result = run_spotps("train", *make_job_arguments(10), "--output", train.output_directory,
                         check=False)
-    assert result.returncode == 1 and "finished model" in result.stderr
+    assert result.returncode == 0 and "already published" in result.stderr
     assert list_files(train.output_directory) == files
 
 
@@ -105,7 +105,7 @@ def test_killed_job_resumes_only_with_the_same_settings(start_train):
     for other_arguments, option in [(make_job_arguments(clock_count=101), "clocks"),
                                     ([*arguments, "--servers", 4], "--servers")]:
         result = run_spotps("train", *other_arguments, *output_arguments, check=False)
-        assert result.returncode == 1 and option in result.stderr
+        assert result.returncode == 6 and option in result.stderr
         assert list_files(train.output_directory) == files
 
     for entry in processes:

@@ -77,7 +77,7 @@ def test_long_outage_pauses_the_job_and_loses_no_work(start_train, bucket, crite
     committed_count = train.wait_for_commits(8)["committed_unit_count"]
     objects, bucket.objects = bucket.objects, {}
     bucket.select_fault = lambda: fault
-    assert train.wait_for_exit() == 1
+    assert train.wait_for_exit() == 4
     assert all(text in train.read_log() for text in ["paused", "s of retries", expected_text])
 
     bucket.objects = objects
@@ -122,7 +122,7 @@ def test_bad_unit_pauses_the_job_until_it_is_repaired(start_train, tmp_path, fau
                                                       expected_text):
     arguments = [*make_custom_arguments(tmp_path, fault), *options]
     train = start_train(*arguments)
-    assert train.wait_for_exit() == 1
+    assert train.wait_for_exit() == 4
     assert f"{BAD_UNIT_NAME} {expected_text}" in train.read_log()
     (tmp_path / "fault").unlink()
     train = start_train(*arguments)
@@ -137,7 +137,7 @@ def test_read_that_hangs_pauses_the_job_and_names_the_file(start_train, bucket):
     test_ended = threading.Event()
     bucket.select_fault = lambda: test_ended.wait() and "disconnect"
     try:
-        assert train.wait_for_exit() == 1
+        assert train.wait_for_exit() == 4
     finally:
         test_ended.set()
     assert "hangs" in train.read_log()

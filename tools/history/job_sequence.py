@@ -193,7 +193,7 @@ class JobSequence:
         pause_path.touch()
         self._wait_until(lambda status: status["phase"] == "paused", "the pause")
         pause_time = time.monotonic()
-        self._expect_exit_status(1)
+        self._expect_exit_status(4)
         pause_path.unlink()
         if kills_everything:
             self._cluster.kill_all_processes()
@@ -221,7 +221,7 @@ class JobSequence:
         self._wait_until(lambda _: self._cluster.run_command(
             "cancel", f"--job-id={job.job_id}").returncode == 0, "the cancellation")
         job.stop_intervals.append((time.monotonic(), math.inf))
-        self._expect_exit_status(1)
+        self._expect_exit_status(5)
 
     def _run_bucket_job(self) -> None:
         """Kills a server and the submitter while parts are uploaded, and downloads the model."""

@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/file_system.h"
+#include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
 
@@ -20,11 +20,6 @@ constexpr base::Duration kNodeExitTimeout = 60s;
 constexpr const char* kLayoutFile = "/layout.json";
 constexpr const char* kSpecFile = "/job.pb";
 constexpr const char* kScratchDirectory = "/input";
-
-bool is_present(const std::string& path) {
-  std::error_code error;
-  return std::filesystem::exists(path, error);
-}
 
 // Removes, unless dismissed, what has been added to directory since construction.
 class DirectoryRollback {
@@ -75,7 +70,7 @@ Status check_same_cluster(const ClusterLayout& layout, uint32_t coordinator_coun
   if (layout.coordinator_count == coordinator_count && layout.server_count == server_count) {
     return {};
   }
-  return make_error(ErrorCode::kFailedPrecondition,
+  return make_error(submit::kOtherJobUnfinished,
                     "the unfinished job has --servers {} and --coordinator-count {}, not {} and {}",
                     layout.server_count, layout.coordinator_count, server_count, coordinator_count);
 }
@@ -87,14 +82,14 @@ Result<pb::JobSpec> resume_stored_job(const submit::JobCommand& command,
   if (!stored_spec.ParseFromString(bytes)) {
     return make_error(ErrorCode::kDataLoss, "cannot parse {}", spec_path);
   }
-  return submit::make_resumed_spec(command, stored_spec);
+  return submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false);
 }
 
 Status plan_or_resume_job(const submit::JobOptions& job_options,
                           const submit::RunOptions& run_options, uint32_t coordinator_count,
                           TrainState& state) {
   const std::string directory = get_state_directory(run_options.output_directory);
-  const bool is_resumed = is_present(directory + kLayoutFile);
+  ASSIGN_OR_RETURN(const bool is_resumed, submit::check_path_exists(directory + kLayoutFile));
   state.is_resumable = is_resumed;
   if (is_resumed) {
     ASSIGN_OR_RETURN(state.layout, read_layout(directory + kLayoutFile));
@@ -114,37 +109,52 @@ Status plan_or_resume_job(const submit::JobOptions& job_options,
   return {};
 }
 
-Status lock_directory(const std::string& directory, base::Duration timeout,
+Status lock_directory(const std::string& directory, base::Duration timeout, base::LockScope scope,
                       std::optional<base::DirectoryLock>& lock) {
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(directory));
   ASSIGN_OR_RETURN(base::DirectoryLock acquired_lock,
-                   base::DirectoryLock::acquire(directory, timeout));
+                   base::DirectoryLock::acquire(directory, timeout, scope));
   lock.emplace(std::move(acquired_lock));
   return {};
+}
+
+Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_options,
+                uint32_t coordinator_count, TrainState& state) {
+  const std::string directory = get_state_directory(run_options.output_directory);
+  ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(run_options));
+  ASSIGN_OR_RETURN(run_options.command_identity,
+                   submit::identify_command(job_options, run_options));
+  if (state.is_published) {
+    RETURN_IF_ERROR(submit::confirm_published_model(run_options));
+    // That command may have crashed before it deleted the nodes' data.
+    ASSIGN_OR_RETURN(const bool has_state, submit::check_path_exists(directory + kLayoutFile));
+    if (!has_state) return {};
+  }
+  // NFS cannot delete a directory with an open lock file. The output's lock excludes other
+  // machines.
+  RETURN_IF_ERROR(
+      lock_directory(directory, kNodeExitTimeout, base::LockScope::kMachine, state.state_lock));
+  return state.is_published
+             ? remove_train_state(run_options.output_directory)
+             : plan_or_resume_job(job_options, run_options, coordinator_count, state);
 }
 
 }  // namespace
 
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    const submit::RunOptions& run_options,
-                                    uint32_t coordinator_count) {
+                                    submit::RunOptions& run_options, uint32_t coordinator_count) {
   const std::string& output_directory = run_options.output_directory;
   const std::string state_directory = get_state_directory(output_directory);
-  const bool had_output_directory = is_present(output_directory);
+  ASSIGN_OR_RETURN(const bool had_output_directory, submit::check_path_exists(output_directory));
   TrainState state;
-  RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, state.output_lock));
-  ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run_options));
-  if (has_model) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} already holds a finished model; choose another --output",
-                      run_options.output_url.empty() ? output_directory : run_options.output_url);
-  }
-  const bool had_state_directory = is_present(state_directory);
-  RETURN_IF_ERROR(lock_directory(state_directory, kNodeExitTimeout, state.state_lock));
-  const Status status = plan_or_resume_job(job_options, run_options, coordinator_count, state);
+  RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, base::LockScope::kFileSystem,
+                                 state.output_lock));
+  ASSIGN_OR_RETURN(const bool had_state_directory, submit::check_path_exists(state_directory));
+  const Status status = open_job(job_options, run_options, coordinator_count, state);
   if (status.ok()) return state;
   // rmdir removes only an empty directory.
   if (!had_state_directory) ::rmdir(state_directory.c_str());
+  state.output_lock.reset();
   if (!had_output_directory) ::rmdir(output_directory.c_str());
   return status;
 }

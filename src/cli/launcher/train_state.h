@@ -17,13 +17,14 @@ struct TrainState {
   ClusterLayout layout;
   pb::JobSpec spec;
   bool is_resumable = false;  // The job may have been submitted, and has not ended.
+  bool is_published = false;  // The same command has already published the model.
 };
 
 // Locks run_options.output_directory, plans the job, and records it or checks that it matches the
-// unfinished job there. After an error the directory is as it was.
+// unfinished or published job there. Sets run_options.command_identity. After an error the
+// directory is as it was.
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    const submit::RunOptions& run_options,
-                                    uint32_t coordinator_count);
+                                    submit::RunOptions& run_options, uint32_t coordinator_count);
 
 // Deletes the nodes' data and the record of the job.
 Status remove_train_state(const std::string& output_directory);

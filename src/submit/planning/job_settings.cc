@@ -90,7 +90,8 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
 std::string describe_input(const pb::Manifest& manifest) {
   uint64_t hash = base::hash_bytes(manifest.synthetic().SerializeAsString());
   uint64_t byte_count = 0;
-  for (const pb::InputFile& file : manifest.files()) {
+  for (const pb::InputFile& stored_file : manifest.files()) {
+    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
     hash = base::hash_bytes(
         fmt::format("{} {} {}", file.location(), file.byte_count(), file.version()), hash);
     byte_count += file.byte_count();

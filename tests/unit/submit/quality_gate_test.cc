@@ -3,6 +3,7 @@
 #include <cmath>
 #include <random>
 
+#include "models/model.h"
 #include "protocol/loss_trend.h"
 #include "submit/divergence.h"
 #include "submit/validation.h"
@@ -68,6 +69,35 @@ TEST(LossComparisonTest, RarelyRejectsAModelThatIsAsGoodAsTheConstant) {
 
 TEST(LossComparisonTest, RejectsATenthOfTheClickRate) {
   EXPECT_EQ(measure_rejection_rate(pb::MODEL_LR, 500, make_click_source(0.25, 0.025)), 1);
+}
+
+TEST(LossComparisonTest, TheMarginOfARegressionIsThreeStandardErrorsOfTheRowsDifferences) {
+  constexpr int kRowCount = 20'000;
+  constexpr double kLostShare = 0.1;
+  for (const pb::ModelKind kind : {pb::MODEL_LR, pb::MODEL_MF}) {
+    const models::Model& model = models::get_model(kind);
+    std::mt19937_64 generator(kind);
+    std::uniform_real_distribution<float> draw_prediction(0.1F, 0.9F);
+    LossAccumulator losses(kind);
+    double difference_sum = 0;
+    double squared_difference_sum = 0;
+    for (int row = 0; row < kRowCount; ++row) {
+      const float label = row % 4 == 0 ? 1 : 0;
+      const float prediction = draw_prediction(generator);
+      const float initial_prediction = draw_prediction(generator);
+      losses.add_example(prediction, label, 1, initial_prediction);
+      const double difference = model.compute_loss(prediction, label) -
+                                std::lerp(model.compute_loss(initial_prediction, label),
+                                          model.compute_loss(0.25, label), kLostShare);
+      difference_sum += difference;
+      squared_difference_sum += difference * difference;
+    }
+    const double mean = difference_sum / kRowCount;
+    const double variance = squared_difference_sum / kRowCount - mean * mean;
+    const LossComparison comparison = losses.compare_with_initial_model(kLostShare);
+    EXPECT_NEAR(comparison.loss - comparison.baseline_loss, mean, 1e-9);
+    EXPECT_NEAR(comparison.margin, 3 * std::sqrt(variance / kRowCount), 1e-9);
+  }
 }
 
 TEST(LossComparisonTest, RejectsASingleEnormousPrediction) {

@@ -1,0 +1,125 @@
+#include "submit/job_command.h"
+
+#include <filesystem>
+
+#include "base/hash.h"
+#include "data/input_files.h"
+#include "data/synthetic/synthetic_spec.h"
+#include "object_store/file_patterns.h"
+#include "submit/planning/job_settings.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr const char* kOptionsSetting = "options-fingerprint";
+constexpr const char* kInputSetting = "input-fingerprint";
+
+bool is_absent(const std::string& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
+uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
+  uint64_t hash = compute_command_fingerprint(job, run);
+  for (const auto& [name, value] : describe_job_settings(job, {})) {
+    hash = base::hash_bytes(value, base::hash_bytes(name, hash));
+  }
+  for (const std::string& location : run.validation_paths) {
+    hash = base::hash_bytes(normalize_location(location), hash);
+  }
+  const QualityLimits& limits = run.quality_limits;
+  return base::hash_bytes(fmt::format("{} {} {} {}", limits.max_validation_loss.value_or(-1),
+                                      limits.max_calibration_error.value_or(-1),
+                                      limits.max_loss_growth, limits.max_regression),
+                          hash);
+}
+
+Result<uint64_t> compute_input_fingerprint(const std::vector<std::string>& locations) {
+  uint64_t hash = 0;
+  for (const std::string& location : locations) {
+    const auto files = list_remaining_files(location);
+    if (is_expired_url(location, files.status())) continue;
+    RETURN_IF_ERROR(files.status());
+    for (const pb::InputFile& file : *files) {
+      hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
+                                          file.byte_count(), file.version()),
+                              hash);
+    }
+  }
+  return hash;
+}
+
+}  // namespace
+
+std::string normalize_location(const std::string& location) {
+  if (location.starts_with("s3://")) return location;
+  if (object_store::is_url(location)) return location.substr(0, location.find('?'));
+  if (location.empty() || location.starts_with(data::kSyntheticPrefix)) return location;
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(location, error);
+  return error ? location : (path / "").lexically_normal().string();
+}
+
+bool is_expired_url(const std::string& location, const Status& error) {
+  return error.code() == ErrorCode::kPermissionDenied && location.starts_with("http") &&
+         object_store::is_url(location) && location.find('?') != std::string::npos;
+}
+
+Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& location) {
+  if (location.starts_with(data::kSyntheticPrefix)) return std::vector<pb::InputFile>();
+  Result<std::vector<pb::InputFile>> files = data::list_input_files(location);
+  // A broken link in a directory also gives kNotFound, and hides the directory's other files.
+  const bool is_deleted =
+      files.status().code() == ErrorCode::kNotFound &&
+      (object_store::is_url(location) ||
+       std::ranges::all_of(object_store::expand_local_pattern(location), is_absent));
+  if (is_deleted) return std::vector<pb::InputFile>();
+  return files;
+}
+
+uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run) {
+  std::vector<std::string> locations = job.input.locations;
+  locations.push_back(run.get_output_location());
+  locations.push_back(run.init_model_pattern.empty() ? run.init_model_directory
+                                                     : run.init_model_pattern);
+  // Only a custom job stores its validation input.
+  if (job.model == "custom") std::ranges::copy(run.validation_paths, std::back_inserter(locations));
+  uint64_t hash = base::hash_bytes(job.input.schema.SerializeAsString());
+  for (const std::string& location : locations) {
+    hash = base::hash_bytes(normalize_location(location), hash);
+  }
+  return hash;
+}
+
+Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run) {
+  RETURN_IF_ERROR(validate_job_options(job).status());
+  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input.locations));
+  return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
+                         fmt::format("{:016x}", input_hash)};
+}
+
+void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
+  (*metadata.mutable_job_settings())[kOptionsSetting] = identity.options_fingerprint;
+  (*metadata.mutable_job_settings())[kInputSetting] = identity.input_fingerprint;
+}
+
+Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
+                              const std::string& model_location) {
+  const auto& settings = metadata.job_settings();
+  const auto make_refusal = [&](std::string_view reason) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} already exists, and {}; choose another --output", model_location, reason);
+  };
+  if (!settings.contains(kOptionsSetting) || !settings.contains(kInputSetting)) {
+    return make_refusal("does not record its command");
+  }
+  if (settings.at(kOptionsSetting) != identity.options_fingerprint) {
+    return make_refusal("its command had other options");
+  }
+  if (settings.at(kInputSetting) != identity.input_fingerprint) {
+    return make_refusal("files of --data have been added, changed or removed since");
+  }
+  return {};
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "models/store/model.pb.h"
+#include "submit/planning/plan_job.h"
+#include "submit/run_job.h"
+
+namespace spotps::submit {
+
+// What a `train` or `submit` command asks for.
+struct JobCommand {
+  const JobOptions& job;
+  const RunOptions& run;
+  std::string scratch_directory;  // See plan_job.
+};
+
+// Removes the working directory's influence from a path, and the signature from a URL. Stored
+// fingerprints depend on the result, which may have a password.
+std::string normalize_location(const std::string& location);
+
+// Returns whether error is a store's refusal of the signature in location.
+bool is_expired_url(const std::string& location, const Status& error);
+
+// Lists one location of --data, which has no files if it has been deleted.
+Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& location);
+
+// Returns the value of JobSpec.command_fingerprint.
+uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run);
+
+// Validates the options and lists the input.
+Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run);
+
+void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
+
+// Returns kFailedPrecondition unless a command of this identity has published the model.
+Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
+                              const std::string& model_location);
+
+}  // namespace spotps::submit
