@@ -3,7 +3,7 @@ CORE_COUNT := $(shell nproc)
 # Each cluster test runs a dozen processes or more.
 TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
-.PHONY: demo build build-tests test test-sanitized test-threads test-etcd install-optional lint deb wheel clean
+.PHONY: demo build build-tests test test-sanitized test-threads test-etcd test-wheel install-optional lint deb wheel clean
 
 build:
 	@tools/install-packages build
@@ -22,7 +22,8 @@ test: build-tests
 # The unit tests and the scripted simulations, unoptimized so that inlining hides no ODR violation.
 test-sanitized:
 	@tools/install-packages test
-	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
+	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=ON \
+	  -U 'Protobuf_LIBRARY*' -DProtobuf_USE_STATIC_LIBS=ON \
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --label-regex gtest
@@ -64,6 +65,9 @@ deb: build
 wheel:
 	@tools/install-packages package
 	$(PYTHON) -m pip wheel --no-build-isolation --no-deps --no-index --wheel-dir dist .
+
+test-wheel: wheel
+	tools/check-wheel $$(ls -t dist/spotps-*.whl | head -1)
 
 clean:
 	rm -rf build dist

@@ -54,3 +54,10 @@ foreach(directory . simulation threads)
 endforeach()
 find_package(ZLIB REQUIRED)
 target_link_libraries(data_test PRIVATE ZLIB::ZLIB)
+set_source_files_properties(
+  unit/data/parquet_pages_test.cc PROPERTIES COMPILE_DEFINITIONS
+  "SPOTPS_HAS_PARQUET=$<TARGET_EXISTS:spotps_parquet>;SPOTPS_DATA_TEST_DIRECTORY=\"${CMAKE_CURRENT_SOURCE_DIR}/unit/data\"")
+if(TARGET spotps_parquet)
+  add_dependencies(data_test spotps_parquet)
+  add_dependencies(parquet_fuzzer spotps_parquet)
+endif()

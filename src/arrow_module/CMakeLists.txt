@@ -23,7 +23,8 @@ add_library(spotps_parquet MODULE ${sources})
 target_include_directories(spotps_parquet PRIVATE ${PROJECT_SOURCE_DIR}/src
                                                   ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(spotps_parquet PRIVATE ${arrow_libraries})
-target_link_options(spotps_parquet PRIVATE LINKER:--no-undefined)
+# Clang leaves the symbols of its sanitizers to the program.
+target_link_options(spotps_parquet PRIVATE $<$<CXX_COMPILER_ID:GNU>:LINKER:--no-undefined>)
 set_target_properties(
   spotps_parquet PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/parquet
                             CXX_VISIBILITY_PRESET hidden INSTALL_RPATH $ORIGIN)

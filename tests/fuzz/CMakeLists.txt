@@ -1,8 +1,11 @@
 # libFuzzer targets. tools/fuzz-input and tools/fuzz-wire build them with Clang.
-add_executable(input_fuzzer EXCLUDE_FROM_ALL input_fuzzer.cc ../unit/data/parser_properties.cc)
-target_include_directories(input_fuzzer PRIVATE ..)
-target_link_libraries(input_fuzzer PRIVATE spotps_data)
-target_link_options(input_fuzzer PRIVATE -fsanitize=fuzzer)
+foreach(fuzzer input_fuzzer parquet_fuzzer)
+  add_executable(${fuzzer} EXCLUDE_FROM_ALL ${fuzzer}.cc ../unit/data/file_properties.cc
+                                            ../unit/data/parser_properties.cc)
+  target_include_directories(${fuzzer} PRIVATE ..)
+  target_link_libraries(${fuzzer} PRIVATE spotps_data)
+  target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+endforeach()
 
 add_executable(wire_fuzzer EXCLUDE_FROM_ALL wire_fuzzer.cc ../unit/server/server_fixture.cc)
 target_include_directories(wire_fuzzer PRIVATE ..)

@@ -10,6 +10,14 @@
 namespace spotps::data {
 namespace {
 
+// AddressSanitizer forbids RTLD_DEEPBIND, so sanitized builds hide Protobuf by linking it
+// statically.
+#ifdef SPOTPS_STATIC_PROTOBUF
+constexpr int kIsolationFlag = 0;
+#else
+constexpr int kIsolationFlag = RTLD_DEEPBIND;
+#endif
+
 std::filesystem::path get_code_directory() {
   Dl_info symbol{};
   link_map* object = nullptr;
@@ -31,7 +39,7 @@ Result<const ParquetModule*> open_module() {
     // The system's gflags, if it has one, must own this soname. Otherwise a later `import torch`
     // would register its flags with Arrow's copy, which exits on a duplicate.
     dlopen("libgflags.so.2.2", RTLD_LAZY | RTLD_LOCAL);
-    void* handle = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL | RTLD_DEEPBIND);
+    void* handle = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL | kIsolationFlag);
     const void* module = handle == nullptr ? nullptr : dlsym(handle, kParquetModuleSymbol);
     if (module != nullptr) return static_cast<const ParquetModule*>(module);
     return make_error(ErrorCode::kIoError, "cannot load the Parquet module: {}", dlerror());
