@@ -68,6 +68,21 @@ void append_matches(const std::string& parent, const std::string& component,
   ::globfree(&matches);
 }
 
+// Appends directory and those below it. As in a shell, it does not descend through symbolic links.
+void append_directory_tree(const std::string& directory, std::vector<std::string>& paths) {
+  paths.push_back(directory);
+  std::vector<std::string> children;
+  append_matches(directory, "*/", children);
+  for (const std::string& child : children) {
+    std::error_code error;
+    if (is_directory(std::filesystem::symlink_status(child.substr(0, child.size() - 1), error))) {
+      append_directory_tree(child, paths);
+    } else {
+      paths.push_back(child);
+    }
+  }
+}
+
 // An object, with the offset in its location of the first component that is not yet matched.
 struct PartialMatch {
   FileInfo* object = nullptr;
@@ -96,10 +111,55 @@ void match_component(const std::string& component, std::vector<PartialMatch>& ma
   for (PartialMatch& match : matches) match.skip_name();
 }
 
+// Matches `**`: any number of directories.
+void match_directories(std::vector<PartialMatch>& matches) {
+  std::set<std::pair<FileInfo*, size_t>> distinct_matches;
+  for (PartialMatch match : std::exchange(matches, {})) {
+    for (; match.has_name() && distinct_matches.emplace(match.object, match.offset).second;
+         match.skip_name()) {
+      matches.push_back(match);
+      if (is_hidden_name(match.get_name())) break;
+    }
+  }
+}
+
+void add_matching_objects(const std::string& pattern, std::span<FileInfo> objects,
+                          std::set<FileInfo*>& selection) {
+  std::vector<PartialMatch> matches;
+  for (FileInfo& object : objects) {
+    if (!object.location.ends_with('/')) matches.push_back({&object});
+  }
+  const std::vector<std::string> components =
+      absl::StrSplit(pattern.substr(0, pattern.find_last_not_of('/') + 1), '/');
+  for (const std::string& component : components) {
+    if (component == "**") {
+      match_directories(matches);
+    } else {
+      match_component(component, matches);
+    }
+  }
+  for (PartialMatch& match : matches) {
+    while (match.has_name() && !is_hidden_name(match.get_name())) match.skip_name();
+    if (!match.has_name()) selection.insert(match.object);
+  }
+  // Unless they are part of a name, the innermost braces list alternatives.
+  const size_t end = pattern.find('}');
+  const size_t begin = pattern.rfind('{', end);
+  if (!matches.empty() || end == std::string::npos || begin == std::string::npos) return;
+  const std::vector<std::string> alternatives =
+      absl::StrSplit(pattern.substr(begin + 1, end - begin - 1), ',');
+  for (const std::string& alternative : alternatives) {
+    add_matching_objects(std::string(pattern).replace(begin, end + 1 - begin, alternative), objects,
+                         selection);
+  }
+}
+
 }  // namespace
 
 bool is_hidden_name(std::string_view name) {
-  return name.starts_with('.') || name.starts_with('_') || name.ends_with(".metadata");
+  return name.starts_with('.') ||
+         (name.starts_with('_') && name.find('=') == std::string_view::npos) ||
+         name.ends_with(".metadata");
 }
 
 std::vector<std::string> expand_local_pattern(const std::string& pattern) {
@@ -107,7 +167,11 @@ std::vector<std::string> expand_local_pattern(const std::string& pattern) {
   std::vector<std::string> paths = {""};
   for (const std::string& component : split_components(pattern)) {
     for (const std::string& parent : std::exchange(paths, {})) {
-      append_matches(parent, component, paths);
+      if (component == "**/") {
+        append_directory_tree(parent, paths);
+      } else {
+        append_matches(parent, component, paths);
+      }
     }
   }
   std::ranges::sort(paths, precedes_in_name_order);
@@ -115,18 +179,11 @@ std::vector<std::string> expand_local_pattern(const std::string& pattern) {
 }
 
 std::vector<FileInfo> select_objects(std::string_view pattern, std::vector<FileInfo> objects) {
-  std::vector<PartialMatch> matches;
-  for (FileInfo& object : objects) {
-    if (!object.location.ends_with('/')) matches.push_back({&object});
-  }
-  const std::vector<std::string> components =
-      absl::StrSplit(std::string(pattern.substr(0, pattern.find_last_not_of('/') + 1)), '/');
-  for (const std::string& component : components) match_component(component, matches);
+  std::set<FileInfo*> matches;
+  add_matching_objects(std::string(pattern), objects, matches);
   std::vector<FileInfo> selected_objects;
-  for (PartialMatch& match : matches) {
-    while (match.has_name() && !is_hidden_name(match.get_name())) match.skip_name();
-    if (!match.has_name()) selected_objects.push_back(std::move(*match.object));
-  }
+  selected_objects.reserve(matches.size());
+  for (FileInfo* object : matches) selected_objects.push_back(std::move(*object));
   return selected_objects;
 }
 

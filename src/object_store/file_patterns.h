@@ -8,9 +8,11 @@
 
 // Glob patterns. In each component of a pattern, an entry with that literal name takes precedence,
 // and a wildcard matches a hidden name only if the component is itself one, as `_part*` is.
+// The component `**` matches any number of directories.
 namespace spotps::object_store {
 
 // Whether name is that of a hidden file, of a marker such as _SUCCESS, or of Athena's metadata.
+// A partition such as _day=1 is not hidden.
 bool is_hidden_name(std::string_view name);
 
 // Returns the matching files and directories, in name order. A pattern without wildcards is

@@ -159,7 +159,7 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
     if (object.status().code() != ErrorCode::kNotFound) object_error = object.status();
     location.key += '/';
   }
-  const std::string key_prefix = location.key.substr(0, location.key.find_first_of("*?["));
+  const std::string key_prefix = location.key.substr(0, location.key.find_first_of("*?[{"));
   const std::string prefix = fmt::format("s3://{}/{}", location.bucket, key_prefix);
   const Result<std::vector<FileInfo>> listing = list_s3_prefix(prefix, retry);
   if (listing.status().code() == ErrorCode::kUnavailable) return listing.status();

@@ -28,7 +28,7 @@ DEPENDENCIES = {
 # These implement or extend the public API in include/, whose namespace is spotps itself.
 PUBLIC_API_FILES = {"base/errors.cc", "base/errors.h", "client/runtime/unit.cc",
                     "client/runtime/worker.cc", "models/custom/unit_input.cc",
-                    "models/serving/public_predictor.cc"}
+                    "models/custom/field_names.cc", "models/serving/public_predictor.cc"}
 INCLUDE_PATTERN = re.compile(r'^(?:#include|import) ["<]([\w.]+)/', re.MULTILINE)
 NAMESPACE_PATTERN = re.compile(r"^namespace (spotps[\w:]*) \{", re.MULTILINE)
 
