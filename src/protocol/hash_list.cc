@@ -1,6 +1,8 @@
 #include "protocol/hash_list.h"
 
+#include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/vectorize.h"
 
@@ -46,32 +48,95 @@ SPOTPS_VECTORIZED void write_hashes(HashListShape shape, const uint64_t* hashes,
   }
 }
 
-// Returns the number of hashes decoded, and advances bit_position past them. Requires that the list
-// has hashes.size() > 0 more from first_index on.
-SPOTPS_VECTORIZED size_t read_hashes(HashListShape shape, const std::byte* bitmap,
-                                     uint64_t first_index, uint64_t max_hash,
-                                     std::span<uint64_t> hashes, uint64_t& bit_position) {
-  const std::byte* const packed = bitmap + shape.get_bitmap_bytes();
-  const uint64_t packed_bit_count = shape.get_packed_bit_count();
-  const uint64_t remainder_mask = make_mask(shape.remainder_bit_count);
-  const uint64_t extra_mask = make_mask(shape.extra_bit_count);
-  const std::byte* word_address = bitmap + bit_position / 64 * 8;
-  uint64_t word = load_word(word_address) & ~make_mask(bit_position % 64);
-  uint64_t bucket_base = bit_position / 64 * 64 - first_index;
-  uint64_t packed_position = first_index * packed_bit_count;
-  size_t count = 0;
-  for (; count < hashes.size(); ++count, --bucket_base, packed_position += packed_bit_count) {
-    for (; word == 0; bucket_base += 64) word = load_word(word_address += 8);
-    const uint64_t bucket = bucket_base + std::countr_zero(word);
-    const uint64_t bits = load_word(packed + packed_position / 8) >> (packed_position % 8);
-    const uint64_t upper_half =
-        bucket << shape.remainder_bit_count | (bits >> shape.extra_bit_count & remainder_mask);
-    const uint64_t hash = upper_half << 32 | (bits & extra_mask);
-    if (hash > max_hash) break;
-    hashes[count] = hash;
-    word &= word - 1;
+using Buckets [[gnu::vector_size(32)]] = uint32_t;
+using Words [[gnu::vector_size(32)]] = uint64_t;
+
+constexpr size_t kMaxReadCount = 512;
+
+// For each byte of a bitmap, the number of zeros below each of its set bits.
+constexpr auto kZeroCounts = [] {
+  std::array<std::array<uint32_t, 8>, 256> table{};
+  for (uint32_t byte = 0; byte < table.size(); ++byte) {
+    for (uint32_t bit = 0, rank = 0; bit < 8; ++bit) {
+      table[byte][rank] = bit - rank;
+      rank += byte >> bit & 1;
+    }
   }
-  bit_position = 8 * (word_address - bitmap) + std::countr_zero(word);
+  return table;
+}();
+
+// Decodes whole words of the bitmap from bit_position, which belongs to hash first_index, and
+// returns how many buckets, up to max_count, are at most max_bucket.
+inline size_t read_buckets(const std::byte* bitmap, uint64_t bit_position, uint64_t first_index,
+                           size_t max_count, uint64_t max_bucket, uint32_t* buckets) {
+  bitmap += bit_position / 64 * 8;
+  uint64_t unread_bits = ~make_mask(bit_position % 64);
+  auto base = static_cast<uint32_t>(bit_position / 64 * 64 - first_index);
+  size_t count = 0;
+  do {
+    const uint64_t word = load_word(bitmap) & unread_bits;
+#pragma GCC unroll 8
+    for (uint32_t shift = 0; shift < 64; shift += 8) {
+      const auto byte = static_cast<uint8_t>(word >> shift);
+      Buckets values;
+      std::memcpy(&values, &kZeroCounts[byte], sizeof(values));
+      values += base + shift - static_cast<uint32_t>(count);
+      std::memcpy(buckets + count, &values, sizeof(values));
+      count += std::popcount(byte);
+    }
+    bitmap += 8;
+    base += 64;
+    unread_bits = UINT64_MAX;
+  } while (count == 0 || (count < max_count && buckets[count - 1] <= max_bucket));
+  count = std::min(count, max_count);
+  while (count > 0 && buckets[count - 1] > max_bucket) --count;
+  return count;
+}
+
+// Loads each field of bit_count bits from first_index on into the low bits of a word. Eight fields
+// are bit_count bytes, so their offsets and shifts repeat.
+inline void read_fields(const std::byte* packed, uint64_t bit_count, uint64_t first_index,
+                        std::span<uint64_t> words) {
+  const auto get_position = [&](size_t index) { return (first_index + index) * bit_count; };
+  size_t index = 0;
+  for (const std::byte* bytes = packed; index + 8 <= words.size(); index += 8, bytes += bit_count) {
+    for (const size_t lane : {0, 4}) {
+      const auto load = [&](size_t offset) {
+        return load_word(bytes + get_position(lane + offset) / 8);
+      };
+      const Words shifts = (get_position(lane) + Words{0, 1, 2, 3} * bit_count) % 8;
+      const Words values = Words{load(0), load(1), load(2), load(3)} >> shifts;
+      std::memcpy(&words[index + lane], &values, sizeof(values));
+    }
+  }
+  for (; index < words.size(); ++index) {
+    words[index] = load_word(packed + get_position(index) / 8) >> (get_position(index) % 8);
+  }
+}
+
+// Returns the number of hashes decoded, and advances bit_position past them. Requires that the list
+// has hashes.size() more from first_index on, and that this is in [1, kMaxReadCount].
+SPOTPS_VECTORIZED [[gnu::flatten]] size_t read_hashes(HashListShape shape, const std::byte* bitmap,
+                                                      uint64_t first_index, uint64_t max_hash,
+                                                      std::span<uint64_t> hashes,
+                                                      uint64_t& bit_position) {
+  std::array<uint32_t, kMaxReadCount + 64 + 8> buckets;
+  size_t count = read_buckets(bitmap, bit_position, first_index, hashes.size(),
+                              max_hash >> 32 >> shape.remainder_bit_count, buckets.data());
+  read_fields(bitmap + shape.get_bitmap_bytes(), shape.get_packed_bit_count(), first_index,
+              hashes.first(count));
+  // With 32 remainder bits there is only bucket 0.
+  const uint64_t bucket_shift = (32 + shape.remainder_bit_count) % 64;
+  const uint64_t remainder_shift = 32 - shape.extra_bit_count;
+  const uint64_t remainder_mask = make_mask(shape.remainder_bit_count) << 32;
+  const uint64_t extra_mask = make_mask(shape.extra_bit_count);
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t bits = hashes[index];
+    hashes[index] = uint64_t{buckets[index]} << bucket_shift |
+                    (bits << remainder_shift & remainder_mask) | (bits & extra_mask);
+  }
+  while (count > 0 && hashes[count - 1] > max_hash) --count;
+  if (count > 0) bit_position = first_index + count + buckets[count - 1];
   return count;
 }
 
@@ -98,14 +163,24 @@ SPOTPS_VECTORIZED bool is_hash_list_decodable(HashListShape shape, const std::by
   for (uint64_t offset = 0; offset < bitmap_bytes; offset += 8) {
     set_bit_count += std::popcount(load_word(list + offset));
   }
-  return set_bit_count == shape.hash_count;
+  if (set_bit_count == 0) return shape.hash_count == 0;
+  // A bit in the padding would be a bucket beyond the last.
+  const uint64_t padding_bit_count =
+      8 * bitmap_bytes - (shape.hash_count + shape.get_bucket_count() - 1);
+  return set_bit_count == shape.hash_count &&
+         std::cmp_greater_equal(std::countl_zero(load_word(list + bitmap_bytes - 8)),
+                                padding_bit_count);
 }
 
 std::span<uint64_t> HashDecoder::decode_hashes(std::span<uint64_t> buffer, uint64_t max_hash) {
   buffer = buffer.first(std::min<size_t>(buffer.size(), shape_.hash_count - index_));
-  if (buffer.empty()) return buffer;
-  const size_t count = read_hashes(shape_, list_, index_, max_hash, buffer, bit_position_);
-  index_ += count;
+  size_t count = 0;
+  for (size_t part_count = kMaxReadCount; part_count == kMaxReadCount && count < buffer.size();) {
+    const auto part = buffer.subspan(count, std::min(kMaxReadCount, buffer.size() - count));
+    part_count = read_hashes(shape_, list_, index_, max_hash, part, bit_position_);
+    index_ += part_count;
+    count += part_count;
+  }
   return buffer.first(count);
 }
 

@@ -132,7 +132,7 @@ Result<Slice> decode_slice(const base::Buffer& payload, size_t offset) {
 }
 
 SPOTPS_VECTORIZED bool are_hashes_valid(std::span<const uint64_t> hashes, ShardId shard,
-                                        uint32_t shard_count, bool must_be_distinct) {
+                                        uint32_t shard_count, bool& has_repetition) {
   uint32_t errors = 0;
   for (const uint64_t hash : hashes) errors |= get_shard(restore_key(hash), shard_count) ^ shard;
   uint64_t inversions = 0;
@@ -141,7 +141,8 @@ SPOTPS_VECTORIZED bool are_hashes_valid(std::span<const uint64_t> hashes, ShardI
     inversions |= uint64_t{hashes[index] < hashes[index - 1]};
     repetitions |= uint64_t{hashes[index] == hashes[index - 1]};
   }
-  return errors == 0 && inversions == 0 && (repetitions == 0 || !must_be_distinct);
+  has_repetition = repetitions != 0;
+  return errors == 0 && inversions == 0;
 }
 
 Status describe_invalid_keys(const Block& block, ShardId shard, uint32_t shard_count) {
@@ -214,7 +215,7 @@ Status verify_checksum(const Slice& slice) {
                     slice.shard, checksum, expected_checksum);
 }
 
-Status validate_keys(const Slice& slice, uint32_t shard_count) {
+Status validate_keys(const Slice& slice, uint32_t shard_count, bool* are_distinct) {
   std::array<uint64_t, 512> buffer;
   for (const Block& block : slice.blocks) {
     // Each batch after the first starts with the last hash of the previous one.
@@ -222,10 +223,12 @@ Status validate_keys(const Slice& slice, uint32_t shard_count) {
     for (HashDecoder decoder = block.make_decoder(); !decoder.is_finished(); overlap = 1) {
       const size_t count =
           overlap + decoder.decode_hashes(std::span(buffer).subspan(overlap)).size();
-      if (!are_hashes_valid({buffer.data(), count}, slice.shard, shard_count,
-                            !is_read(block.operation))) {
+      bool has_repetition = false;
+      if (!are_hashes_valid({buffer.data(), count}, slice.shard, shard_count, has_repetition) ||
+          (has_repetition && !is_read(block.operation))) {
         return describe_invalid_keys(block, slice.shard, shard_count);
       }
+      if (has_repetition && are_distinct != nullptr) *are_distinct = false;
       buffer[0] = buffer[count - 1];
     }
   }

@@ -97,7 +97,8 @@ Status verify_checksum(const Slice& slice);
 
 // Returns kInvalidArgument unless the keys of each block belong to the slice's shard and ascend,
 // strictly in a write.
-Status validate_keys(const Slice& slice, uint32_t shard_count);
+// Clears *are_distinct, if given, when a read repeats a key.
+Status validate_keys(const Slice& slice, uint32_t shard_count, bool* are_distinct = nullptr);
 
 // Returns the keys of block, in its order.
 std::vector<uint64_t> decode_keys(const Block& block);

@@ -48,21 +48,32 @@ auto visit_record_type(size_t record_bytes, Visitor visit) {
   }
 }
 
-// Returns condition as 0 or 1. GCC would otherwise turn its uses into an unpredictable branch.
-size_t convert_without_branch(bool condition) {
-  size_t value = condition;
-  asm("" : "+r"(value));
-  return value;
+// Returns pointer + count if bound < hash, and else pointer. GCC would use a branch, which is
+// unpredictable.
+template <typename Value>
+Value* skip_if_below(Value* pointer, size_t count, uint64_t bound, uint64_t hash) {
+#ifdef __x86_64__
+  asm("cmp %3, %2; cmovb %1, %0" : "+r"(pointer) : "r"(pointer + count), "rm"(bound), "r"(hash));
+  return pointer;
+#else
+  return pointer + count * (bound < hash);
+#endif
+}
+
+// Skips count slots if all of them are below hash.
+template <typename Record>
+Record* skip_lower_slots(Record* slot, size_t count, uint64_t hash) {
+  return skip_if_below(slot, count, slot[count - 1].hash, hash);
 }
 
 uint64_t multiply_high(uint64_t left, uint64_t right) {
   return static_cast<uint64_t>(__uint128_t{left} * right >> 64);
 }
 
-// Returns how many of a bucket's slots, except the last, are below hash. A bucket fills in order.
+// Returns the first slot of bucket whose hash is at least hash, or else the last slot.
 template <typename Record>
-size_t count_lower_slots(const Record* bucket, uint64_t hash) {
-  return size_t{bucket[0].hash < hash} + (bucket[1].hash < hash) + (bucket[2].hash < hash);
+Record* search_bucket(Record* bucket, uint64_t hash) {
+  return skip_lower_slots(skip_lower_slots(bucket, 2, hash), 1, hash);
 }
 
 template <typename Record>
@@ -120,10 +131,10 @@ inline size_t OrderedHashMap::PageView::get_home_slot(uint64_t hash) const {
 }
 
 inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) const {
-  size_t index = multiply_high(hash, range_count_);
-  index += convert_without_branch(hash > directory_[index].max_hash);
-  if (hash >= directory_[index].min_hash) [[likely]] {
-    return directory_[index];
+  const PageView* view = &directory_[multiply_high(hash, range_count_)];
+  view = skip_if_below(view, 1, view->max_hash, hash);
+  if (hash >= view->min_hash) [[likely]] {
+    return *view;
   }
   return pages_.lower_bound(hash)->second.view;
 }
@@ -138,37 +149,38 @@ void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte**
   });
 }
 
-// Each pass has no unpredictable branch, and reads what the pass before it has prefetched.
+// Each pass has a short dependency chain and no unpredictable branch, and reads only what an
+// earlier pass has prefetched.
 template <typename Record>
-void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
-                                         std::byte** __restrict payloads) const {
-  std::array<Record*, kMaxBatchSize> buckets;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const PageView& view = find_page(hashes[index]);
-    buckets[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hashes[index]);
-    prefetch_bucket(buckets[index]);
+[[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
+                                                          std::byte** __restrict payloads) const {
+  std::array<Record*, kMaxBatchSize> slots;
+  const auto run_pass = [&](auto update_slot) {
+    for (size_t index = 0; index < hashes.size(); ++index) update_slot(slots[index], hashes[index]);
+  };
+  run_pass([&](Record*& slot, uint64_t hash) {
+    const PageView& view = find_page(hash);
+    slot = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
+    prefetch_bucket(slot);
+  });
+  for (int count = 1; count < kPrefetchedBucketCount; ++count) {
+    run_pass([](Record*& slot, uint64_t hash) {
+      slot = skip_lower_slots(slot, kBucketSlotCount, hash);
+      prefetch_bucket(slot);
+    });
   }
-  for (int pass = 1; pass < kPrefetchedBucketCount; ++pass) {
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      Record*& bucket = buckets[index];
-      bucket += kBucketSlotCount * convert_without_branch(bucket[3].hash < hashes[index]);
-      prefetch_bucket(bucket);
-    }
-  }
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const uint64_t hash = hashes[index];
-    Record* slot = buckets[index];
-    if (slot[3].hash < hash) [[unlikely]] {
+  run_pass([](Record*& slot, uint64_t hash) { slot = search_bucket(slot, hash); });
+  run_pass([&](Record* slot, uint64_t hash) {
+    if (slot->hash < hash) [[unlikely]] {
       auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
-      slot = find_lower_bound(slot + kBucketSlotCount, end, hash);
-    } else {
-      slot += count_lower_slots(slot, hash);
+      slot = find_lower_bound(slot, end, hash);
     }
-    payloads[index] = get_matching_payload(slot, hash);
+    *payloads = get_matching_payload(slot, hash);
     if (hash == kEmptyHash) [[unlikely]] {
-      payloads[index] = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
+      *payloads = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
     }
-  }
+    ++payloads;
+  });
 }
 
 void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
@@ -206,8 +218,8 @@ bool OrderedHashMap::insert_first_record(std::span<const Record> records) {
   if (view.page->record_count >= page_slot_count_ * kMaxLoadPercent / 100) return false;
   Record* const home = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
   Record* slot = home;
-  while (slot[3].hash != kEmptyHash) slot += kBucketSlotCount;
-  slot += count_lower_slots(slot, kEmptyHash);
+  while (slot[kBucketSlotCount - 1].hash != kEmptyHash) slot += kBucketSlotCount;
+  slot = search_bucket(slot, kEmptyHash);
   const bool is_last_slot = slot == reinterpret_cast<Record*>(view.slots) + page_slot_count_ - 1;
   const bool is_clustered = static_cast<size_t>(slot - home) > kMaxProbeSlotCount &&
                             count_records_up_to(records, view.max_hash) >= kMinMergedRecordCount;

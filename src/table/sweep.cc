@@ -9,7 +9,7 @@ namespace spotps::table {
 namespace {
 
 // The keys of an average block in one step. Fewer would not hide the latency of memory.
-constexpr uint64_t kStepKeyCount = 192;
+constexpr uint64_t kStepKeyCount = 256;
 // Consecutive hashes fill several pages of the table with one call.
 constexpr size_t kAssignmentBatchSize = size_t{1} << 16;
 

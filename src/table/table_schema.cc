@@ -63,8 +63,8 @@ Status TableSchema::validate_update(const protocol::Slice& slice) const {
   return validate_keys(slice);
 }
 
-Status TableSchema::validate_keys(const protocol::Slice& slice) const {
-  return protocol::validate_keys(slice, shard_count_);
+Status TableSchema::validate_keys(const protocol::Slice& slice, bool* are_distinct) const {
+  return protocol::validate_keys(slice, shard_count_, are_distinct);
 }
 
 size_t TableSchema::get_reply_bytes(const protocol::BlockHeader& header) const {

@@ -30,7 +30,7 @@ class TableSchema {
   Result<uint64_t> validate_read(const protocol::Slice& slice) const;
 
   // Checks the order and the shard of the keys. validate_read leaves this to its caller.
-  Status validate_keys(const protocol::Slice& slice) const;
+  Status validate_keys(const protocol::Slice& slice, bool* are_distinct = nullptr) const;
 
   // Checks a staged slice's checksum, tables, row sizes and values.
   Status validate_values(const protocol::Slice& slice) const;

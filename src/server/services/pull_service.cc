@@ -104,6 +104,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
     uint64_t reply_offset = 0;
     ShardExecutor* executor = nullptr;
     Status status;
+    bool are_keys_distinct = true;
   };
 
   // Does nothing the second time.
@@ -158,7 +159,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   void queue_reads(const ReadView& view) {
     for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
       Read& read = reads_[index];
-      read.status = view.schema->validate_keys(slices_[index]);
+      read.status = view.schema->validate_keys(slices_[index], &read.are_keys_distinct);
       read.executor->queue_task(shared_from_this(), index);
       read.executor->run_queued_tasks();
     }
@@ -182,7 +183,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   void send_values() {
     PullService& service = *handle_->service;
     reply_.mutable_pull_reply()->set_is_retained(
-        retaining_attempt_id_ != 0 &&
+        retaining_attempt_id_ != 0 && std::ranges::all_of(reads_, &Read::are_keys_distinct) &&
         service.retained_pulls_.add_slices(retaining_attempt_id_, std::move(slices_)));
     protocol::send_message(service.transport_, connection_, reply_, {std::move(values_)});
   }

@@ -16,7 +16,7 @@ class RetainedPulls {
  public:
   explicit RetainedPulls(uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // Requires slices with validated keys. Returns false if there is no room for them.
+  // Requires slices whose keys are valid in a write. Returns false if there is no room for them.
   bool add_slices(protocol::AttemptId attempt_id, std::vector<protocol::Slice> slices);
 
   // Removes all of the attempt's slices, and returns the latest of each of shards, or nullopt if
