@@ -87,6 +87,7 @@ def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotp
         assert page.select("#percentage") == ["100%"]
         assert "20K examples in" in page.select("#figures")[0]
         assert f"loss{train.read_report()['training_loss']:.4f}" in page.select("#figures")[0]
+        assert not any("free: 0" in text for text in page.select("#servers .server"))
 
 
 def test_page_shows_lost_processes_and_an_outage(page, start_train):

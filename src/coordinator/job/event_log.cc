@@ -1,6 +1,8 @@
 #include "coordinator/job/event_log.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
 
 namespace spotps::coordinator {
 namespace {
@@ -9,6 +11,20 @@ constexpr base::Duration kUpdateInterval = std::chrono::milliseconds(250);
 // Changes of the fleet are combined, so that they do not displace the other events.
 constexpr base::Duration kMinWorkerEventInterval = std::chrono::seconds(5);
 constexpr size_t kMaxEventCount = 32;
+constexpr size_t kMaxNamedWorkerCount = 3;
+
+std::string describe_departures(const std::set<std::string>& previous_names,
+                                const std::set<std::string>& names) {
+  std::vector<std::string> departed_names;
+  std::ranges::set_difference(previous_names, names, std::back_inserter(departed_names));
+  if (departed_names.empty()) return "";
+  std::string remainder;
+  if (departed_names.size() > kMaxNamedWorkerCount) {
+    remainder = fmt::format(" and {} more", departed_names.size() - kMaxNamedWorkerCount);
+    departed_names.resize(kMaxNamedWorkerCount);
+  }
+  return fmt::format("; {}{} left", fmt::join(departed_names, ", "), remainder);
+}
 
 }  // namespace
 
@@ -31,7 +47,7 @@ void EventLog::update(pb::JobStatus status, const pb::ShardMap& map, base::TimeP
                             status.coordinator_count()));
     }
     compare_servers(previous, status, map);
-    if (status.phase() == pb::PHASE_RUNNING) compare_workers(status);
+    if (is_worker_event_due(status, now)) compare_workers(status);
   } else {
     add_event(fmt::format("coordinator {} is active in term {}", status.active_coordinator(),
                           status.term()));
@@ -79,14 +95,21 @@ void EventLog::compare_servers(const pb::JobStatus& previous, const pb::JobStatu
   }
 }
 
+bool EventLog::is_worker_event_due(const pb::JobStatus& status, base::TimePoint now) const {
+  return status.phase() == pb::PHASE_RUNNING &&
+         now - worker_event_time_ >= kMinWorkerEventInterval &&
+         (status.worker_count() != worker_count_ ||
+          status.counters().revocation_count() != revocation_count_);
+}
+
 void EventLog::compare_workers(const pb::JobStatus& status) {
   const uint64_t revocation_count = status.counters().revocation_count();
-  if (update_time_ - worker_event_time_ < kMinWorkerEventInterval ||
-      (status.worker_count() == worker_count_ && revocation_count == revocation_count_)) {
-    return;
-  }
-  add_event(fmt::format("workers: {} (was {}), {} revoked", status.worker_count(), worker_count_,
-                        revocation_count - revocation_count_));
+  std::set<std::string> names;
+  for (const pb::WorkerStatus& worker : status.workers()) names.insert(worker.name());
+  add_event(fmt::format("workers: {} (was {}), {} revoked{}", status.worker_count(), worker_count_,
+                        revocation_count - revocation_count_,
+                        describe_departures(worker_names_, names)));
+  worker_names_ = std::move(names);
   worker_event_time_ = update_time_;
   worker_count_ = status.worker_count();
   revocation_count_ = revocation_count;

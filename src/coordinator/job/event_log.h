@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ class EventLog {
  public:
   // Returns whether update is due.
   bool needs_update(pb::JobPhase phase, base::TimePoint now) const;
+
+  // Returns whether update would add an event about workers, for which it needs status.workers.
+  bool is_worker_event_due(const pb::JobStatus& status, base::TimePoint now) const;
 
   // The servers of status match those of map.
   void update(pb::JobStatus status, const pb::ShardMap& map, base::TimePoint now);
@@ -38,6 +42,7 @@ class EventLog {
   // At the last event about workers.
   base::TimePoint worker_event_time_;
   uint32_t worker_count_ = 0;
+  std::set<std::string> worker_names_;
   uint64_t revocation_count_ = 0;
   std::deque<Event> events_;
   uint64_t dropped_event_count_ = 0;

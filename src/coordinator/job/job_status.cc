@@ -12,6 +12,7 @@ constexpr base::Duration kSampleInterval = std::chrono::milliseconds(250);
 constexpr base::Duration kRecentDuration = std::chrono::seconds(4);
 constexpr base::Duration kMaxSustainedDuration = std::chrono::seconds(60);
 constexpr size_t kMaxSampleCount = 256;
+constexpr int kMinStallGapRatio = 4;
 
 void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
   for (const auto& registered : map.servers()) {
@@ -92,36 +93,44 @@ void RateMeter::add_sample(const protocol::JobState& state, base::TimePoint now)
 
 void RateMeter::fill_status(base::TimePoint now, pb::JobStatus& status) const {
   const uint64_t min_unit_count = uint64_t{2} * status.worker_count();
-  const Rates recent = compute_rates(kRecentDuration, min_unit_count, now);
+  const Rates recent = compute_rates(kRecentDuration, min_unit_count, /*skips_stall=*/false, now);
   status.set_examples_per_second(recent.examples_per_second);
   status.set_units_per_second(recent.units_per_second);
   status.set_recent_loss(recent.loss);
   // A fraction of the elapsed time excludes the ramp.
   const Rates sustained =
       compute_rates(std::clamp((now - start_time_) / 4, kRecentDuration, kMaxSustainedDuration),
-                    min_unit_count, now);
+                    min_unit_count, /*skips_stall=*/true, now);
   status.set_sustained_examples_per_second(sustained.examples_per_second);
   status.set_sustained_units_per_second(sustained.units_per_second);
 }
 
 RateMeter::Rates RateMeter::compute_rates(base::Duration min_duration, uint64_t min_unit_count,
-                                          base::TimePoint now) const {
+                                          bool skips_stall, base::TimePoint now) const {
   if (samples_.size() < 2) return {};
   const Sample& last = samples_.back();
   size_t index = samples_.size() - 1;
   base::Duration max_gap{};
-  for (; index > 0 && (last.time - samples_[index].time < min_duration ||
+  base::Duration second_gap{};
+  base::Duration stall_time{};
+  for (; index > 0 && (last.time - samples_[index].time - stall_time < min_duration ||
                        last.unit_count - samples_[index].unit_count < min_unit_count);
        --index) {
-    max_gap = std::max(max_gap, samples_[index].time - samples_[index - 1].time);
+    const base::Duration gap = samples_[index].time - samples_[index - 1].time;
+    second_gap = std::max(second_gap, std::min(gap, max_gap));
+    max_gap = std::max(max_gap, gap);
+    const bool has_stall = skips_stall && max_gap > kMinStallGapRatio * second_gap;
+    stall_time = has_stall ? max_gap - second_gap : base::Duration();
   }
+  // Without other samples, the gap may be the normal time between bursts.
+  if (last.time - samples_[index].time - stall_time < kRecentDuration) stall_time = {};
   const Sample& first = samples_[index];
   if (now - last.time > std::max(kRecentDuration, 2 * max_gap)) return {};
   // The rate falls once the next commit is overdue.
   const base::TimePoint end_time =
       first.time == start_time_ ? now : std::max(last.time, now - max_gap);
   if (end_time <= first.time) return {};
-  const double seconds = base::to_seconds(end_time - first.time);
+  const double seconds = base::to_seconds(end_time - first.time - stall_time);
   const auto example_count = static_cast<double>(last.example_count - first.example_count);
   return {.units_per_second = static_cast<double>(last.unit_count - first.unit_count) / seconds,
           .examples_per_second = example_count / seconds,

@@ -35,7 +35,8 @@ class RateMeter {
     double loss = 0;
   };
 
-  Rates compute_rates(base::Duration min_duration, uint64_t min_unit_count,
+  // If skips_stall, a single gap between commits that far exceeds all others does not count.
+  Rates compute_rates(base::Duration min_duration, uint64_t min_unit_count, bool skips_stall,
                       base::TimePoint now) const;
 
   std::deque<Sample> samples_;  // Each has more units than the previous one.

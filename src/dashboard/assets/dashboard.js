@@ -282,11 +282,13 @@ function renderServers(status) {
         createElement("small", "", `${server.synced_replica_count}/${server.replica_count} synced · ` +
             `${formatCount(server.row_count)} rows`),
         createElement("small", "", `${(1000 * server.push_latency_seconds).toFixed(1)} ms per push · share ${formatPercentage(server.share)}`),
-        createElement("small", "", `free: ${formatBytes(server.free_memory_bytes)} memory, ` +
-            `${formatBytes(server.free_disk_bytes)} disk`),
-        createElement("small", "bad", server.last_error));
+        // Servers measure their free space only during a job.
+        createElement("small", "", server.free_memory_bytes + server.free_disk_bytes > 0 ?
+            `free: ${formatBytes(server.free_memory_bytes)} memory, ${formatBytes(server.free_disk_bytes)} disk` : ""),
+        createElement("small", "bad", isHealthy ? "" : server.last_error));
     card.title = `${server.address} on ${server.machine} · ${formatBytes(server.table_bytes)} of tables · ` +
-        `${formatBytes(server.staged_bytes)} staged · log index ${server.applied_index}`;
+        `${formatBytes(server.staged_bytes)} staged · log index ${server.applied_index}` +
+        (server.last_error && ` · last error: ${server.last_error}`);
     return card;
   }));
 }
