@@ -13,7 +13,8 @@ import pytest
 
 import spotps
 from credential_server import CredentialServer
-from harness import allocate_loopback_host, get_status, read_export, run_spotps, wait_until
+from harness import (allocate_loopback_host, get_status, pause_processes, read_export, run_spotps,
+                     wait_until)
 from integer_job import check_job_result, make_job_arguments
 from minio_server import MinioServer, requires_minio
 from storage_server import StorageServer, make_environment
@@ -215,6 +216,22 @@ def test_cancel_says_whether_the_model_may_exist(storage, start_cluster, start_s
     assert submitter.wait_for_exit() == (0 if is_published else 5)
     assert ("may exist" in result.stdout + result.stderr) == is_published
     assert (MANIFEST_PATH in storage.objects) == is_published
+
+
+def test_a_wait_for_the_coordinator_during_the_export_is_logged(storage, start_cluster,
+                                                                start_spotps, background_processes):
+    address, _ = start_cluster()
+    coordinator = background_processes[0]
+    hold = RequestHold(storage, "report.json")
+    submitter = start_spotps("submit", "--coordinators", address, *JOB, "--output", OUTPUT_URL)
+    hold.wait_for_requests()
+    pause_processes([coordinator.pid])
+    hold.released.set()
+    wait_until(lambda: f"{address} did not answer" in
+               submitter.read_log().partition("exporting the model")[2], "the warning")
+    coordinator.send_signal(signal.SIGCONT)
+    submitter.wait_for_success()
+    assert MANIFEST_PATH in storage.objects
 
 
 def test_a_bucket_without_write_permission_is_refused_before_training(storage):

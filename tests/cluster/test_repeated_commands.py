@@ -1,7 +1,6 @@
 """What a scheduler relies on: repeated commands, `--init-model PATTERN` and the output's lock."""
 
 import fcntl
-import os
 import shutil
 
 import pytest

@@ -61,6 +61,22 @@ def test_store_error_does_not_hide_replaced_input(storage, cluster, tmp_path, ne
     assert cluster.wait_for_status()["phase"] == "sealed"
 
 
+def test_stale_copy_of_a_sampled_file_is_not_trained_on(start_train, start_spotps, tmp_path):
+    """Among 500 files, one of 1.2 MB exceeds its share of the bytes that are hashed."""
+    (tmp_path / "input").mkdir()
+    for index in range(500):
+        (tmp_path / "input" / f"small-{index}").write_text("0 1:1\n")
+    path = tmp_path / "input" / "large"
+    path.write_text("1 1:1\n" * 200_000)
+    train = start_train("--model", "integer", "--data", path.parent, "--workers", 0,
+                        "--outage-timeout-ms", 1000)
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    path.write_text("1 1:1\n" * 5000 + "1 2:1\n" + "1 1:1\n" * 194_999)
+    os.utime(path, (0, time.time() - 86_400))
+    start_spotps("worker", "--threads=2", "--coordinators", train.get_coordinators())
+    assert train.wait_for_exit() == 4 and "too large to verify" in train.read_log()
+
+
 def write_files(directory, file_count, encode):
     """File i has one row, with the key i."""
     generator = random.Random(1)

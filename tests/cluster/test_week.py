@@ -38,10 +38,8 @@ def clear_ads(columns):
     return columns | {"ad": [None] * len(columns["ad"])}
 
 
-def shuffle_half_of_labels(columns):
-    clicks = list(columns["click"])
-    clicks[::2] = np.random.default_rng(1).permutation(clicks[::2]).tolist()
-    return columns | {"click": clicks}
+def lose_half_of_clicks(columns):
+    return columns | {"click": [click * (row % 2) for row, click in enumerate(columns["click"])]}
 
 
 def get_model_url(day):
@@ -136,7 +134,7 @@ def test_each_night_publishes_the_right_model_or_names_the_cause(week, tmp_path)
     assert 'column "ad"' in week.run_night(WEDNESDAY, 1)
     assert week.read_json(WEDNESDAY, "model/model.json") is None
 
-    week.write_day(THURSDAY, change_columns=shuffle_half_of_labels)
+    week.write_day(THURSDAY, change_columns=lose_half_of_clicks)
     assert f"worse than {get_model_url(TUESDAY)}" in week.run_night(THURSDAY, 3)
     assert week.read_json(THURSDAY, "model/model.json") is None
 
