@@ -41,10 +41,9 @@ void limit_heap_arenas() {
   if (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) mallopt(M_ARENA_MAX, 1);
 }
 
-// Sockets and TLS are up to half of a server's work. Each thread has 3 file descriptors.
+// Each thread has 3 file descriptors.
 size_t count_data_threads(const server::ServerOptions& options) {
-  return std::max(1U,
-                  std::min(options.compute_pool.thread_count / 2, options.descriptor_limit / 512));
+  return std::max(1U, std::min(options.compute_pool.thread_count, options.descriptor_limit / 512));
 }
 
 // Fills in the options that default to other values.
@@ -82,28 +81,28 @@ Status run_server(const ServerArguments& arguments) {
                    base::DirectoryLock::acquire(data_directory, kLockTimeout));
 
   net::EventLoop loop;
-  ASSIGN_OR_RETURN(const auto transport,
-                   net::ThreadedTransport::create(
-                       loop, arguments.connection.credentials_directory, arguments.listen_address,
-                       protocol::is_worker_frame, count_data_threads(arguments.server)));
+  net::LockingExecutor executor(loop, arguments.server.compute_pool.thread_count);
+  ASSIGN_OR_RETURN(const auto transport, net::ThreadedTransport::create(
+                                             executor, arguments.connection.credentials_directory,
+                                             arguments.listen_address, protocol::is_worker_frame,
+                                             count_data_threads(arguments.server)));
   ASSIGN_OR_RETURN(server::ServerOptions options,
                    complete_options(arguments, transport->get_port()));
   spdlog::info("server {} listens on {}", options.name, options.address);
-  base::BackgroundThreads compute_threads(options.compute_pool.thread_count);
-  options.compute_pool.submit_task = [&](base::Task task) {
-    compute_threads.submit(std::move(task));
-  };
+  options.compute_pool.submit_task =
+      std::bind_front(&net::LockingExecutor::submit_computation, &executor);
+  options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor);
 
   Status exit_status;
-  server::ServerNode node(options, loop, *transport, file_system, [&](Status status) {
+  server::ServerNode node(options, executor, *transport, file_system, [&](Status status) {
     exit_status = std::move(status);
     loop.stop();
   });
   // Everything acknowledged is already durable, so there is nothing to flush.
   loop.handle_signals({SIGINT, SIGTERM}, [&](int /*signal_number*/) { loop.stop(); });
-  node.start();
+  executor.dispatch([&] { node.start(); });
   loop.run();
-  compute_threads.shut_down();
+  executor.shut_down();
   loop.shut_down();
   return exit_status;
 }
@@ -140,7 +139,7 @@ void add_server_command(CLI::App& app) {
   thread_count = std::min(base::get_cpu_count(), 16);
   command
       .add_option("--threads", thread_count,
-                  "Threads that read and update rows; half as many more serve connections "
+                  "Threads that serve workers and update rows "
                   "(default: one for each core, up to 16)")
       ->check(CLI::Range(1, 256));
   set_command_action(command, [arguments] { return run_server(*arguments); });

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <pthread.h>
 
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -14,37 +15,49 @@ namespace {
 constexpr int kThreadIndexShift = 48;
 constexpr ConnectionId kLowBitsMask = (ConnectionId{1} << kThreadIndexShift) - 1;
 
-// Passes the tasks that one task of the source loop adds to the target loop together.
+using TaskRunner = std::function<void(base::Task)>;
+
+// Passes tasks from one executor to another in order, with one wake-up for all that are added
+// before the first has started.
 class TaskChannel {
  public:
-  TaskChannel(EventLoop& source, EventLoop& target) : source_(source), target_(target) {}
+  TaskChannel(TaskRunner defer_on_source, TaskRunner run_on_target)
+      : defer_on_source_(std::move(defer_on_source)), run_on_target_(std::move(run_on_target)) {}
 
   void add_task(base::Task task) {
+    std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
     if (tasks_.size() > 1) return;
-    source_.defer([this] {
-      target_.post([tasks = std::exchange(tasks_, {})]() mutable {
-        for (base::Task& added_task : tasks) added_task();
-      });
-    });
+    lock.unlock();
+    defer_on_source_([this] { run_on_target_([this] { run_tasks(); }); });
   }
 
  private:
-  EventLoop& source_;
-  EventLoop& target_;
+  void run_tasks() {
+    std::unique_lock lock(mutex_);
+    running_tasks_.swap(tasks_);
+    lock.unlock();
+    for (base::Task& task : running_tasks_) task();
+    running_tasks_.clear();
+  }
+
+  const TaskRunner defer_on_source_;
+  const TaskRunner run_on_target_;
+  std::vector<base::Task> running_tasks_;  // Used on the target.
+  std::mutex mutex_;                       // Guards tasks_.
   std::vector<base::Task> tasks_;
 };
 
 }  // namespace
 
-// One thread with a TcpTransport. connect, send and close are called on the node's loop.
+// One thread with a TcpTransport. connect, send and close are called on the node's executor.
 class ThreadedTransport::IoThread final : private TransportHandler {
  public:
-  IoThread(ThreadedTransport& owner, size_t index)
+  IoThread(ThreadedTransport& owner, size_t index, TaskRunner defer_on_node, TaskRunner run_on_node)
       : owner_(owner),
         id_prefix_(ConnectionId{index} << kThreadIndexShift),
-        commands_(owner.node_loop_, loop_),
-        events_(loop_, owner.node_loop_) {}
+        commands_(std::move(defer_on_node), std::bind_front(&EventLoop::post, &loop_)),
+        events_(std::bind_front(&EventLoop::defer, &loop_), std::move(run_on_node)) {}
 
   Status create_transport(const std::string& credentials_directory) {
     ASSIGN_OR_RETURN(transport_, TcpTransport::create(loop_, credentials_directory));
@@ -56,7 +69,7 @@ class ThreadedTransport::IoThread final : private TransportHandler {
   TcpTransport& get_transport() { return *transport_; }
 
   void start() {
-    thread_ = std::thread([this] { loop_.run(); });
+    if (!thread_.joinable()) thread_ = std::thread([this] { loop_.run(); });
   }
 
   clockid_t get_cpu_clock() {
@@ -143,7 +156,7 @@ class ThreadedTransport::IoThread final : private TransportHandler {
   ThreadedTransport& owner_;
   const ConnectionId id_prefix_;
   EventLoop loop_;
-  TaskChannel commands_;  // Used on the node's loop, unlike the members below.
+  TaskChannel commands_;  // Used on the node's executor, unlike the members below.
   TaskChannel events_;
   std::unique_ptr<TcpTransport> transport_;
   absl::flat_hash_map<ConnectionId, ConnectionId> outbound_inner_ids_;
@@ -152,11 +165,14 @@ class ThreadedTransport::IoThread final : private TransportHandler {
 };
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
-    EventLoop& node_loop, const std::string& credentials_directory,
+    LockingExecutor& executor, const std::string& credentials_directory,
     const std::string& listen_address, FrameClassifier is_worker_frame, size_t data_thread_count) {
-  std::unique_ptr<ThreadedTransport> self(new ThreadedTransport(node_loop));
+  std::unique_ptr<ThreadedTransport> self(new ThreadedTransport);
   for (size_t index = 0; index <= data_thread_count; ++index) {
-    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(*self, index));
+    const auto dispatch =
+        index == 0 ? &LockingExecutor::dispatch : &LockingExecutor::dispatch_and_compute;
+    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(
+        *self, index, LockingExecutor::defer, std::bind_front(dispatch, &executor)));
     // The data threads perform no handshakes.
     RETURN_IF_ERROR(thread.create_transport(index == 0 ? credentials_directory : ""));
   }
@@ -167,23 +183,24 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
     owner.threads_[index]->attach_connection(std::move(connection));
   });
   ASSIGN_OR_RETURN(self->port_, control.listen(listen_address));
-  for (const auto& thread : self->threads_) thread->start();
   return self;
 }
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create_for_worker(
     EventLoop& node_loop, const std::string& credentials_directory, size_t data_thread_count) {
-  std::unique_ptr<ThreadedTransport> self(new ThreadedTransport(node_loop));
+  std::unique_ptr<ThreadedTransport> self(new ThreadedTransport);
   self->is_worker_ = true;
   for (size_t index = 0; index <= data_thread_count; ++index) {
-    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(*self, index));
+    IoThread& thread = *self->threads_.emplace_back(
+        std::make_unique<IoThread>(*self, index, std::bind_front(&EventLoop::defer, &node_loop),
+                                   std::bind_front(&EventLoop::post, &node_loop)));
     RETURN_IF_ERROR(thread.create_transport(credentials_directory));
     thread.start();
   }
   return self;
 }
 
-ThreadedTransport::ThreadedTransport(EventLoop& node_loop) : node_loop_(node_loop) {}
+ThreadedTransport::ThreadedTransport() = default;
 
 ThreadedTransport::~ThreadedTransport() {
   for (const auto& thread : threads_) thread->stop();
@@ -194,6 +211,11 @@ std::vector<clockid_t> ThreadedTransport::list_cpu_clocks() const {
   clocks.reserve(threads_.size());
   for (const auto& thread : threads_) clocks.push_back(thread->get_cpu_clock());
   return clocks;
+}
+
+void ThreadedTransport::set_handler(TransportHandler* handler) {
+  handler_ = handler;
+  for (const auto& thread : threads_) thread->start();
 }
 
 ConnectionId ThreadedTransport::connect(const std::string& address, PeerRole expected_role) {

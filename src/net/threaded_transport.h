@@ -5,19 +5,21 @@
 #include <ctime>
 #include <vector>
 
+#include "net/locking_executor.h"
 #include "net/tcp_transport.h"
 
 namespace spotps::net {
 
 // A TcpTransport whose system calls and TLS run on threads of its own. A control thread accepts
 // connections and serves all but those of workers, which it distributes over the data threads.
-// It delivers events on node_loop, and is called there. Destroy it after node_loop has stopped.
+// It delivers events on the node's executor, and is called there. Destroy it after that executor
+// has stopped.
 class ThreadedTransport final : public Transport {
  public:
   // Listens on listen_address. See TcpTransport::set_worker_classifier. Requires
-  // data_thread_count >= 1.
+  // data_thread_count >= 1. A data thread also runs the computations that its frames cause.
   static Result<std::unique_ptr<ThreadedTransport>> create(
-      EventLoop& node_loop, const std::string& credentials_directory,
+      LockingExecutor& executor, const std::string& credentials_directory,
       const std::string& listen_address, FrameClassifier is_worker_frame = nullptr,
       size_t data_thread_count = 1);
   // Does not listen. Distributes the connections to servers over the data threads.
@@ -30,7 +32,8 @@ class ThreadedTransport final : public Transport {
 
   uint16_t get_port() const { return port_; }
 
-  void set_handler(TransportHandler* handler) override { handler_ = handler; }
+  // No connection is accepted before this call.
+  void set_handler(TransportHandler* handler) override;
   ConnectionId connect(const std::string& address, PeerRole expected_role) override;
   void send(ConnectionId connection, std::string header, std::vector<base::Buffer> parts) override;
   void close(ConnectionId connection) override;
@@ -38,12 +41,11 @@ class ThreadedTransport final : public Transport {
  private:
   class IoThread;
 
-  explicit ThreadedTransport(EventLoop& node_loop);
+  ThreadedTransport();
 
   IoThread& get_thread(ConnectionId connection) const;
 
-  // Used on node_loop.
-  EventLoop& node_loop_;
+  // Used on the node's executor.
   TransportHandler* handler_ = nullptr;
   uint64_t outbound_count_ = 0;
   absl::flat_hash_set<ConnectionId> closing_connections_;  // May still have events in transit.

@@ -14,7 +14,7 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       catch_up_(context_, transport, replicas_),
       retained_pulls_(context.get_options().retained_pull_bytes),
       pulls_(context_, transport, replicas_, retained_pulls_),
-      stages_(transport, replicas_, retained_pulls_, storage_.get_wal()),
+      stages_(context_, transport, replicas_, retained_pulls_, storage_.get_wal()),
       snapshots_(context_, transport, replicas_),
       exports_(context_, transport, replicas_) {
   storage_.start_recovery();

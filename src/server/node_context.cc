@@ -6,9 +6,10 @@
 namespace spotps::server {
 namespace {
 
-ServerOptions add_default_compute_pool(ServerOptions options, base::Executor& executor) {
-  TaskRunner& submit_task = options.compute_pool.submit_task;
-  if (!submit_task) submit_task = [&executor](base::Task task) { executor.post(std::move(task)); };
+ServerOptions add_default_runners(ServerOptions options, base::Executor& executor) {
+  const auto post = std::bind_front(&base::Executor::post, &executor);
+  if (!options.compute_pool.submit_task) options.compute_pool.submit_task = post;
+  if (!options.dispatch_task) options.dispatch_task = post;
   return options;
 }
 
@@ -16,7 +17,7 @@ ServerOptions add_default_compute_pool(ServerOptions options, base::Executor& ex
 
 NodeContext::NodeContext(ServerOptions options, base::Executor& executor,
                          base::FileSystem& file_system, std::function<void(Status)> on_exit)
-    : options_(add_default_compute_pool(std::move(options), executor)),
+    : options_(add_default_runners(std::move(options), executor)),
       executor_(executor),
       file_system_(file_system),
       on_exit_(std::move(on_exit)) {}
@@ -54,8 +55,8 @@ void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
 }
 
 TaskRunner NodeContext::get_loop_runner() {
-  return [this, &executor = executor_, is_ended = is_stopped_](base::Task task) {
-    executor.post([this, is_ended, task = std::move(task)]() mutable {
+  return [this, dispatch_task = options_.dispatch_task, is_ended = is_stopped_](base::Task task) {
+    dispatch_task([this, is_ended, task = std::move(task)]() mutable {
       if (!*is_ended && !is_stopped()) task();
     });
   };

@@ -38,7 +38,7 @@ class NodeContext {
 
   // A compute task may outlive this context, so it shares ownership of all that it uses.
   const ComputePool& get_compute_pool() const { return options_.compute_pool; }
-  // Returns a thread-safe equivalent of post, which may outlive a job's context.
+  // Returns an equivalent of post for compute tasks, which may outlive a job's context.
   TaskRunner get_loop_runner();
 
   // Stops the node at once, and reports error in a later task.

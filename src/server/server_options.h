@@ -76,6 +76,8 @@ struct ServerOptions {
   // A replica that no pull reads defers slices up to this total size, and applies them together.
   uint64_t apply_quantum_bytes = uint64_t{1} << 20;
   ComputePool compute_pool = ComputePool();
+  // Like Executor::post, which is the default, but may run the task before it returns.
+  TaskRunner dispatch_task;
 
   // Called with true when a job starts, and with false before its memory is freed.
   std::function<void(bool)> set_heap_retention = [](bool) {};

@@ -25,21 +25,22 @@ constexpr size_t kWorkerCount = 12;
 class ThreadedServer {
  public:
   ThreadedServer(ServerOptions options, const std::string& credentials_directory)
-      : transport_(*net::ThreadedTransport::create(loop_, credentials_directory, "127.0.0.1:0",
+      : transport_(*net::ThreadedTransport::create(executor_, credentials_directory, "127.0.0.1:0",
                                                    protocol::is_worker_frame, kThreadCount)) {
     options.address = get_address();
-    options.compute_pool = {[this](base::Task task) { compute_threads_.submit(std::move(task)); },
+    options.compute_pool = {std::bind_front(&net::LockingExecutor::submit_computation, &executor_),
                             kThreadCount, /*bytes_per_thread=*/8192};
-    node_.emplace(options, loop_, *transport_, base::get_posix_file_system(),
+    options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor_);
+    node_.emplace(options, executor_, *transport_, base::get_posix_file_system(),
                   [](const Status& error) { ADD_FAILURE() << error.message(); });
-    node_->start();
+    executor_.dispatch([this] { node_->start(); });
     thread_ = std::thread([this] { loop_.run(); });
   }
 
   ~ThreadedServer() {
     loop_.post([this] { loop_.stop(); });
     thread_.join();
-    compute_threads_.shut_down();
+    executor_.shut_down();
     loop_.shut_down();
   }
 
@@ -47,8 +48,8 @@ class ThreadedServer {
 
  private:
   net::EventLoop loop_;
+  net::LockingExecutor executor_{loop_, kThreadCount};
   std::unique_ptr<net::ThreadedTransport> transport_;
-  base::BackgroundThreads compute_threads_{kThreadCount};
   std::optional<ServerNode> node_;
   std::thread thread_;
 };

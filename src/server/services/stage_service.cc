@@ -40,9 +40,13 @@ Result<std::shared_ptr<const Stage>> decode_stage(
 
 }  // namespace
 
-StageService::StageService(net::Transport& transport, ReplicaSet& replicas,
+StageService::StageService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas,
                            RetainedPulls& retained_pulls, WriteAheadLog& wal)
-    : transport_(transport), replicas_(replicas), retained_pulls_(retained_pulls), wal_(wal) {}
+    : context_(context),
+      transport_(transport),
+      replicas_(replicas),
+      retained_pulls_(retained_pulls),
+      wal_(wal) {}
 
 Status StageService::handle_request(const Request& request) {
   const pb::StageRequest& header = request.message.stage_request();
@@ -60,8 +64,8 @@ Status StageService::handle_request(const Request& request) {
   const auto entry = pending_stages_.find(key);
   const bool is_repeat = entry != pending_stages_.end();
   const bool omits_keys = !header.keyless_shards().empty();
-  if (is_repeat && entry->second->payload.view() == request.payload.view()) {
-    entry->second->requesters.push_back(requester);
+  if (is_repeat && entry->second.payload.view() == request.payload.view()) {
+    entry->second.requesters.push_back(requester);
     return {};
   }
   auto pulled_slices = retained_pulls_.take_slices(
@@ -72,43 +76,50 @@ Status StageService::handle_request(const Request& request) {
     return {};
   }
   if (is_repeat) {
-    if (!entry->second->omits_keys) {
+    if (!entry->second.omits_keys) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a repeated stage of attempt {} has other slices; expected identical bytes",
                         header.attempt_id());
     }
-    entry->second->deferred_requests.push_back(request);
+    entry->second.deferred_requests.push_back(request);
     return {};
   }
 
-  const auto stage = std::make_shared<PendingStage>(PendingStage{
-      .payload = request.payload, .omits_keys = omits_keys, .requesters = {requester}});
-  pending_stages_[key] = stage;
-  auto validate_contents =
-      [&schema = *replicas_.get_schema(), shards = replicas_.get_current_shards(), stage,
-       pulled_slices = *std::move(pulled_slices)](base::Buffer& payload) -> Status {
-    ASSIGN_OR_RETURN(stage->decoded, decode_stage(payload, pulled_slices, schema, *shards));
-    return {};
-  };
-  wal_.append_entry(
-      {header.attempt_id(), request.payload, log.get_entry(log.get_last_index()).position},
-      std::move(validate_contents), std::bind_front(&StageService::finish_stage, this, key));
+  pending_stages_[key] = {request.payload, omits_keys, {requester}};
+  start_validation(key, request.payload, *std::move(pulled_slices));
   return {};
 }
 
-void StageService::finish_stage(StageKey key, const Result<SegmentNumber>& segment) {
-  const std::shared_ptr<PendingStage> stage = std::move(pending_stages_.extract(key).mapped());
-  Result<pb::StageReply::Outcome> outcome = pb::StageReply::DURABLE;
-  if (segment.ok()) {
-    replicas_.add_stage(key.first, {std::move(stage->decoded), *segment});
-    if (replicas_.get_log().is_decided(key.first)) outcome = pb::StageReply::DECIDED;
-  } else if (stage->omits_keys) {
-    outcome = pb::StageReply::MISSING_KEYS;  // The retained keys may be those of another pull.
-  } else {
-    outcome = segment.status();
-  }
-  for (const Requester requester : stage->requesters) send_outcome(requester, outcome);
-  for (const Request& request : stage->deferred_requests) {
+void StageService::start_validation(StageKey key, base::Buffer payload,
+                                    std::vector<protocol::Slice> pulled_slices) {
+  context_.get_compute_pool().submit_task(
+      [this, key, payload = std::move(payload), pulled_slices = std::move(pulled_slices),
+       schema = replicas_.get_schema(), shards = replicas_.get_current_shards(),
+       loop_runner = context_.get_loop_runner()]() mutable {
+        auto stage = decode_stage(payload, pulled_slices, *schema, *shards);
+        loop_runner([this, key, payload = std::move(payload), stage = std::move(stage)] {
+          stage.ok() ? write_stage(key, payload, *stage) : finish_stage(key, stage.status());
+        });
+      });
+}
+
+void StageService::write_stage(StageKey key, base::Buffer payload,
+                               std::shared_ptr<const Stage> stage) {
+  const RetainedLog& log = replicas_.get_log();
+  wal_.append_entry({key.first, std::move(payload), log.get_entry(log.get_last_index()).position},
+                    [this, &log, key, stage = std::move(stage)](SegmentNumber segment) {
+                      replicas_.add_stage(key.first, {stage, segment});
+                      finish_stage(key, log.is_decided(key.first) ? pb::StageReply::DECIDED
+                                                                  : pb::StageReply::DURABLE);
+                    });
+}
+
+void StageService::finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome) {
+  const PendingStage stage = std::move(pending_stages_.extract(key).mapped());
+  // The retained keys may be those of another pull.
+  if (!outcome.ok() && stage.omits_keys) outcome = pb::StageReply::MISSING_KEYS;
+  for (const Requester requester : stage.requesters) send_outcome(requester, outcome);
+  for (const Request& request : stage.deferred_requests) {
     const Status status = handle_request(request);
     if (!status.ok()) send_outcome({request.connection, request.message.request_id()}, status);
   }

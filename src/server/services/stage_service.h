@@ -15,8 +15,8 @@ namespace spotps::server {
 // Validates staged updates, and acknowledges each after its fdatasync.
 class StageService {
  public:
-  StageService(net::Transport& transport, ReplicaSet& replicas, RetainedPulls& retained_pulls,
-               WriteAheadLog& wal);
+  StageService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas,
+               RetainedPulls& retained_pulls, WriteAheadLog& wal);
 
   // Returns an error, without replying, if the request contradicts a pending one. Invalid contents
   // are refused later. Requires that the server's map is at least as new as the request's.
@@ -32,21 +32,24 @@ class StageService {
   struct PendingStage {
     base::Buffer payload;  // As received.
     bool omits_keys = false;
-    std::shared_ptr<const Stage> decoded;  // Set on the WAL's thread.
     absl::InlinedVector<Requester, 1> requesters;
     // Repeats with the omitted keys, which cannot be compared with payload.
     std::vector<Request> deferred_requests;
   };
 
-  void finish_stage(StageKey key, const Result<SegmentNumber>& segment);
+  void start_validation(StageKey key, base::Buffer payload,
+                        std::vector<protocol::Slice> pulled_slices);
+  void write_stage(StageKey key, base::Buffer payload, std::shared_ptr<const Stage> stage);
+  void finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
 
+  NodeContext& context_;
   net::Transport& transport_;
   ReplicaSet& replicas_;
   RetainedPulls& retained_pulls_;
   WriteAheadLog& wal_;
-  // Stages that are being written. A repeated request waits for the same write.
-  absl::flat_hash_map<StageKey, std::shared_ptr<PendingStage>> pending_stages_;
+  // Stages that are being validated or written. A repeated request waits for the same write.
+  absl::flat_hash_map<StageKey, PendingStage> pending_stages_;
 };
 
 }  // namespace spotps::server

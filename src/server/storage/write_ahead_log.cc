@@ -59,10 +59,10 @@ void WriteAheadLog::recover_next_segment() {
       });
 }
 
-void WriteAheadLog::append_entry(WalEntry entry, Validator validate, AppendCallback on_finished) {
+void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished) {
   queued_bytes_ += entry.payload.size();
   waiting_bytes_ += entry.payload.size();
-  queue_.push_back({std::move(entry), {std::move(validate), std::move(on_finished)}});
+  queue_.push_back({std::move(entry), std::move(on_finished)});
   start_writes();
 }
 
@@ -130,7 +130,7 @@ void WriteAheadLog::start_write(Stream& stream) {
     if (!group->entries.empty() && group->payload_bytes + size > kMaxGroupBytes) break;
     group->payload_bytes += size;
     group->entries.push_back(std::move(queued.entry));
-    group->callbacks.push_back(std::move(queued.callbacks));
+    group->callbacks.push_back(std::move(queued.on_finished));
     queue_.pop_front();
   }
   waiting_bytes_ -= group->payload_bytes;
@@ -140,13 +140,7 @@ void WriteAheadLog::start_write(Stream& stream) {
 }
 
 Status WriteAheadLog::write_group(Stream& stream, Group& group) {
-  std::vector<WalEntry> valid_entries;
-  for (size_t index = 0; index < group.entries.size(); ++index) {
-    Callbacks& callbacks = group.callbacks[index];
-    callbacks.validation_status = callbacks.validate(group.entries[index].payload);
-    if (callbacks.validation_status.ok()) valid_entries.push_back(std::move(group.entries[index]));
-  }
-  RETURN_IF_ERROR(directory_.append_entries(stream, valid_entries));
+  RETURN_IF_ERROR(directory_.append_entries(stream, group.entries));
   const bool is_full = stream.writer.get_offset() >= segment_bytes_;
   return is_full ? directory_.close_segment(stream) : Status();
 }
@@ -158,10 +152,7 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
   start_writes();
-  for (Callbacks& callbacks : group.callbacks) {
-    const Status& status = callbacks.validation_status;
-    callbacks.on_finished(status.ok() ? Result<SegmentNumber>(segment) : status);
-  }
+  for (AppendCallback& on_finished : group.callbacks) on_finished(segment);
 }
 
 }  // namespace spotps::server

@@ -19,8 +19,7 @@ using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 // backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
-  using Validator = absl::AnyInvocable<Status(base::Buffer& payload)>;  // May replace payload.
-  using AppendCallback = absl::AnyInvocable<void(const Result<SegmentNumber>&)>;
+  using AppendCallback = absl::AnyInvocable<void(SegmentNumber)>;
   using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
@@ -29,10 +28,8 @@ class WriteAheadLog {
   // be appended before and meanwhile.
   void start_recovery(EntryCallback on_entry, base::Task on_finished);
 
-  // Runs validate on the writer's thread, whose copy then finds the payload in the cache. Calls
-  // on_finished with its error, or with the entry's segment after fdatasync. Entries finish in any
-  // order.
-  void append_entry(WalEntry entry, Validator validate, AppendCallback on_finished);
+  // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
+  void append_entry(WalEntry entry, AppendCallback on_finished);
 
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
@@ -54,21 +51,15 @@ class WriteAheadLog {
   void set_segment_bytes(uint64_t byte_count) { segment_bytes_ = byte_count; }
 
  private:
-  struct Callbacks {
-    Validator validate;
-    AppendCallback on_finished;
-    Status validation_status;
-  };
-
   struct QueuedEntry {
     WalEntry entry;
-    Callbacks callbacks;
+    AppendCallback on_finished;
   };
 
   // One background write.
   struct Group {
     std::vector<WalEntry> entries;
-    std::vector<Callbacks> callbacks;
+    std::vector<AppendCallback> callbacks;
     uint64_t payload_bytes = 0;
   };
 

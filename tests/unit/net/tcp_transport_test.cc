@@ -53,15 +53,17 @@ TEST_F(TcpTransportTest, DeliversOverTlsToAThreadedTransport) {
   ASSERT_TRUE(create_cluster_credentials(directory, 1).ok());
   client = *TcpTransport::create(loop, directory + "/worker");
   client->set_handler(&client_handler);
-  const auto threaded = *ThreadedTransport::create(loop, directory + "/server", "127.0.0.1:0");
+  LockingExecutor executor(loop, /*compute_thread_count=*/1);
+  const auto threaded = *ThreadedTransport::create(executor, directory + "/server", "127.0.0.1:0");
   threaded->set_handler(&server_handler);
   std::filesystem::remove_all(directory);
   expect_delivery_before_close(threaded->get_port());
 }
 
 TEST_F(TcpTransportTest, WorkerConnectionKeepsItsFramesWhenItMovesToADataThread) {
+  LockingExecutor executor(loop, /*compute_thread_count=*/1);
   const auto threaded =
-      *ThreadedTransport::create(loop, "", "127.0.0.1:0", [](const Frame&) { return true; });
+      *ThreadedTransport::create(executor, "", "127.0.0.1:0", [](const Frame&) { return true; });
   threaded->set_handler(&server_handler);
   const ConnectionId connection =
       client->connect(format_address({"127.0.0.1", threaded->get_port()}), PeerRole::kServer);
@@ -70,11 +72,13 @@ TEST_F(TcpTransportTest, WorkerConnectionKeepsItsFramesWhenItMovesToADataThread)
   for (char letter = 'a'; letter <= 'z'; ++letter) {
     client->send(connection, expected_frames.emplace_back(1000, letter), {});
   }
+  std::vector<std::string> frames;
   for (const base::TimePoint deadline = loop.now() + std::chrono::seconds(30);
-       server_handler.frames.size() < expected_frames.size() && loop.now() < deadline;) {
+       frames.size() < expected_frames.size() && loop.now() < deadline;) {
     loop.run_once(std::chrono::milliseconds(10));
+    executor.dispatch([&] { frames = server_handler.frames; });
   }
-  EXPECT_EQ(server_handler.frames, expected_frames);
+  EXPECT_EQ(frames, expected_frames);
   client->close(connection);
   loop.run();
   EXPECT_EQ(server_handler.close_reason.code(), ErrorCode::kUnavailable);
