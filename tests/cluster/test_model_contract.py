@@ -1,4 +1,4 @@
-"""A warm start keeps its model's columns, field indexes and settings, and refuses broken columns."""
+"""A warm start keeps its model's columns, fields and settings, and refuses broken columns."""
 
 import json
 import random

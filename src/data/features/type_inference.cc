@@ -147,7 +147,8 @@ bool are_times(Cells cells) {
 
 }  // namespace
 
-void append_file_sample(const std::string& location, TableSample file_sample, TableSample& sample) {
+void append_file_sample(const std::string& location, TableSample&& file_sample,
+                        TableSample& sample) {
   for (auto& [name, part] : file_sample) {
     ColumnSample& column = sample[name];
     column.files.push_back({location, part.file_kind, part.cells.size()});

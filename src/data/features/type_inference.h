@@ -44,7 +44,8 @@ struct ColumnSample {
 using TableSample = std::map<std::string, ColumnSample>;
 
 // Appends file_sample, whose cells are all from the file at location, to sample.
-void append_file_sample(const std::string& location, TableSample file_sample, TableSample& sample);
+void append_file_sample(const std::string& location, TableSample&& file_sample,
+                        TableSample& sample);
 
 // Returns the type of a column, without its name, or nullopt for plain categories.
 std::optional<pb::InferredColumn> infer_column_type(std::span<const std::string> cells,
