@@ -79,3 +79,14 @@ def test_an_ancestor_prefix_may_be_denied_but_not_unavailable(storage, tmp_path,
                         tmp_path / "out", check=False,
                         env=os.environ | {"SPOTPS_OUTAGE_TIMEOUT_MS": "200"})
     assert expected_text in result.stderr
+
+
+@pytest.mark.parametrize("pattern, expected_keys", [
+    ("underscore", [4]), ("clicks/**/*.svm", [1, 2, 3, 6]), ("clicks/**/*", [1, 2, 3, 6]),
+    ("clicks/day={1,3}", [1, 3]), ("clicks/{day={1,2}/hour=5,top.svm}", [1, 2, 6])])
+def test_patterns_select_partitions(write_files, pattern, expected_keys):
+    names = [*(f"clicks/day={day}/hour=5/part.svm" for day in [1, 2, 3]),
+             "underscore/_day=1/part.svm", "clicks/_temporary/0/part.svm", "clicks/top.svm"]
+    root = write_files({name: f"1 {key}:1\n" for key, name in enumerate(names, 1)})
+    keys = [key for examples in spotps.read_examples(f"{root}/{pattern}") for key in examples.keys]
+    assert keys == expected_keys
