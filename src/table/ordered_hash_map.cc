@@ -1,5 +1,9 @@
 #include "table/ordered_hash_map.h"
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -16,8 +20,6 @@ namespace {
 constexpr uint64_t kEmptyHash = UINT64_MAX;
 // Home slots are multiples of this. Four records of logistic regression fill a cache line.
 constexpr size_t kBucketSlotCount = 4;
-// Under 1% of the lookups go beyond this many buckets.
-constexpr int kPrefetchedBucketCount = 3;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
 // A group is split when it has twice as many.
@@ -80,7 +82,7 @@ template <typename Record>
 void prefetch_bucket(const Record* bucket) {
   base::prefetch_line(bucket);
   if (sizeof(Record) * kBucketSlotCount != base::kCacheLineBytes) {
-    base::prefetch_line(bucket[kBucketSlotCount - 1].payload);
+    base::prefetch_line(reinterpret_cast<const std::byte*>(bucket + kBucketSlotCount) - 1);
   }
 }
 
@@ -90,6 +92,51 @@ std::byte* get_matching_payload(Record* slot, uint64_t hash) {
   return std::bit_cast<std::byte*>(std::bit_cast<uintptr_t>(&slot->payload) &
                                    -uintptr_t{slot->hash == hash});
 }
+
+// Stores the payload of each hash that is in its home bucket. Appends the index of every other hash
+// to missed_indexes, and returns their number.
+template <typename Record>
+size_t match_home_buckets(std::span<const uint64_t> hashes, Record* const* buckets,
+                          std::byte** payloads, uint32_t* missed_indexes) {
+  size_t missed_count = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    Record* const slot = search_bucket(buckets[index], hashes[index]);
+    payloads[index] = slot->payload;
+    missed_indexes[missed_count] = index;
+    missed_count += size_t{slot->hash != hashes[index]};
+  }
+  return missed_count;
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2")]] size_t match_home_buckets_with_avx2(std::span<const uint64_t> hashes,
+                                                            PackedRecord<8>* const* buckets,
+                                                            std::byte** payloads,
+                                                            uint32_t* missed_indexes) {
+  // By the mask of matching lanes, which are slots 0, 2, 1 and 3.
+  static constexpr size_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+  const size_t count = hashes.size();
+  size_t missed_count = 0;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
+    const auto* const halves = reinterpret_cast<const __m256i_u*>(buckets[index]);
+    const __m256i matches = _mm256_cmpeq_epi64(_mm256_unpacklo_epi64(halves[0], halves[1]),
+                                               _mm256_set1_epi64x(hashes[index]));
+    const uint32_t mask = _mm256_movemask_pd(_mm256_castsi256_pd(matches));
+    payloads[index] = reinterpret_cast<std::byte*>(buckets[index]) + kPayloadOffsets[mask];
+    missed_indexes[missed_count] = index;
+    missed_count += size_t{mask == 0};
+  }
+  return missed_count;
+}
+
+size_t match_home_buckets(std::span<const uint64_t> hashes, PackedRecord<8>* const* buckets,
+                          std::byte** payloads, uint32_t* missed_indexes) {
+  const auto match = __builtin_cpu_supports("avx2") ? match_home_buckets_with_avx2
+                                                    : match_home_buckets<PackedRecord<8>>;
+  return match(hashes, buckets, payloads, missed_indexes);
+}
+#endif
 
 // Returns the first slot in [slot, end) whose hash is at least hash. Requires that slot is at or
 // after the home slot, which makes that condition monotone.
@@ -155,40 +202,48 @@ template <typename Record>
 [[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
                                                           std::byte** __restrict payloads) const {
   std::array<Record*, kMaxBatchSize> slots;
-  const auto run_pass = [&](auto update_slot) {
-    for (size_t index = 0; index < hashes.size(); ++index) update_slot(slots[index], hashes[index]);
-  };
-  run_pass([&](Record*& slot, uint64_t hash) {
+  bool includes_last_hash = false;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const uint64_t hash = hashes[index];
     const PageView& view = find_page(hash);
-    slot = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-    prefetch_bucket(slot);
-  });
-  for (int count = 1; count < kPrefetchedBucketCount; ++count) {
-    run_pass([](Record*& slot, uint64_t hash) {
-      slot = skip_lower_slots(slot, kBucketSlotCount, hash);
-      prefetch_bucket(slot);
-    });
+    slots[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
+    prefetch_bucket(slots[index]);
+    includes_last_hash |= hash == kEmptyHash;
   }
-  run_pass([](Record*& slot, uint64_t hash) { slot = search_bucket(slot, hash); });
-  run_pass([&](Record* slot, uint64_t hash) {
+  std::array<uint32_t, kMaxBatchSize> indexes;
+  const std::span missed_indexes(
+      indexes.data(), match_home_buckets(hashes, slots.data(), payloads, indexes.data()));
+  // Under 1% of the lookups go beyond two further buckets.
+  for (const size_t index : missed_indexes) {
+    slots[index] = skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]);
+    prefetch_bucket(slots[index]);
+    prefetch_bucket(slots[index] + kBucketSlotCount);
+  }
+  for (const size_t index : missed_indexes) {
+    slots[index] = search_bucket(skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]),
+                                 hashes[index]);
+  }
+  for (const size_t index : missed_indexes) {
+    const uint64_t hash = hashes[index];
+    Record* slot = slots[index];
     if (slot->hash < hash) [[unlikely]] {
       auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
       slot = find_lower_bound(slot, end, hash);
     }
-    *payloads = get_matching_payload(slot, hash);
-    if (hash == kEmptyHash) [[unlikely]] {
-      *payloads = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
-    }
-    ++payloads;
-  });
+    payloads[index] = get_matching_payload(slot, hash);
+  }
+  for (size_t index = 0; includes_last_hash && index < hashes.size(); ++index) {
+    if (hashes[index] != kEmptyHash) continue;
+    payloads[index] = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
+  }
 }
 
 void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
   if (pages_.empty()) return;
   const PageView& view = find_page(hash);
   base::prefetch_line(view.page);
-  const size_t offset = view.get_home_slot(hash) * record_bytes_;
-  base::prefetch_bytes({view.slots + offset, page_bytes_ - offset}, 4 * base::kCacheLineBytes);
+  const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
+  for (const size_t line : {2, 3, 4}) base::prefetch_line(home + line * base::kCacheLineBytes);
 }
 
 void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
