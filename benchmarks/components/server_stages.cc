@@ -1,5 +1,5 @@
 // Measures each stage of a server by itself, on one core: validation, insertion, update, read,
-// snapshot, and WAL writes. Keys are synthetic.
+// snapshot, load, and checkpoint and WAL files. Keys are synthetic.
 
 #include <absl/container/flat_hash_set.h>
 
@@ -9,6 +9,7 @@
 #include <random>
 
 #include "protocol/table_spec.h"
+#include "server/storage/checkpoint_directory.h"
 #include "server/storage/wal_directory.h"
 #include "table/shard_rows.h"
 
@@ -21,6 +22,8 @@ struct Arguments {
   size_t slice_key_count = 1024;
   std::string wal_directory;
 };
+
+using Chunk = table::ShardSnapshot::Chunk;
 
 constexpr size_t kMeasuredKeyCount = 8'000'000;
 
@@ -96,13 +99,41 @@ class RowBenchmark {
     read_timer.print_rate(fmt::format("read, {}", distribution), read_key_count);
   }
 
-  void measure_snapshot() {
+  std::vector<Chunk> measure_snapshot() {
     StageTimer timer;
     table::ShardSnapshot snapshot(rows_, size_t{1} << 20);
-    for (bool is_last = false; !is_last;) {
-      timer.time_call([&] { is_last = snapshot.read_chunk().is_last; });
+    std::vector<Chunk> chunks;
+    while (chunks.empty() || !chunks.back().is_last) {
+      timer.time_call([&] { chunks.push_back(snapshot.read_chunk()); });
+      // A server frees each chunk, so that the next one reuses its memory.
+      chunks.back().packed_rows = base::Buffer::copy_from(chunks.back().packed_rows.span());
     }
-    timer.print_rate("snapshot", rows_->get_row_counts()[0]);
+    timer.print_rate("snapshot", rows_->count_rows());
+    return chunks;
+  }
+
+  // Replaces the rows, and reuses their memory.
+  void measure_load(std::string_view stage, std::span<const Chunk> chunks) {
+    rows_ = std::make_shared<table::ShardRows>(schema_, pool_, 1);
+    StageTimer timer;
+    for (const Chunk& chunk : chunks) {
+      timer.time_call(
+          [&] { SPOTPS_CHECK(rows_->insert_packed_rows(0, chunk.packed_rows.span()).ok()); });
+    }
+    timer.print_rate(stage, rows_->count_rows());
+  }
+
+  Status measure_checkpoint(const std::string& path, std::span<const Chunk> chunks) const {
+    server::CheckpointDirectory checkpoints(base::get_posix_file_system(), path, 1);
+    RETURN_IF_ERROR(checkpoints.open_directory().status());
+    server::RecordWriter writer;
+    RETURN_IF_ERROR(checkpoints.start_checkpoint(0, {}, writer));
+    StageTimer timer;
+    for (const Chunk& chunk : chunks) {
+      timer.time_call([&] { SPOTPS_CHECK(checkpoints.write_chunk(0, chunk, writer).ok()); });
+    }
+    timer.print_rate("checkpoint file", rows_->count_rows());
+    return {};
   }
 
  private:
@@ -127,8 +158,7 @@ class RowBenchmark {
   const std::vector<std::byte> values_;
   const std::shared_ptr<table::MemoryPool> pool_ =
       std::make_shared<table::MemoryPool>(size_t{256} << 10);
-  const std::shared_ptr<table::ShardRows> rows_ =
-      std::make_shared<table::ShardRows>(schema_, pool_, 1);
+  std::shared_ptr<table::ShardRows> rows_ = std::make_shared<table::ShardRows>(schema_, pool_, 1);
 };
 
 Status measure_wal(const std::string& path) {
@@ -166,10 +196,18 @@ Status run_benchmarks(const Arguments& arguments) {
   benchmark.measure_access("uniform", [&] { return random() % arguments.key_count; });
   benchmark.measure_access("Zipf 1.0",
                            [&] { return static_cast<uint64_t>(std::exp(exponent(random))); });
-  benchmark.measure_snapshot();
-  if (arguments.wal_directory.empty()) return {};
-  return measure_wal(
-      fmt::format("{}/wal-benchmark-{}", arguments.wal_directory, std::random_device()()));
+  std::vector<Chunk> chunks = benchmark.measure_snapshot();
+  benchmark.measure_load("load, in order", chunks);
+  if (!arguments.wal_directory.empty()) {
+    const std::string path =
+        fmt::format("{}/wal-benchmark-{}", arguments.wal_directory, std::random_device()());
+    RETURN_IF_ERROR(benchmark.measure_checkpoint(path, chunks));
+    RETURN_IF_ERROR(measure_wal(path));
+  }
+  std::ranges::shuffle(chunks, random);
+  benchmark.measure_load("load, shuffled chunks", chunks);
+  benchmark.measure_access("uniform, loaded", [&] { return random() % arguments.key_count; });
+  return {};
 }
 
 }  // namespace
@@ -184,7 +222,7 @@ int main(int argc, char** argv) {
   app.add_option("--slice-keys", arguments.slice_key_count, "Keys in a slice")
       ->check(CLI::PositiveNumber);
   app.add_option("--wal-directory", arguments.wal_directory,
-                 "Measure WAL writes in this directory");
+                 "Measure checkpoint and WAL writes in this directory");
   CLI11_PARSE(app, argc, argv);
   const spotps::Status status = spotps::run_benchmarks(arguments);
   if (!status.ok()) fmt::print(stderr, "error: {}\n", status.message());

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::align_val_t kAlignment{base::kCacheLineBytes};
 constexpr size_t kSlabBytes = size_t{8} << 20;
-constexpr size_t kMaxReserveBytes = size_t{128} << 20;
+constexpr size_t kMaxReserveBytes = size_t{64} << 20;
 // Below this size the pool uses small pages and keeps no reserve, so that a tiny job stays tiny.
 constexpr size_t kSmallPoolBytes = size_t{8} << 20;
 
@@ -65,7 +65,7 @@ std::byte* MemoryPool::take_extent() {
 size_t MemoryPool::count_missing_slabs() const {
   const std::scoped_lock lock(mutex_);
   if (used_bytes_ < kSmallPoolBytes) return 0;
-  const size_t reserve_bytes = std::clamp(used_bytes_ / 4, kSlabBytes, kMaxReserveBytes);
+  const size_t reserve_bytes = std::clamp(used_bytes_ / 8, kSlabBytes, kMaxReserveBytes);
   const size_t free_bytes = std::min(free_extents_.size() * extent_bytes_, reserve_bytes);
   return (reserve_bytes - free_bytes + kSlabBytes - 1) / kSlabBytes;
 }

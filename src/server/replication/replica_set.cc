@@ -11,8 +11,8 @@ namespace {
 
 // Bounds the work that is queued ahead of a pull.
 constexpr size_t kMaxRunningSweepCount = 3;
-// Slices of this fraction of a table's size already share most of its page translations.
-constexpr uint64_t kTableBytesPerDeferredByte = 32;
+// Slices of this fraction of a table's size already share most of their cache misses.
+constexpr uint64_t kTableBytesPerDeferredByte = 8;
 // Less is not worth the wake-up of a thread.
 constexpr uint64_t kMinDeferredBytes = uint64_t{32} << 10;
 
