@@ -62,10 +62,14 @@ void RowTable::modify_rows(std::span<const uint64_t> hashes,
   std::byte* last_new_row = nullptr;
   std::array<std::byte*, kMaxBatchSize> rows;
   std::array<uint16_t, kMaxBatchSize> indexes;
+  // The lookups of a load in order of hash would all search the same cluster.
+  const bool fills_empty_range =
+      hashes.size() > kMaxBatchSize &&
+      map_.copy_records(hashes.front(), hashes.back(), {new_records, record_bytes}) == 0;
   for (size_t first_index = 0; first_index < hashes.size(); first_index += kMaxBatchSize) {
     const std::span<const uint64_t> batch =
         hashes.subspan(first_index, std::min(kMaxBatchSize, hashes.size() - first_index));
-    find_rows(batch, rows.data());
+    fills_empty_range ? rows.fill(nullptr) : find_rows(batch, rows.data());
     size_t absent_count = 0;
     for (size_t index = 0; index < batch.size(); ++index) {
       indexes[absent_count] = index;
@@ -77,7 +81,7 @@ void RowTable::modify_rows(std::span<const uint64_t> hashes,
         last_new_row = create_row(batch[index], next_record);
         next_record += record_bytes;
         indexes[new_count++] = index;
-        if (hashes.size() <= kMaxBatchSize) map_.prefetch_insertion(batch[index]);
+        if (!fills_empty_range) map_.prefetch_insertion(batch[index]);
       }
       rows[index] = last_new_row;
     }

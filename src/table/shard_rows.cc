@@ -109,14 +109,16 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
                       packed_rows.size(), table);
   }
   const size_t stride = tables_[table].get_packed_row_bytes();
-  const auto get_hash = [&](size_t index) {
-    return protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));
-  };
-  std::vector<size_t> order(packed_rows.size() / stride);
+  std::vector<uint64_t> hashes(packed_rows.size() / stride);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    hashes[index] = protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));
+  }
+  std::vector<uint32_t> order(hashes.size());
   std::iota(order.begin(), order.end(), 0);
-  if (!std::ranges::is_sorted(order, {}, get_hash)) std::ranges::stable_sort(order, {}, get_hash);
-  std::vector<uint64_t> hashes(order.size());
-  std::ranges::transform(order, hashes.begin(), get_hash);
+  if (!std::ranges::is_sorted(hashes)) {
+    std::ranges::stable_sort(order, {}, [&](size_t index) { return hashes[index]; });
+    std::ranges::sort(hashes);
+  }
   modify_rows(table, hashes, [&](const RowBatch& batch) {
     for (size_t index = 0; index < batch.rows.size(); ++index) {
       copy_row(&packed_rows[order[batch.first_index + index] * stride + kKeyBytes],
