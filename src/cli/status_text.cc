@@ -77,6 +77,9 @@ std::string summarize_workers(const pb::JobStatus& status) {
   for (const auto& [state, count] : counts_by_state) {
     text += fmt::format("{}{} {}", std::exchange(separator, ", "), count, state);
   }
+  if (status.useful_worker_count() > 0) {
+    text += fmt::format("; the job can use {}", status.useful_worker_count());
+  }
   return text;
 }
 

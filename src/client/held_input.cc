@@ -67,7 +67,7 @@ bool HeldInput::fail_read(protocol::UnitIndex index) {
 
 void HeldInput::release_units(protocol::UnitRange units) {
   unprepared_units_.erase(units);
-  while (runs_.overlaps(units)) runs_.erase(runs_.find_next(units.begin)->units);
+  runs_.erase_entries(units);
   if (callbacks_.on_revoked) callbacks_.on_revoked(units);
 }
 

@@ -158,7 +158,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
     workers_.get_usage_meter().fill_status(now, status);
-    diagnose_bottleneck(state.get_spec().scheduling(), replicas_->get_pause_reason(), status);
+    diagnose_bottleneck(scheduler->get_constraint(), replicas_->get_pause_reason(), status);
   }
   rate_meter_.fill_status(now, status);
   events_.fill_status(now, status);

@@ -72,11 +72,14 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   for (const auto& [state, count] : counts_by_state) {
     metrics.add_series("workers", "Connected workers.", count, {{"state", state}});
   }
+  metrics.add_series("useful_workers", "Workers beyond which the job would be no faster.",
+                     status.useful_worker_count());
   metrics.add_series("excluded_workers", "Excluded workers, including recently exited ones.",
                      status.excluded_worker_count());
   const pb::JobCounters& counters = status.counters();
   metrics.add_series("revocations_total", "Workers lost or drained.", counters.revocation_count());
-  metrics.add_series("reassignments_total", "Units taken from a lost or stalled worker.",
+  metrics.add_series("reassignments_total",
+                     "Times that the work of a lost or stalled worker moved.",
                      counters.reassignment_count());
   metrics.add_series("rejected_pushes_total", "Late pushes.", counters.rejected_push_count());
   metrics.add_series("backup_attempts_total", "Backup attempts.", counters.backup_attempt_count());

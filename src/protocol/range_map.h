@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "protocol/unit_range.h"
@@ -54,8 +55,29 @@ class RangeMap {
     return true;
   }
 
+  // Returns the parts of units that entries cover, one for each entry.
+  std::vector<UnitRange> list_overlaps(UnitRange units) const {
+    std::vector<UnitRange> parts;
+    for (; overlaps(units); units.begin = parts.back().end) {
+      parts.push_back(find_next(units.begin)->units.intersect(units));
+    }
+    return parts;
+  }
+
+  // Returns the parts of units that no entry covers.
+  std::vector<UnitRange> list_gaps(UnitRange units) const {
+    std::vector<UnitRange> gaps;
+    while (overlaps(units)) {
+      const UnitRange covered = find_next(units.begin)->units;
+      if (covered.begin > units.begin) gaps.push_back({units.begin, covered.begin});
+      units.begin = covered.end;
+    }
+    if (!units.empty()) gaps.push_back(units);
+    return gaps;
+  }
+
   // Requires !overlaps(units). Ignores an empty range.
-  void insert(UnitRange units, Value value) {
+  void insert(UnitRange units, Value value = {}) {
     if (!units.empty()) entries_by_end_.emplace(units.end, Entry{units, std::move(value)});
   }
 
@@ -73,8 +95,15 @@ class RangeMap {
     return parts;
   }
 
+  // Erases all of each entry that overlaps units.
+  void erase_entries(UnitRange units) {
+    while (overlaps(units)) entries_by_end_.erase(entries_by_end_.upper_bound(units.begin));
+  }
+
  private:
   absl::btree_map<UnitIndex, Entry> entries_by_end_;
 };
+
+using RangeSet = RangeMap<std::monostate>;
 
 }  // namespace spotps::protocol

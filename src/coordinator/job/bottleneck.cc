@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/text_format.h"
-#include "protocol/in_flight_limit.h"
 #include "protocol/worker_usage.h"
 
 namespace spotps::coordinator {
@@ -21,6 +20,7 @@ constexpr double kMinOutlierLatencySeconds = 0.01;
 struct Diagnosis {
   std::string bottleneck;
   std::string advice;
+  bool needs_workers = false;
 };
 
 // Returns an empty string unless slowest_server is an outlier.
@@ -40,36 +40,35 @@ std::string describe_outlier_server(const pb::JobStatus& status) {
       status.slowest_server(), 1000 * latencies.back(), 1000 * median);
 }
 
-// Returns whether the ramp or the taper allows fewer units in flight than the other limits do.
-bool is_ramping(const pb::SchedulingSpec& scheduling, const pb::JobStatus& status) {
-  const uint64_t partition_count = status.partition_count();
-  const uint64_t limit = protocol::get_in_flight_limit(scheduling, status.committed_unit_count(),
-                                                       status.clock_count() * partition_count);
-  return limit < (status.staleness_bound() + uint64_t{1}) * partition_count &&
-         (scheduling.max_units_in_flight() == 0 || limit < scheduling.max_units_in_flight());
-}
-
-Diagnosis make_diagnosis(const pb::SchedulingSpec& scheduling, const pb::JobStatus& status) {
+Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
   const pb::WorkerUsage& usage = status.recent_usage();
   const double server_seconds = usage.pull_seconds() + usage.push_seconds();
   const bool is_remote =
+      constraint == Constraint::kServers ||
       server_seconds + usage.commit_seconds() > usage.input_seconds() + usage.compute_seconds();
   const bool is_server_bound = is_remote && server_seconds >= usage.commit_seconds();
-  const bool is_input_bound = !is_remote && usage.input_seconds() > usage.compute_seconds();
+  const bool are_workers_saturated = status.useful_worker_count() > status.worker_count();
   const bool has_idle_workers =
-      usage.waiting_seconds() > kMaxWaitingFraction * protocol::sum_activity_seconds(usage);
+      !are_workers_saturated &&
+      (constraint != Constraint::kWorkers ||
+       usage.waiting_seconds() > kMaxWaitingFraction * protocol::sum_activity_seconds(usage));
 
-  // These two faults also make the unaffected workers wait, so they precede the limits.
+  // Whatever the few attempts then spend their time on, faster ones would not help.
+  if (constraint == Constraint::kInput && !are_workers_saturated) {
+    return {"input",
+            "Workers are blocked while they read input. Faster storage would help, or more workers "
+            "if each one's network is the limit."};
+  }
+  if (constraint == Constraint::kInput) {
+    return {"input",
+            "Workers are busy parsing input. More workers would help; more servers would not.",
+            /*needs_workers=*/true};
+  }
+  // This fault also makes the unaffected workers wait, so it precedes the limits.
   if (std::string advice = describe_outlier_server(status); is_server_bound && !advice.empty()) {
     return {"servers", std::move(advice)};
   }
-  if (is_input_bound && usage.input_seconds() > 2 * usage.cpu_seconds()) {
-    return {"input",
-            fmt::format("Workers are blocked while they read input. Faster storage would help{}.",
-                        has_idle_workers ? "; more workers would not"
-                                         : ", or more workers if the storage is not saturated")};
-  }
-  if (has_idle_workers && is_ramping(scheduling, status)) {
+  if (has_idle_workers && constraint == Constraint::kRamp) {
     return {"ramp",
             "Few units may be in flight at the start and the end of a job. Fewer workers would do "
             "for now."};
@@ -90,22 +89,22 @@ Diagnosis make_diagnosis(const pb::SchedulingSpec& scheduling, const pb::JobStat
             "The staleness bound or the limit on units in flight leaves workers idle. Fewer "
             "workers would do."};
   }
-  if (is_input_bound)
-    return {"input",
-            "Workers are busy parsing input. More workers would help; more servers would not."};
-  return {"compute",
-          "Workers are busy computing. More workers would help; more servers would not."};
+  return {"compute", "Workers are busy computing. More workers would help; more servers would not.",
+          /*needs_workers=*/true};
 }
 
 }  // namespace
 
-void diagnose_bottleneck(const pb::SchedulingSpec& scheduling,
-                         const std::string& grant_pause_reason, pb::JobStatus& status) {
+void diagnose_bottleneck(Constraint constraint, const std::string& grant_pause_reason,
+                         pb::JobStatus& status) {
   if (status.worker_count() == 0 || status.min_clock() < 0 || !status.has_recent_usage()) return;
   Diagnosis diagnosis =
       grant_pause_reason.empty()
-          ? make_diagnosis(scheduling, status)
+          ? make_diagnosis(constraint, status)
           : Diagnosis{"servers", fmt::format("No units are granted: {}.", grant_pause_reason)};
+  if (diagnosis.needs_workers) {
+    status.set_useful_worker_count(add_worker_headroom(status.worker_count()));
+  }
   status.set_bottleneck(std::move(diagnosis.bottleneck));
   status.set_advice(std::move(diagnosis.advice));
 }

@@ -43,6 +43,16 @@ Status validate_scheduling(const pb::SchedulingSpec& scheduling) {
                     scheduling.ramp_fraction(), scheduling.taper_fraction());
 }
 
+Status validate_splits(const pb::JobSpec& spec) {
+  int64_t remaining_count = spec.clock_count() * spec.partition_count();
+  for (const uint64_t unit_count : spec.scheduling().split_unit_counts()) {
+    const auto count = static_cast<int64_t>(unit_count);
+    RETURN_IF_ERROR(check_range("an element of split_unit_counts", count, 0, remaining_count));
+    remaining_count -= count;
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_job_spec(const pb::JobSpec& spec) {
@@ -56,6 +66,7 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_range("server_count", spec.server_count(), protocol::kReplicaCount,
                               protocol::kMaxServerCount));
   RETURN_IF_ERROR(validate_scheduling(spec.scheduling()));
+  RETURN_IF_ERROR(validate_splits(spec));
   RETURN_IF_ERROR(validate_tables(spec));
   if (spec.ByteSizeLong() <= kMaxJobSpecBytes) return {};
   return make_error(ErrorCode::kInvalidArgument,

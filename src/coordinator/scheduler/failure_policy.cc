@@ -46,10 +46,6 @@ base::TimePoint estimate_departure_time(const WorkerState& worker, base::TimePoi
   return std::min(now, worker.reported_at + rpc::kWorkerHeartbeatInterval);
 }
 
-std::string describe_unit(protocol::UnitId unit) {
-  return fmt::format("unit (partition {}, clock {})", unit.partition, unit.clock);
-}
-
 }  // namespace
 
 base::Duration compute_backoff(uint32_t fault_count) {
@@ -73,18 +69,19 @@ void FailurePolicy::add_worker(WorkerState& worker, base::TimePoint now) {
   }
 }
 
-void FailurePolicy::remove_worker(const WorkerState& worker, base::TimePoint now) {
+void FailurePolicy::remove_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks,
+                                  base::TimePoint now) {
   update_exposure(now);
   --worker_count_;
   ++fleet_exposure_.departure_count;
   fleet_exposure_.worker_seconds -= base::to_seconds(now - estimate_departure_time(worker, now));
   if (worker.failures) departed_workers_.emplace(remove_process_id(worker.name), worker.failures);
   if (worker.is_draining) return;
-  for (const AttemptState& attempt : worker.attempts) record_loss(worker, attempt, now);
+  for (const UnitTask& task : lost_tasks) record_loss(worker, task, now);
 }
 
 void FailurePolicy::record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,
-                                   base::TimePoint now) {
+                                   const std::optional<UnitTask>& task, base::TimePoint now) {
   const bool is_first_result = !worker.failures && worker.committed_unit_count == 0;
   if (!worker.failures) worker.failures = std::make_shared<WorkerFailures>();
   WorkerFailures& failures = *worker.failures;
@@ -92,30 +89,28 @@ void FailurePolicy::record_failure(WorkerState& worker, const pb::WorkerReport::
   failures.reason = failure.reason();
   failures.failed_at = now;
 
-  const AttemptState* attempt = worker.find_attempt(failure.attempt_id());
-  if (attempt == nullptr) {
+  if (!task) {
     // It failed so slowly that a backup has already won.
     failures.is_excluded |= std::exchange(failures.contradicted_at, now).has_value();
     return;
   }
-  failures.is_excluded |=
-      failures.contradicted_at && attempt->granted_at >= *failures.contradicted_at;
+  failures.is_excluded |= failures.contradicted_at && task->started_at >= *failures.contradicted_at;
   const std::string description = fmt::format("on worker {}: {}", worker.name, failure.reason());
   if (failure.kind() == pb::FAILURE_PERMANENT) {
-    return pause_job(attempt->unit, "failed " + description);
+    return pause_job(task->units, "failed " + description);
   }
   if (failures.is_excluded) return;
 
-  UnitHistory& history = units_[attempt->unit];
+  UnitHistory& history = units_[task->units.begin];
   // The failure of a run may be that of any of its units.
-  if (attempt->unit_count == 1) history.failed_workers.push_back(worker.failures);
+  if (task->units.size() == 1) history.failed_workers.push_back(worker.failures);
   history.last_failure = description;
   // Without backoff, a unit passes quickly over any number of misconfigured new workers.
   if (!is_first_result) record_fault(history, now);
-  record_unit_failure(*attempt, failure.kind(), history, now);
+  record_unit_failure(*task, failure.kind(), history, now);
 }
 
-void FailurePolicy::record_unit_failure(const AttemptState& attempt, pb::FailureKind kind,
+void FailurePolicy::record_unit_failure(const UnitTask& task, pb::FailureKind kind,
                                         UnitHistory& history, base::TimePoint now) {
   if (history.failure_count++ == 0) {
     ++failing_unit_count_;
@@ -123,7 +118,7 @@ void FailurePolicy::record_unit_failure(const AttemptState& attempt, pb::Failure
   }
   // A wait for workers is not part of an outage.
   history.failing_time += std::min(now - std::exchange(history.last_failed_at, now),
-                                   now - attempt.granted_at + rpc::kReassignmentDeadline);
+                                   now - task.started_at + rpc::kReassignmentDeadline);
   if (kind == pb::FAILURE_REPRODUCIBLE) ++history.reproducible_failure_count;
   if (failing_unit_count_ == 1) ++history.isolated_failure_count;
 
@@ -131,10 +126,10 @@ void FailurePolicy::record_unit_failure(const AttemptState& attempt, pb::Failure
       std::min(history.isolated_failure_count, history.fault_count) >= kMaxAttemptCount &&
       succeeded_grant_time_ > history.first_failed_at;
   if (fails_alone || history.reproducible_failure_count >= kConfirmationCount) {
-    pause_job(attempt.unit,
+    pause_job(task.units,
               fmt::format("failed {} times, last {}", history.failure_count, history.last_failure));
   } else if (history.failing_time >= outage_timeout_) {
-    pause_job(attempt.unit,
+    pause_job(task.units,
               fmt::format("still fails after {:.0f} s of retries ({} failing in all), last {}",
                           base::to_seconds(history.failing_time), failing_unit_count_,
                           history.last_failure));
@@ -143,9 +138,9 @@ void FailurePolicy::record_unit_failure(const AttemptState& attempt, pb::Failure
 
 // Revocations do not depend on the unit that a worker holds. Each departure therefore hits this
 // unit with a probability equal to the unit's share of the worker time, whatever their rate.
-void FailurePolicy::record_loss(const WorkerState& worker, const AttemptState& attempt,
+void FailurePolicy::record_loss(const WorkerState& worker, const UnitTask& task,
                                 base::TimePoint now) {
-  UnitHistory& history = units_[attempt.unit];
+  UnitHistory& history = units_[task.units.begin];
   record_fault(history, now);
   if (history.loss_count++ == 0) {
     history.fleet_exposure_at_first_loss = fleet_exposure_;
@@ -153,7 +148,7 @@ void FailurePolicy::record_loss(const WorkerState& worker, const AttemptState& a
   }
   // The worker of a very short attempt may have been gone before the grant.
   history.lost_attempt_seconds += base::to_seconds(std::max(
-      estimate_departure_time(worker, now) - attempt.granted_at, rpc::kHeartbeatInterval / 4));
+      estimate_departure_time(worker, now) - task.started_at, rpc::kHeartbeatInterval / 4));
   const Exposure& start = history.fleet_exposure_at_first_loss;
   const double fleet_seconds = fleet_exposure_.worker_seconds - start.worker_seconds;
   if (history.loss_count < kMaxAttemptCount || history.lost_attempt_seconds >= fleet_seconds ||
@@ -162,7 +157,7 @@ void FailurePolicy::record_loss(const WorkerState& worker, const AttemptState& a
           kMaxCoincidenceProbability) {
     return;
   }
-  pause_job(attempt.unit,
+  pause_job(task.units,
             fmt::format("lost its worker {} times in a row, last {}, which revocations do not "
                         "explain; it may crash the worker or exhaust its memory",
                         history.loss_count, worker.name));
@@ -172,38 +167,36 @@ void FailurePolicy::record_commit(WorkerState& worker, const AttemptState& attem
                                   base::TimePoint now) {
   worker.failures.reset();
   succeeded_grant_time_ = std::max(succeeded_grant_time_, attempt.granted_at);
-  const auto node = units_.extract(attempt.unit);
-  if (node.empty()) return;
-  if (node.mapped().failure_count > 0) --failing_unit_count_;
-  for (const auto& failures : node.mapped().failed_workers) {
-    if (!failures->contradicted_at) failures->contradicted_at = now;
+  auto entry = units_.lower_bound(attempt.units.begin);
+  for (; entry != units_.end() && entry->first < attempt.units.end; entry = units_.erase(entry)) {
+    if (entry->second.failure_count > 0) --failing_unit_count_;
+    for (const auto& failures : entry->second.failed_workers) {
+      if (!failures->contradicted_at) failures->contradicted_at = now;
+    }
   }
 }
 
-void FailurePolicy::check_for_hang(std::span<const AttemptState> attempts,
+void FailurePolicy::check_for_hang(std::span<const UnitTask> tasks,
                                    std::optional<base::Duration> typical_time,
                                    base::TimePoint now) {
   const base::Duration timeout = typical_time
                                      ? std::max(outage_timeout_, kMinHangRatio * *typical_time)
                                      : kActiveTimeoutRatio * outage_timeout_;
-  const size_t hung_count = std::ranges::count_if(attempts, [&](const AttemptState& attempt) {
-    return attempt.inactive_time > timeout ||
-           (typical_time && attempt.phase == pb::ATTEMPT_COMPUTING &&
-            attempt.get_compute_time(now) > kActiveTimeoutRatio * timeout);
+  const size_t hung_count = std::ranges::count_if(tasks, [&](const UnitTask& task) {
+    return task.inactive_time > timeout ||
+           (typical_time && task.compute_time > kActiveTimeoutRatio * timeout);
   });
-  if (hung_count == 0 || hung_count < std::min<size_t>(attempts.size(), kConfirmationCount)) return;
-  const uint32_t further_count = attempts.front().unit_count - 1;
-  pause_job(
-      attempts.front().unit,
-      (further_count > 0 ? fmt::format("or one of the next {} ", further_count) : "") +
-          fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
-                      "only slow, raise --outage-timeout-ms",
-                      base::to_seconds(now - attempts.front().granted_at), attempts.size()));
+  if (hung_count == 0 || hung_count < std::min<size_t>(tasks.size(), kConfirmationCount)) return;
+  pause_job(tasks.front().units,
+            fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
+                        "only slow, raise --outage-timeout-ms",
+                        base::to_seconds(now - tasks.front().started_at), tasks.size()));
 }
 
-bool FailurePolicy::is_suspect(protocol::UnitId unit) const {
-  const auto entry = units_.find(unit);
-  return entry != units_.end() && entry->second.fault_count >= kConfirmationCount;
+bool FailurePolicy::has_suspect(protocol::UnitRange units) const {
+  return std::any_of(
+      units_.lower_bound(units.begin), units_.lower_bound(units.end),
+      [](const auto& entry) { return entry.second.fault_count >= kConfirmationCount; });
 }
 
 std::string FailurePolicy::describe_retries() const {
@@ -250,12 +243,20 @@ void FailurePolicy::update_exposure(base::TimePoint now) {
                                     base::to_seconds(now - std::exchange(fleet_changed_at_, now));
 }
 
-void FailurePolicy::pause_job(protocol::UnitId unit, std::string_view description) {
+std::string FailurePolicy::describe_unit(protocol::UnitIndex index) const {
+  const protocol::UnitId unit = numbering_.get_unit(index);
+  return fmt::format("unit (partition {}, clock {})", unit.partition, unit.clock);
+}
+
+void FailurePolicy::pause_job(protocol::UnitRange units, std::string_view description) {
   if (pause_) return;
-  const auto entry = units_.find(unit);
-  pause_ = {.unit = unit,
-            .reason = fmt::format("{} {}", describe_unit(unit), description),
-            .has_error_message = entry != units_.end() && entry->second.failure_count > 0};
+  const auto entry = units_.find(units.begin);
+  const std::string further_units =
+      units.size() > 1 ? fmt::format(" or one of the next {}", units.size() - 1) : "";
+  pause_ = {
+      .unit = numbering_.get_unit(units.begin),
+      .reason = fmt::format("{}{} {}", describe_unit(units.begin), further_units, description),
+      .has_error_message = entry != units_.end() && entry->second.failure_count > 0};
 }
 
 }  // namespace spotps::coordinator

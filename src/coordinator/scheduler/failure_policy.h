@@ -27,10 +27,18 @@ struct JobPause {
   bool has_error_message = false;  // A worker has reported the cause.
 };
 
+// An attempt or a read.
+struct UnitTask {
+  protocol::UnitRange units;
+  base::TimePoint started_at;
+  base::Duration compute_time{0};
+  base::Duration inactive_time{0};
+};
+
 // Returns the delay after fault_count consecutive faults, which is within kReassignmentDeadline.
 base::Duration compute_backoff(uint32_t fault_count);
 
-// Finds the cause of attempts that fail, hang or lose their worker, by comparing what happens to
+// Finds the cause of tasks that fail, hang or lose their worker, by comparing what happens to
 // one unit on other workers and to other units on one worker. Performs no I/O.
 //
 // - A bad worker keeps failing after its unit has succeeded elsewhere. It is excluded: its failures
@@ -40,25 +48,29 @@ base::Duration compute_backoff(uint32_t fault_count);
 // - Anything else is an outage. The job pauses when a unit has failed for outage_timeout.
 class FailurePolicy {
  public:
-  FailurePolicy(base::Duration outage_timeout, base::TimePoint now)
-      : outage_timeout_(outage_timeout), fleet_changed_at_(now), suspects_held_until_(now) {}
+  FailurePolicy(protocol::UnitNumbering numbering, base::Duration outage_timeout,
+                base::TimePoint now)
+      : numbering_(numbering),
+        outage_timeout_(outage_timeout),
+        fleet_changed_at_(now),
+        suspects_held_until_(now) {}
 
   void add_worker(WorkerState& worker, base::TimePoint now);
-  // Call while the worker still has its attempts.
-  void remove_worker(const WorkerState& worker, base::TimePoint now);
-  // Call before the attempt is aborted.
+  void remove_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks,
+                     base::TimePoint now);
+  // task is unset if its units have been committed elsewhere.
   void record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,
-                      base::TimePoint now);
+                      const std::optional<UnitTask>& task, base::TimePoint now);
   void record_commit(WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
 
-  // attempts are all the live attempts of one unit. typical_time is a unit's usual compute time, if
-  // that is known.
-  void check_for_hang(std::span<const AttemptState> attempts,
-                      std::optional<base::Duration> typical_time, base::TimePoint now);
+  // tasks are all those of one unit, the oldest first. typical_time is their usual time, if that is
+  // known.
+  void check_for_hang(std::span<const UnitTask> tasks, std::optional<base::Duration> typical_time,
+                      base::TimePoint now);
 
-  // Returns whether several attempts of the unit have failed or lost their worker. Grant such a
+  // Returns whether several tasks of one of the units have failed or lost their worker. Give such a
   // unit to a random worker that holds no other suspect, so that the outcome is evidence about it.
-  bool is_suspect(protocol::UnitId unit) const;
+  bool has_suspect(protocol::UnitRange units) const;
   // Returns whether grants of suspects must wait. They share one backoff, which shows whether
   // workers also depart while no suspect runs.
   bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
@@ -79,7 +91,7 @@ class FailurePolicy {
     uint64_t departure_count = 0;
   };
 
-  // An uncommitted unit with an attempt that has failed or lost its worker.
+  // The first unit, still uncommitted, of a task that has failed or lost its worker.
   struct UnitHistory {
     uint32_t fault_count = 0;
 
@@ -98,15 +110,17 @@ class FailurePolicy {
     double lost_attempt_seconds = 0;  // After the first loss.
   };
 
-  void record_unit_failure(const AttemptState& attempt, pb::FailureKind kind, UnitHistory& history,
+  void record_unit_failure(const UnitTask& task, pb::FailureKind kind, UnitHistory& history,
                            base::TimePoint now);
-  void record_loss(const WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
+  void record_loss(const WorkerState& worker, const UnitTask& task, base::TimePoint now);
   void record_fault(UnitHistory& history, base::TimePoint now);
   void update_exposure(base::TimePoint now);
-  void pause_job(protocol::UnitId unit, std::string_view description);
+  std::string describe_unit(protocol::UnitIndex index) const;
+  void pause_job(protocol::UnitRange units, std::string_view description);
 
+  protocol::UnitNumbering numbering_;
   base::Duration outage_timeout_;
-  std::map<protocol::UnitId, UnitHistory> units_;
+  std::map<protocol::UnitIndex, UnitHistory> units_;
   size_t failing_unit_count_ = 0;
   // The latest grant time of an attempt that has committed.
   base::TimePoint succeeded_grant_time_;

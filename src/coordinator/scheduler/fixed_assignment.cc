@@ -2,48 +2,55 @@
 
 namespace spotps::coordinator {
 
-void FixedAssignment::add_worker(WorkerId worker_id, base::TimePoint now,
-                                 PartitionTable& partitions) {
-  const bool is_replacement = !orphaned_groups_.empty();
-  std::vector<uint32_t> inherited_partitions;
-  if (is_replacement) {
-    inherited_partitions = std::move(orphaned_groups_.front());
-    orphaned_groups_.pop_front();
-  } else if (members_.empty()) {
-    inherited_partitions = partitions.list_partitions(kNoWorker);
+FixedAssignment::FixedAssignment(uint32_t partition_count) {
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    initial_partitions_.insert(partition);
   }
-  for (const uint32_t partition : inherited_partitions) partitions.set_owner(partition, worker_id);
-  members_[worker_id] = {.joined_at = now, .is_replacement = is_replacement};
-  balance_partitions(partitions);
 }
 
-void FixedAssignment::remove_worker(const WorkerState& worker, PartitionTable& partitions) {
-  if (members_.erase(worker.id) == 0) return;
-  std::vector<uint32_t> orphaned_partitions = partitions.release_partitions(worker.id);
-  if (orphaned_partitions.empty()) return;
+void FixedAssignment::add_worker(WorkerId worker_id, base::TimePoint now) {
+  Member& member = members_[worker_id];
+  member.joined_at = now;
+  member.is_replacement = !orphaned_groups_.empty();
+  member.partitions.merge(member.is_replacement ? orphaned_groups_.front() : initial_partitions_);
+  if (member.is_replacement) orphaned_groups_.pop_front();
+  balance_partitions();
+}
+
+void FixedAssignment::remove_worker(const WorkerState& worker) {
+  auto node = members_.extract(worker.id);
+  if (node.empty() || node.mapped().partitions.empty()) return;
   for (auto& [worker_id, member] : members_) {
-    const bool is_spare = partitions.count_partitions(worker_id) == 0;
+    const bool is_spare = member.partitions.empty();
     if (!is_spare && (member.is_replacement || member.joined_at <= worker.reported_at)) continue;
     member.is_replacement = true;
-    for (const uint32_t partition : orphaned_partitions) partitions.set_owner(partition, worker_id);
-    balance_partitions(partitions);
-    return;
+    member.partitions.merge(node.mapped().partitions);
+    return balance_partitions();
   }
-  orphaned_groups_.push_back(std::move(orphaned_partitions));
+  orphaned_groups_.push_back(std::move(node.mapped().partitions));
 }
 
-void FixedAssignment::balance_partitions(PartitionTable& partitions) const {
-  std::set<std::pair<uint32_t, WorkerId>> workers_by_count;
+std::optional<protocol::UnitId> FixedAssignment::find_own_unit(WorkerId worker_id,
+                                                               protocol::UnitId unit) const {
+  const std::set<uint32_t>& partitions = members_.at(worker_id).partitions;
+  if (partitions.empty()) return std::nullopt;
+  const auto partition = partitions.lower_bound(unit.partition);
+  return partition == partitions.end() ? protocol::UnitId{unit.clock + 1, *partitions.begin()}
+                                       : protocol::UnitId{unit.clock, *partition};
+}
+
+void FixedAssignment::balance_partitions() {
+  std::set<std::pair<size_t, WorkerId>> workers_by_count;
   for (const auto& [worker_id, member] : members_) {
-    workers_by_count.emplace(partitions.count_partitions(worker_id), worker_id);
+    workers_by_count.emplace(member.partitions.size(), worker_id);
   }
   while (workers_by_count.rbegin()->first > workers_by_count.begin()->first + 1) {
     const auto [low_count, receiver] = workers_by_count.extract(workers_by_count.begin()).value();
-    const auto [high_count, source_worker] =
-        workers_by_count.extract(--workers_by_count.end()).value();
-    partitions.set_owner(partitions.get_first_partition(source_worker), receiver);
+    const auto [high_count, source] = workers_by_count.extract(--workers_by_count.end()).value();
+    std::set<uint32_t>& partitions = members_.at(source).partitions;
+    members_.at(receiver).partitions.insert(partitions.extract(partitions.begin()));
     workers_by_count.emplace(low_count + 1, receiver);
-    workers_by_count.emplace(high_count - 1, source_worker);
+    workers_by_count.emplace(high_count - 1, source);
   }
 }
 

@@ -1,27 +1,17 @@
-// Scheduler: which worker gets which unit.
+// Scheduler: leases.
 
 #include <utility>
 
-#include "base/hash.h"
 #include "coordinator/scheduler/scheduler.h"
+#include "protocol/in_flight_limit.h"
 
 namespace spotps::coordinator {
-namespace {
-
-// Only this many pending units, the lowest, are matched to workers, which bounds an event's cost.
-constexpr size_t kMaxCandidateCount = 64;
-
-}  // namespace
-
-bool Scheduler::is_available(const WorkerState& worker) const {
-  return is_eligible(worker) && !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
-         !worker.has_aborted_attempt;
-}
 
 // Returns the number of attempts that hold or wait for a compute slot, or nullopt if the worker
 // must not get another. A slot takes a second attempt only when its first is nearly finished, so
-// that a unit spends little of the staleness window in a queue.
+// that a run spends little time in a queue while it counts as in flight.
 std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) const {
+  if (!is_eligible(worker) || !is_available(worker)) return std::nullopt;
   uint32_t busy_count = 0;
   uint32_t finishing_count = 0;
   for (const AttemptState& attempt : worker.attempts) {
@@ -37,148 +27,172 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
   return has_free_slot ? std::optional(busy_count) : std::nullopt;
 }
 
-void Scheduler::update_readiness(WorkerState& worker) {
-  worker_checks_[worker.check_index].due_at = now_;
-  const bool is_slow = timing_.is_slow(worker);
-  worker.slow_since = is_slow ? std::optional(worker.slow_since.value_or(now_)) : std::nullopt;
-  const bool takes_work = is_available(worker) && now_ >= worker.suspended_until;
-  const std::optional<uint32_t> busy_count = takes_work ? count_busy_slots(worker) : std::nullopt;
-  if (!busy_count) return remove_from_ready_set(worker);
-  if (worker.ready_key && std::get<0>(*worker.ready_key) == *busy_count &&
-      std::get<1>(*worker.ready_key) == is_slow) {
-    return;
-  }
-  remove_from_ready_set(worker);
-  ready_workers_.emplace(worker.ready_key.emplace(*busy_count, is_slow, ready_sequence_++),
-                         &worker);
-}
-
-void Scheduler::remove_from_ready_set(WorkerState& worker) {
-  if (worker.ready_key) ready_workers_.erase(*worker.ready_key);
-  worker.ready_key.reset();
-}
-
-void Scheduler::grant_units() {
-  if (has_failed_ || (!pause_reason_.empty() && !has_pending_backup())) return;
-  while (!ready_workers_.empty()) {
-    WorkerState& worker = *ready_workers_.begin()->second;
-    std::optional<protocol::UnitId> unit = find_pending_unit(worker);
-    if (!unit) unit = find_new_unit(worker);
-    if (!unit && pending_units_.empty() && !fixed_assignment_) {
-      if (spec_.has_partition_affinity() && grant_affine_unit()) continue;
-      return;
-    }
-    // A worker that cannot take any of the open units is considered again at the next tick.
-    remove_from_ready_set(worker);
-    worker_checks_[worker.check_index].due_at = now_;
-    if (!unit) continue;
-    grant_unit(worker, *unit);
-    update_readiness(worker);
-  }
-}
-
-bool Scheduler::has_pending_backup() const {
-  return std::ranges::any_of(pending_units_, [this](protocol::UnitId unit) {
-    return !units_.at(unit).attempt_ids.empty();
-  });
-}
-
-bool Scheduler::is_preferred(const WorkerState& worker, const UnitState& unit_state) const {
-  return worker.fault_count == 0 && !worker.failures && worker.displaced_unit_count == 0 &&
-         !timing_.is_slow(worker) && !unit_state.has_failed_on(worker.id);
-}
-
-bool Scheduler::holds_unit(const WorkerState& worker, protocol::UnitId unit) const {
-  return std::ranges::count(worker.attempts, unit, &AttemptState::unit) > 0;
-}
-
-bool Scheduler::accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const {
-  const UnitState& unit_state = units_.at(unit);
-  // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
-  if (!pause_reason_.empty() && unit_state.attempt_ids.empty()) return false;
-  if (fixed_assignment_) return partitions_.get_owner(unit.partition) == worker.id;
-  if (!unit_state.attempt_ids.empty() && unit_state.unit_count > worker.max_run_length) {
-    return false;
-  }
-  if (unit_state.is_probe && !unit_state.attempt_ids.empty()) {
-    return worker.attempts.empty() && !unit_state.has_failed_on(worker.id);
-  }
-  const auto is_suspect = std::bind_front(&FailurePolicy::is_suspect, &failure_policy_);
-  return (unit_state.accepts_any_worker || is_preferred(worker, unit_state)) &&
-         !holds_unit(worker, unit) &&
-         !(is_suspect(unit) &&
-           std::ranges::any_of(worker.attempts, is_suspect, &AttemptState::unit));
-}
-
-std::optional<protocol::UnitId> Scheduler::find_pending_unit(const WorkerState& worker) {
-  const bool is_search_limited = pause_reason_.empty() && !fixed_assignment_;
-  size_t candidate_count = 0;
-  for (auto entry = pending_units_.begin(); entry != pending_units_.end();) {
-    const protocol::UnitId unit = *entry;
-    if (failure_policy_.are_suspects_held(now_) && failure_policy_.is_suspect(unit)) {
-      held_units_.insert(unit);
-      entry = pending_units_.erase(entry);
-      continue;
-    }
-    if (accepts_pending_unit(worker, unit)) return unit;
-    if (is_search_limited && ++candidate_count == kMaxCandidateCount) break;
-    ++entry;
+// Another worker may have cut the same units differently, and leased or committed some of them.
+std::optional<protocol::UnitRange> Scheduler::find_ready_run(const WorkerState& worker) const {
+  for (const auto& [end, run] : worker.ready_runs) {
+    if (open_units_.get_assignees().covers(run.units)) return run.units;
   }
   return std::nullopt;
 }
 
-std::optional<protocol::UnitId> Scheduler::find_new_unit(const WorkerState& worker) {
-  next_run_length_ = choose_run_length(worker);
-  if (!pause_reason_.empty() || is_in_flight_limit_reached()) return std::nullopt;
-  std::optional<protocol::UnitId> unit = fixed_assignment_
-                                             ? partitions_.find_own_unit(worker.id)
-                                             : partitions_.find_lowest_unit(worker.id);
-  // Runs must leave no gaps, and a model for a drifting input must end on the newest rows.
-  if (unit && !fixed_assignment_ &&
-      (worker.max_run_length > 1 ||
-       (spec_.taper_fraction() > 0 && unit->clock == training_clock_count_ - 1))) {
-    unit = partitions_.get_first_ungranted_unit();
-  }
-  if (spec_.has_partition_affinity() && !fixed_assignment_) unit = find_affine_unit(worker);
-  if (!unit || protocol::get_required_min_clock(unit->clock, staleness_bound_,
-                                                training_clock_count_) > min_clock_) {
-    return std::nullopt;
-  }
-  return unit;
+std::optional<WorkerQueue::Priority> Scheduler::get_grant_priority(
+    const WorkerState& worker) const {
+  const std::optional<uint32_t> busy_count = count_busy_slots(worker);
+  if (!busy_count) return std::nullopt;
+  if (!requires_preparation()) return WorkerQueue::Priority{*busy_count, timing_.is_slow(worker)};
+  const std::optional<UnitRange> run = find_ready_run(worker);
+  if (!run) return std::nullopt;
+  return WorkerQueue::Priority{*busy_count >= worker.pipeline_depth, run->begin};
 }
 
-void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
-  const bool is_new_unit = !units_.contains(unit);
-  UnitState& unit_state = is_new_unit ? open_run(worker, unit) : reopen_run(worker, unit);
-  const uint32_t unit_count = unit_state.unit_count;
-  if (const auto interrupted_at = std::exchange(unit_state.interrupted_at, std::nullopt)) {
-    counters_.set_max_reassignment_seconds(
-        std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *interrupted_at)));
+// A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
+void Scheduler::grant_backups() {
+  auto request = backup_requests_.begin();
+  for (size_t count = 0; request != backup_requests_.end() && count < kMaxCandidateCount; ++count) {
+    const UnitRange units = runs_.find(*request)->units;
+    if (requires_preparation()) {
+      grant_prepared_backup(units);
+    } else if (WorkerState* worker = find_backup_worker(grant_queue_, units)) {
+      grant_attempt(*worker, units);
+    }
+    request = backup_requests_.lower_bound(units.end);
   }
-  if (!unit_state.attempt_ids.empty()) {
+}
+
+// Has a second worker prepare the run, and grants it there once it is ready.
+void Scheduler::grant_prepared_backup(UnitRange units) {
+  RunState& run = runs_.at(units.begin);
+  if (WorkerState* reader = find_worker(run.backup_reader_id)) {
+    if (is_available(*reader) && reader->ready_runs.overlaps(units)) {
+      // Leases that overlap must be identical, so the late ones end.
+      if (reader->ready_runs.find_next(units.begin)->units != units) return revoke_run(units.begin);
+      if (count_busy_slots(*reader)) grant_attempt(*reader, units);
+      return;
+    }
+    const ReadState* read = reader->find_read(units);
+    if (is_available(*reader) && read != nullptr &&
+        !timing_.predict_finish(*reader, *read, run.retry.move_count, now_).misses_deadline) {
+      return;
+    }
+    run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
+    run.backup_reader_id = kNoWorker;
+  }
+  if (WorkerState* reader = find_backup_worker(read_queue_, units)) {
+    run.backup_reader_id = reader->id;
+    record_reassignment_time(run.retry);
+    send_assignment(*reader, units, units.size());
+  }
+}
+
+// Grants the oldest ready runs: first those that can start at once, and then those that would wait
+// for a computation to end.
+Constraint Scheduler::grant_ready_runs() {
+  Constraint last_constraint = Constraint::kWorkers;
+  for (const int64_t would_wait : {0, 1}) {
+    while (WorkerState* worker = grant_queue_.find_first({would_wait, 0})) {
+      const std::optional<UnitRange> run = find_ready_run(*worker);
+      if (!run || run->begin != grant_queue_.get_priority(*worker)[1]) {
+        update_queues(*worker);
+      } else if (const std::optional<Constraint> constraint = find_constraint(*run)) {
+        if (would_wait == 0) last_constraint = *constraint;
+        break;
+      } else {
+        start_run(*worker, *run);
+      }
+    }
+  }
+  return last_constraint;
+}
+
+// Units that need no preparation are ready on every worker.
+Constraint Scheduler::grant_unassigned_units() {
+  while (WorkerState* worker = grant_queue_.find_first()) {
+    const std::optional<UnitRange> units =
+        find_unassigned_units(*worker, protocol::kAllUnits.begin);
+    std::optional<Constraint> constraint = Constraint::kRamp;
+    if (units) {
+      const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units->begin)->value;
+      const UnitRange run = numbering_.get_first_run(
+          *units, retry.is_retried_singly ? 1 : choose_run_length(*worker, units->begin));
+      constraint = find_constraint(run);
+      if (!constraint) {
+        start_run(*worker, run);
+        continue;
+      }
+    }
+    const bool may_differ_by_worker = !units || constraint == Constraint::kWindow ||
+                                      units->begin >= get_window_end(get_oldest_index());
+    if (!may_differ_by_worker || !has_skipped_units(protocol::kAllUnits.begin, units)) {
+      return *constraint;
+    }
+    defer_worker(grant_queue_, *worker);
+  }
+  return Constraint::kWorkers;
+}
+
+// Returns nullopt if a new run of these units may start.
+std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
+  if (!pause_reason_.empty()) return Constraint::kServers;
+  if (protocol::get_required_min_clock(numbering_.get_unit(units.begin).clock, staleness_bound_,
+                                       training_clock_count_) > min_clock_) {
+    return Constraint::kWindow;
+  }
+  const UnitIndex training_end = numbering_.get_clock_begin(training_clock_count_);
+  if (UnitRange{0, training_end}.contains(units) &&
+      protocol::would_end_stale(spec_, get_oldest_index(), units.begin, training_end)) {
+    return Constraint::kRamp;
+  }
+  // A run that is alone in flight has no delay, whatever its length.
+  if (runs_.empty()) return std::nullopt;
+  const uint64_t limit = get_in_flight_limit();
+  if (in_flight_unit_count_ + units.size() > limit) {
+    return limit == spec_.max_units_in_flight() ? Constraint::kInFlightLimit : Constraint::kRamp;
+  }
+  // By Little's law, runs wait for servers in proportion to their share of an attempt's time.
+  const double wait_seconds = base::to_seconds(server_limit_.get_latency());
+  const double compute_seconds =
+      base::to_seconds(units.size() * timing_.get_typical_compute_time());
+  if (options_.enable_concurrency_limits &&
+      static_cast<double>(runs_.size()) * wait_seconds >
+          server_limit_.get_limit() * (wait_seconds + compute_seconds)) {
+    return Constraint::kServers;
+  }
+  return std::nullopt;
+}
+
+void Scheduler::start_run(WorkerState& worker, UnitRange units) {
+  runs_.insert(units, {.retry = open_units_.erase_units(units)});
+  in_flight_unit_count_ += units.size();
+  grant_attempt(worker, units);
+}
+
+void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
+  RunState& run = runs_.at(units.begin);
+  record_reassignment_time(run.retry);
+  if (!run.attempt_ids.empty()) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
+    backup_requests_.erase(units.begin);
+    run.backup_reader_id = kNoWorker;
   }
-  // With affinity, a backup or a retry leaves the partition with the worker that has read it ahead.
-  const bool takes_ownership = is_new_unit || !spec_.has_partition_affinity();
-  for (uint32_t index = 0; takes_ownership && index < unit_count; ++index) {
-    partitions_.set_owner(unit.partition + index, worker.id);
-  }
+  const protocol::UnitId unit = numbering_.get_unit(units.begin);
+  const auto unit_count = static_cast<uint32_t>(units.size());
+  if (!is_loading()) std::fill_n(partition_owners_.begin() + unit.partition, unit_count, worker.id);
 
   const protocol::AttemptId attempt_id = next_attempt_id_++;
-  unit_state.attempt_ids.push_back(attempt_id);
-  unit_state.accepts_any_worker = false;
   leases_[attempt_id] = {.worker_id = worker.id, .unit = unit, .unit_count = unit_count};
   if (worker.attempts.empty()) worker.progressed_at = now_;
   worker.attempts.push_back({.id = attempt_id,
-                             .unit = unit,
-                             .unit_count = unit_count,
-                             .prior_attempt_count = unit_state.attempt_ids.size() - 1,
-                             .is_retry = !is_new_unit,
+                             .units = units,
+                             .prior_attempt_count = run.attempt_ids.size(),
+                             .is_retry = run.retry.is_retry,
                              .granted_at = now_,
                              .started_at = now_,
                              .listed_at = now_});
+  run.attempt_ids.push_back(attempt_id);
+  worker.ready_runs.erase(units);
   worker.clock = std::max(worker.clock, unit.clock);
   if (!clock_advanced_at_) clock_advanced_at_ = now_;
+  update_queues(worker);
 
   pb::WorkerUpdate::Grant& grant = *effects_.updates[worker.id].add_grants();
   grant.set_attempt_id(attempt_id);
@@ -187,50 +201,12 @@ void Scheduler::grant_unit(WorkerState& worker, protocol::UnitId unit) {
   grant.set_further_unit_count(unit_count - 1);
 }
 
-// Cancels the unit's request for another attempt, if it has one.
-void Scheduler::withdraw_request(protocol::UnitId unit) {
-  if (pending_units_.erase(unit) + held_units_.erase(unit) == 0) return;
-  UnitState& unit_state = units_.at(unit);
-  unit_state.interrupted_at.reset();
-  budget_.refund_backup(std::exchange(unit_state.backup_cost, 0));
-}
-
-// Also shuffles the ready workers. The one that has been idle longest may be the next to be
-// revoked, and a suspect that always went to it would seem to kill its workers.
-void Scheduler::release_held_units() {
-  if (held_units_.empty() || failure_policy_.are_suspects_held(now_)) return;
-  pending_units_.merge(held_units_);
-  std::vector<WorkerState*> workers;
-  workers.reserve(ready_workers_.size());
-  for (const auto& [key, worker] : ready_workers_) workers.push_back(worker);
-  std::ranges::sort(workers, {}, [seed = base::mix64(next_attempt_id_)](const WorkerState* worker) {
-    return base::mix64(seed + worker->id);
-  });
-  for (WorkerState* worker : workers) {
-    remove_from_ready_set(*worker);
-    update_readiness(*worker);
-  }
-}
-
-// Lets a pending unit go to any worker if the fleet has no preferred one for it.
-void Scheduler::update_pending_units() {
-  if (pending_units_.empty()) return;
-  std::vector<const WorkerState*> healthy_workers;
-  for (const auto& [worker_id, worker] : workers_) {
-    if (is_available(worker) && is_preferred(worker, {})) {
-      healthy_workers.push_back(&worker);
-      if (healthy_workers.size() == kMaxCandidateCount) break;
-    }
-  }
-  size_t candidate_count = 0;
-  for (const protocol::UnitId unit : pending_units_) {
-    if (pause_reason_.empty() && ++candidate_count > kMaxCandidateCount) break;
-    UnitState& unit_state = units_.at(unit);
-    unit_state.accepts_any_worker =
-        std::ranges::none_of(healthy_workers, [&](const WorkerState* worker) {
-          return is_preferred(*worker, unit_state) && !holds_unit(*worker, unit);
-        });
-  }
+void Scheduler::withdraw_backup_request(UnitIndex index) {
+  if (backup_requests_.erase(index) == 0) return;
+  RunState& run = runs_.at(index);
+  run.retry.interrupted_at.reset();
+  run.backup_reader_id = kNoWorker;
+  backup_budget_.refund_backup(std::exchange(run.backup_cost, 0));
 }
 
 }  // namespace spotps::coordinator

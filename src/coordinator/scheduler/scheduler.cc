@@ -1,5 +1,6 @@
 #include "coordinator/scheduler/scheduler.h"
 
+#include <numeric>
 #include <utility>
 
 #include "protocol/training_clocks.h"
@@ -10,24 +11,31 @@ namespace {
 constexpr uint32_t kMaxPipelineDepth = 1024;
 // An attempt that its worker's reports omit for this long is aborted.
 constexpr base::Duration kUnlistedTimeout = 3 * rpc::kWorkerHeartbeatInterval;
+// The time within which the workers of a failed coordinator reach its successor.
+constexpr base::Duration kMaxFailoverDuration =
+    rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval);
+// journal/splits.md measures these.
+constexpr double kMinConcurrentReadCount = 128;
+constexpr double kMinWaitingRunCount = 64;
+constexpr base::Duration kToleratedLatency = std::chrono::milliseconds(250);
+// The share of reads that may be repeated only because they are slow.
+constexpr double kMoveFraction = 0.1;
 
-std::set<protocol::UnitId> list_committed_units(const protocol::JobState& state) {
-  std::set<protocol::UnitId> units;
+protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
+  const protocol::UnitNumbering numbering(state.get_spec());
+  protocol::RangeSet units;
+  const protocol::UnitIndex begin = numbering.get_clock_begin(state.get_min_clock());
+  units.insert({begin, 0});
+  units.insert({std::max<protocol::UnitIndex>(begin, 0),
+                numbering.get_clock_begin(state.get_spec().clock_count())});
   const pb::JobSnapshot snapshot = state.make_snapshot();
   for (const auto& open_clock : snapshot.open_clocks()) {
     for (const uint32_t partition : open_clock.partitions()) {
-      units.insert({open_clock.clock(), partition});
+      const protocol::UnitIndex index = numbering.get_index({open_clock.clock(), partition});
+      units.erase({index, index + 1});
     }
   }
   return units;
-}
-
-// During a warm start the table holds the load units only.
-PartitionTable make_partition_table(const protocol::JobState& state) {
-  const protocol::Clock min_clock = state.get_min_clock();
-  const protocol::Clock end_clock =
-      min_clock == protocol::kLoadClock ? 0 : state.get_spec().clock_count();
-  return {state.get_unit_count(min_clock), min_clock, end_clock, list_committed_units(state)};
 }
 
 std::optional<base::Duration> get_logged_unit_time(const protocol::JobState& state) {
@@ -43,13 +51,11 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
                      base::TimePoint now)
     : options_(options),
       spec_(state.get_spec().scheduling()),
-      partition_count_(state.get_spec().partition_count()),
+      numbering_(state.get_spec()),
       clock_count_(state.get_spec().clock_count()),
       training_clock_count_(protocol::get_training_clock_count(state.get_spec())),
       staleness_bound_(spec_.policy() == pb::POLICY_BARRIER ? 0
                                                             : state.get_spec().staleness_bound()),
-      // Emulated compute runs one unit at a time, whatever a worker says before it knows the job.
-      max_pipeline_depth_(state.get_spec().compute_time_ms() > 0 ? 1 : kMaxPipelineDepth),
       emulated_time_(std::chrono::milliseconds(state.get_spec().compute_time_ms())),
       logged_unit_time_(get_logged_unit_time(state)),
       next_attempt_id_(
@@ -57,15 +63,23 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       min_clock_(state.get_min_clock()),
       committed_unit_count_(state.get_committed_unit_count()),
       now_(now),
-      partitions_(make_partition_table(state)),
-      timing_(options, min_clock_ == protocol::kLoadClock ? base::Duration{0} : emulated_time_),
-      budget_(options.backup_fraction, now),
-      failure_policy_(options.outage_timeout, now),
+      started_at_(now),
+      uncommitted_units_(list_uncommitted_units(state)),
+      partition_owners_(state.get_spec().partition_count(), kNoWorker),
+      assignments_start_at_(now),
+      timing_(options, is_loading() ? base::Duration{0} : emulated_time_),
+      backup_budget_(options.backup_fraction, now),
+      move_budget_(kMoveFraction, now),
+      read_limit_(kMinConcurrentReadCount, kToleratedLatency),
+      server_limit_(kMinWaitingRunCount, kToleratedLatency),
+      failure_policy_(numbering_, options.outage_timeout, now),
       servers_verified_at_(now) {
-  for (const protocol::UnitId unit : list_committed_units(state)) ++winner_counts_[unit.clock];
-  if (spec_.policy() != pb::POLICY_REASSIGN && min_clock_ != protocol::kLoadClock) {
-    fixed_assignment_.emplace();
+  for (const auto& [end, entry] : uncommitted_units_) {
+    open_units_.insert_units(entry.units, kNoWorker, {});
   }
+  std::partial_sum(spec_.split_unit_counts().begin(), spec_.split_unit_counts().end(),
+                   std::back_inserter(split_ends_));
+  if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace(partition_owners_.size());
 }
 
 void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, base::TimePoint now) {
@@ -77,18 +91,30 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   worker.check_index = worker_checks_.size();
   worker_checks_.push_back({now_, &worker});
   worker.name = hello.name();
-  worker.is_loader = hello.is_loader();
-  worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U,
-                                     worker.is_loader ? kMaxPipelineDepth : max_pipeline_depth_);
-  if (!worker.is_loader && spec_.policy() == pb::POLICY_REASSIGN) {
-    worker.max_run_length = std::max(std::min(hello.max_run_length(), spec_.max_run_length()), 1U);
-  }
+  worker.is_loader = worker.can_load = hello.is_loader();
+  worker.core_count = std::max(hello.core_count(), 1U);
+  worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U, kMaxPipelineDepth);
   worker.clock = min_clock_;
   worker.progressed_at = worker.suspended_until = now_;
-  if (!worker.is_loader) ++trainer_count_;
+  if (!worker.is_loader) {
+    // Emulated compute takes one run at a time, whatever a worker says before it knows the job.
+    if (emulated_time_ > base::Duration{0}) worker.pipeline_depth = 1;
+    ++trainer_count_;
+    slot_count_ += worker.pipeline_depth;
+    if (fixed_assignment_) {
+      fixed_assignment_->add_worker(worker.id, now_);
+    } else {
+      worker.max_run_length =
+          std::max(std::min(hello.max_run_length(), spec_.max_run_length()), 1U);
+    }
+  }
+  // More workers of the previous coordinator may follow this one.
+  if (hello.term() != 0 && !split_ends_.empty() && now_ - started_at_ < kMaxFailoverDuration) {
+    assignments_start_at_ = now_ + rpc::kWorkerHeartbeatInterval;
+  }
   timing_.set_worker_count(workers_.size());
   failure_policy_.add_worker(worker, now_);
-  enroll_worker(worker);
+  update_queues(worker);
 }
 
 void Scheduler::remove_worker(WorkerId worker_id, base::TimePoint now) {
@@ -109,16 +135,20 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
   for (const protocol::AttemptId attempt_id : report.released_attempt_ids()) {
     if (worker->find_attempt(attempt_id) != nullptr) abort_attempt(*worker, attempt_id, now_);
   }
+  if (report.draining() && !std::exchange(worker->is_draining, true)) {
+    unassign_units(*worker, protocol::kAllUnits, {.interrupted_at = now_});
+  }
   if (report.sequence() >= worker->report_sequence) {
     worker->report_sequence = report.sequence();
     worker->has_unresponsive_server = !report.unresponsive_server_ids().empty();
+    worker->can_load = worker->is_loader || report.can_load();
     update_attempts(*worker, report);
+    if (!worker->is_loader) {
+      if (spec_.prepares_runs()) update_held_units(*worker, report.input());
+      utilization_.add_usage(report.usage(), worker->core_count);
+    }
   }
-  if (report.draining() && !worker->is_draining) {
-    worker->is_draining = true;
-    if (!fixed_assignment_) release_partitions(*worker);
-  }
-  update_readiness(*worker);
+  update_queues(*worker);
 }
 
 std::optional<Lease> Scheduler::find_lease(protocol::AttemptId attempt_id) const {
@@ -128,52 +158,42 @@ std::optional<Lease> Scheduler::find_lease(protocol::AttemptId attempt_id) const
 
 void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint now) {
   advance_time(now);
-  const auto [worker_id, unit, unit_count] = leases_.at(attempt_id);
-  WorkerState& winner = workers_.at(worker_id);
-  const AttemptState& attempt = *winner.find_attempt(attempt_id);
+  WorkerState& winner = workers_.at(leases_.at(attempt_id).worker_id);
+  const AttemptState attempt = *winner.find_attempt(attempt_id);
+  if (attempt.is_backup()) {
+    backup_budget_.refund_backup(std::exchange(runs_.at(attempt.units.begin).backup_cost, 0));
+  }
   servers_verified_at_ = std::max(servers_verified_at_, attempt.granted_at);
-  if (attempt.is_backup()) budget_.refund_backup(std::exchange(units_.at(unit).backup_cost, 0));
-  budget_.record_commit(workers_.size(), now_);
-  timing_.record_commit(attempt, now_);
+  backup_budget_.record_commit(workers_.size(), now_);
+  server_limit_.add_sample(timing_.record_commit(attempt, now_), runs_.size());
   failure_policy_.record_commit(winner, attempt, now_);
   erase_attempt(winner, attempt_id);
-  winner.committed_unit_count += unit_count;
-  winner.fault_count = winner.displaced_unit_count = 0;
-  winner.has_reassigned_units = false;
-  winner.suspended_until = winner.progressed_at = now_;
-  update_readiness(winner);
+  revoke_run(attempt.units.begin);
+  open_units_.erase_units(attempt.units);
+  uncommitted_units_.erase(attempt.units);
 
-  withdraw_request(unit);
-  const auto losing_attempt_ids = units_.at(unit).attempt_ids;
-  for (const protocol::AttemptId losing_attempt_id : losing_attempt_ids) {
-    WorkerState& loser = workers_.at(leases_.at(losing_attempt_id).worker_id);
-    revoke_attempt(loser, losing_attempt_id, now_);
-    update_readiness(loser);
-  }
-  units_.erase(unit);
-  pending_units_.erase(unit);
-  in_flight_unit_count_ -= unit_count;
-  winner_counts_[unit.clock] += unit_count;
+  winner.committed_unit_count += attempt.units.size();
+  winner.fault_count = 0;
+  winner.has_lost_units = winner.is_reassignment_counted = false;
+  winner.suspended_until = winner.progressed_at = now_;
+  update_queues(winner);
 }
 
 void Scheduler::handle_durable_state(const protocol::JobState& state, base::TimePoint now) {
   advance_time(now);
   committed_unit_count_ = state.get_committed_unit_count();
   if (state.get_min_clock() == min_clock_) return;
-  const bool was_loading = min_clock_ == protocol::kLoadClock;
+  const bool was_loading = is_loading();
   min_clock_ = state.get_min_clock();
-  winner_counts_.erase(winner_counts_.begin(), winner_counts_.lower_bound(min_clock_));
   clock_advanced_at_ = now_;
-  if (was_loading) {
-    clock_advanced_at_.reset();
-    partitions_ = make_partition_table(state);
-    timing_ = TimingModel(options_, emulated_time_);
-    timing_.set_worker_count(workers_.size());
-    slot_count_ = 0;
-    if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace();
-    for (auto& [worker_id, worker] : workers_) enroll_worker(worker);
-  } else if (fixed_assignment_) {
-    for (auto& [worker_id, worker] : workers_) update_readiness(worker);
+  if (!was_loading) return;
+  // The times of load units say nothing about the others.
+  clock_advanced_at_.reset();
+  timing_ = TimingModel(options_, emulated_time_);
+  timing_.set_worker_count(workers_.size());
+  for (auto& [worker_id, worker] : workers_) {
+    worker.recent_compute_times = {};
+    update_queues(worker);
   }
 }
 
@@ -184,7 +204,11 @@ SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   if (failure_policy_.get_pause() && !std::exchange(has_failed_, true)) {
     effects_.job_pause = failure_policy_.get_pause();
   }
-  grant_units();
+  if (!has_failed_) {
+    grant_backups();
+    grant_constraint_ = requires_preparation() ? grant_ready_runs() : grant_unassigned_units();
+    assign_units();
+  }
   for (auto& [worker_id, update] : effects_.updates) {
     for (pb::WorkerUpdate::Grant& grant : *update.mutable_grants()) {
       grant.set_in_flight_unit_count(in_flight_unit_count_);
@@ -218,11 +242,20 @@ void Scheduler::count_elapsed_time(base::Duration duration) {
       std::max(counters_.max_clock_stall_seconds(), base::to_seconds(now_ - *clock_advanced_at_)));
 }
 
-void Scheduler::count_reassignments(WorkerState& worker) {
-  const uint32_t unit_count = std::exchange(worker.displaced_unit_count, 0);
-  worker.has_reassigned_units |= unit_count > 0;
-  if (worker.is_loader || min_clock_ >= clock_count_) return;
-  counters_.set_reassignment_count(counters_.reassignment_count() + unit_count);
+// Counts one for each fault of a worker, however many units it held.
+void Scheduler::count_reassignment(WorkerState& worker) {
+  if (!worker.has_lost_units || worker.is_loader || min_clock_ >= clock_count_ ||
+      std::exchange(worker.is_reassignment_counted, true)) {
+    return;
+  }
+  counters_.set_reassignment_count(counters_.reassignment_count() + 1);
+}
+
+void Scheduler::record_reassignment_time(RetryState& retry) {
+  if (const auto interrupted_at = std::exchange(retry.interrupted_at, std::nullopt)) {
+    counters_.set_max_reassignment_seconds(
+        std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *interrupted_at)));
+  }
 }
 
 WorkerState* Scheduler::find_worker(WorkerId worker_id) {
@@ -230,32 +263,32 @@ WorkerState* Scheduler::find_worker(WorkerId worker_id) {
   return entry == workers_.end() ? nullptr : &entry->second;
 }
 
-bool Scheduler::is_eligible(const WorkerState& worker) const {
-  return worker.is_loader == (min_clock_ == protocol::kLoadClock);
-}
-
-void Scheduler::enroll_worker(WorkerState& worker) {
-  if (is_eligible(worker)) {
-    slot_count_ += worker.pipeline_depth;
-    if (fixed_assignment_) fixed_assignment_->add_worker(worker.id, now_, partitions_);
-  }
-  update_readiness(worker);
-}
-
 void Scheduler::erase_worker(WorkerState& worker) {
-  failure_policy_.remove_worker(worker, now_);
+  std::vector<UnitTask> lost_tasks;
+  lost_tasks.reserve(worker.attempts.size() + worker.reads.size());
+  for (const AttemptState& attempt : worker.attempts) {
+    lost_tasks.push_back({attempt.units, attempt.granted_at});
+  }
+  for (const ReadState& read : worker.reads) {
+    const std::vector<UnitRange> parts = open_units_.get_assignees().list_overlaps(read.units);
+    if (!parts.empty()) lost_tasks.push_back({{parts[0].begin, read.units.end}, read.assigned_at});
+  }
+  failure_policy_.remove_worker(worker, lost_tasks, now_);
+
   const base::TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
-  remove_from_ready_set(worker);
-  if (fixed_assignment_) {
-    fixed_assignment_->remove_worker(worker, partitions_);
-  } else {
-    release_partitions(worker);
-  }
-  count_reassignments(worker);
-  if (is_eligible(worker)) slot_count_ -= worker.pipeline_depth;
+  unassign_units(worker, protocol::kAllUnits, {.interrupted_at = interrupted_at});
+  read_count_ -= worker.reads.size();
+  grant_queue_.remove_worker(worker);
+  read_queue_.remove_worker(worker);
+  if (fixed_assignment_) fixed_assignment_->remove_worker(worker);
+  // A worker that leaves between two runs loses its next one.
+  worker.has_lost_units |=
+      worker.committed_unit_count > 0 && interrupted_at - worker.progressed_at < kSuspicionTimeout;
+  count_reassignment(worker);
   if (!worker.is_loader) {
     --trainer_count_;
+    slot_count_ -= worker.pipeline_depth;
     if (min_clock_ < clock_count_) counters_.set_revocation_count(counters_.revocation_count() + 1);
   }
   worker_checks_.back().worker->check_index = worker.check_index;
@@ -265,14 +298,6 @@ void Scheduler::erase_worker(WorkerState& worker) {
   effects_.updates.erase(worker_id);
   workers_.erase(worker_id);
   timing_.set_worker_count(workers_.size());
-}
-
-void Scheduler::release_partitions(WorkerState& worker) {
-  // A worker that leaves between two units loses its next one.
-  if (!partitions_.release_partitions(worker.id).empty() && !worker.has_reassigned_units) {
-    worker.displaced_unit_count = std::max(worker.displaced_unit_count, 1U);
-  }
-  count_reassignments(worker);
 }
 
 void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& report) {
@@ -309,15 +334,28 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
 }
 
 void Scheduler::handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure) {
-  failure_policy_.record_failure(worker, failure, now_);
+  const RetryState cause{.is_retry = true, .avoided_worker_ids = {worker.id}};
+  const UnitIndex index = failure.unit_index();
+  const AttemptState* attempt = worker.find_attempt(failure.attempt_id());
+  const ReadState* read = failure.attempt_id() == 0 && uncommitted_units_.find(index) != nullptr
+                              ? worker.find_read({index, index + 1})
+                              : nullptr;
+  std::optional<UnitTask> task;
+  if (attempt != nullptr) {
+    task = {attempt->units, attempt->granted_at};
+    RetryState& retry = runs_.at(attempt->units.begin).retry;
+    retry.merge(cause);
+    retry.is_retried_singly = true;
+    abort_attempt(worker, attempt->id, /*interrupted_at=*/std::nullopt);
+  } else if (read != nullptr) {
+    task = {{index, index + 1}, read->assigned_at};
+    open_units_.move_units({index, read->units.end}, worker.id, kNoWorker, cause);
+  }
+  failure_policy_.record_failure(worker, failure, task, now_);
   if (worker.failures->is_excluded) {
     effects_.updates[worker.id].set_exclusion_reason(failure.reason());
   }
   if (now_ >= worker.suspended_until) suspend_worker(worker);
-  if (worker.find_attempt(failure.attempt_id()) == nullptr) return;
-  UnitState& unit_state = units_.at(leases_.at(failure.attempt_id()).unit);
-  if (!unit_state.has_failed_on(worker.id)) unit_state.failed_worker_ids.push_back(worker.id);
-  abort_attempt(worker, failure.attempt_id(), /*interrupted_at=*/std::nullopt);
 }
 
 void Scheduler::suspend_worker(WorkerState& worker) {
@@ -330,7 +368,7 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
   if (attempt.phase == pb::ATTEMPT_COMPUTING) {
     worker.has_aborted_attempt = true;
     // A worker that loses every race gives no other sample; assume that it was halfway.
-    const base::Duration compute_time = attempt.get_compute_time(now_) / attempt.unit_count;
+    const base::Duration compute_time = attempt.get_compute_time(now_) / attempt.units.size();
     if (compute_time > timing_.get_expected_time(worker) && !worker.is_silent) {
       worker.add_compute_time(2 * compute_time);
     }
@@ -344,25 +382,47 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
   abort_attempt(worker, attempt_id, interrupted_at);
 }
 
+void Scheduler::revoke_run(UnitIndex index) {
+  while (const auto* run = runs_.find(index)) {
+    const protocol::AttemptId attempt_id = run->value.attempt_ids.front();
+    WorkerState& worker = workers_.at(leases_.at(attempt_id).worker_id);
+    revoke_attempt(worker, attempt_id, now_);
+    update_queues(worker);
+  }
+}
+
 void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                               std::optional<base::TimePoint> interrupted_at) {
-  const AttemptState attempt = *worker.find_attempt(attempt_id);
-  if (interrupted_at) ++worker.displaced_unit_count;
+  const AttemptState& attempt = *worker.find_attempt(attempt_id);
+  worker.has_lost_units |= interrupted_at.has_value();
   if (attempt.phase != pb::ATTEMPT_QUEUED) {
     counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
   }
+  RunState& run = runs_.at(attempt.units.begin);
+  if (run.attempt_ids.size() == 1) {
+    run.retry.merge({.is_retry = true,
+                     .interrupted_at = interrupted_at,
+                     .is_retried_singly = failure_policy_.has_suspect(attempt.units)});
+  }
   effects_.aborted_attempt_ids.push_back(attempt_id);
   erase_attempt(worker, attempt_id);
-  UnitState& unit_state = units_.at(attempt.unit);
-  if (!unit_state.attempt_ids.empty()) return;
-  pending_units_.insert(attempt.unit);
-  if (!unit_state.interrupted_at) unit_state.interrupted_at = interrupted_at;
 }
 
+// The units of a run are open again once it has no attempt.
 void Scheduler::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id) {
-  auto& attempt_ids = units_.at(leases_.extract(attempt_id).mapped().unit).attempt_ids;
-  attempt_ids.erase(std::ranges::find(attempt_ids, attempt_id));
-  worker.attempts.erase(std::ranges::find(worker.attempts, attempt_id, &AttemptState::id));
+  const auto attempt = std::ranges::find(worker.attempts, attempt_id, &AttemptState::id);
+  const UnitRange units = attempt->units;
+  worker.attempts.erase(attempt);
+  leases_.erase(attempt_id);
+  RunState& run = runs_.at(units.begin);
+  run.attempt_ids.erase(std::ranges::find(run.attempt_ids, attempt_id));
+  if (!run.attempt_ids.empty()) return;
+  const WorkerId assignee =
+      workers_.contains(run.backup_reader_id) ? run.backup_reader_id : kNoWorker;
+  open_units_.insert_units(units, assignee, run.retry);
+  withdraw_backup_request(units.begin);
+  runs_.erase(units);
+  in_flight_unit_count_ -= units.size();
 }
 
 }  // namespace spotps::coordinator

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -11,10 +11,13 @@
 
 #include "base/executor.h"
 #include "coordinator/scheduler/backup_policy.h"
+#include "coordinator/scheduler/concurrency_limit.h"
 #include "coordinator/scheduler/failure_policy.h"
 #include "coordinator/scheduler/fixed_assignment.h"
-#include "coordinator/scheduler/partition_table.h"
+#include "coordinator/scheduler/open_units.h"
 #include "coordinator/scheduler/timing_model.h"
+#include "coordinator/scheduler/utilization_meter.h"
+#include "coordinator/scheduler/worker_queue.h"
 #include "protocol/job_state.h"
 #include "protocol/messages.pb.h"
 
@@ -27,7 +30,7 @@ struct Lease {
 };
 
 struct [[nodiscard]] SchedulerEffects {
-  // Only grants, revoked_attempt_ids and recalled_attempt_ids are set. Send each at once.
+  // The fields that describe the job are not set. Send each at once.
   std::map<WorkerId, pb::WorkerUpdate> updates;
   // To be logged as AttemptsAborted. Every granted attempt that is not passed to accept_commit
   // appears here exactly once. Answer REJECTED for one only when that record is durable.
@@ -38,8 +41,18 @@ struct [[nodiscard]] SchedulerEffects {
   std::optional<JobPause> job_pause;
 };
 
-// Leases the units of one job to workers during one term. Performs no I/O: the caller passes
-// events in and then collects their effects with take_effects. Unknown worker IDs are ignored.
+// Units of one clock with a live attempt. All its attempts cover exactly these units.
+struct RunState {
+  absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
+  RetryState retry;
+  double backup_cost = 0;  // Charged for the last request for a backup.
+  // The worker that prepares the run for the requested backup.
+  WorkerId backup_reader_id = kNoWorker;
+};
+
+// Assigns the input of one job to workers, and leases its units to them, during one term. Performs
+// no I/O: the caller passes events in and then collects their effects with take_effects. Unknown
+// worker IDs are ignored. docs/scheduling.md describes the rules.
 //
 // All times are those of an rpc::RunningClock.
 class Scheduler {
@@ -65,8 +78,8 @@ class Scheduler {
   // Requires find_lease(attempt_id).
   void accept_commit(protocol::AttemptId attempt_id, base::TimePoint now);
 
-  // Returns the number of runs that have been granted and have no winner.
-  size_t count_units_in_flight() const { return units_.size(); }
+  // Returns the number of runs that have a live attempt.
+  size_t count_units_in_flight() const { return runs_.size(); }
 
   // Call with the durable state after each batch. Only this opens new clocks for grants.
   void handle_durable_state(const protocol::JobState& state, base::TimePoint now);
@@ -87,31 +100,19 @@ class Scheduler {
   // rejected_push_count.
   pb::JobCounters take_counters(base::TimePoint now);
 
-  // Sets worker_count, the excluded workers and wait_reason, and if detailed also workers,
-  // partition_owners, open_clocks and blocking_units.
+  // Sets worker_count, useful_worker_count, the excluded workers and wait_reason, and if detailed
+  // also workers, partition_owners, open_clocks and blocking_units.
   void fill_status(bool detailed, pb::JobStatus& status) const;
 
- private:
-  // A run of units that has been granted and has no winner, named by its first unit. All its live
-  // attempts cover exactly these units, so no other attempt overlaps them.
-  struct UnitState {
-    uint32_t unit_count = 1;
-    // It has failed or is suspect, so its units are retried one by one to find the cause.
-    bool is_retried_singly = false;
-    absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
-    // When the fault that the next attempt recovers from began.
-    std::optional<base::TimePoint> interrupted_at;
-    double backup_cost = 0;  // Charged for the last request for a backup.
-    std::vector<WorkerId> failed_worker_ids;
-    // No worker meets is_preferred, so the next attempt may go to any.
-    bool accepts_any_worker = false;
-    // The pending backup is a probe, so any worker without attempts takes it, even a slow one.
-    bool is_probe = false;
+  // Returns what has mostly prevented grants in the last few seconds.
+  Constraint get_constraint() const { return utilization_.get_constraint(); }
 
-    bool has_failed_on(WorkerId worker_id) const {
-      return std::ranges::count(failed_worker_ids, worker_id) > 0;
-    }
-  };
+ private:
+  using UnitIndex = protocol::UnitIndex;
+  using UnitRange = protocol::UnitRange;
+
+  // A search among workers or units looks at this many, which bounds an event's cost.
+  static constexpr size_t kMaxCandidateCount = 64;
 
   struct WorkerCheck {
     base::TimePoint due_at;
@@ -121,12 +122,12 @@ class Scheduler {
   // scheduler.cc: events.
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
-  void count_reassignments(WorkerState& worker);
+  void count_reassignment(WorkerState& worker);
+  void record_reassignment_time(RetryState& retry);
   WorkerState* find_worker(WorkerId worker_id);
-  bool is_eligible(const WorkerState& worker) const;
-  void enroll_worker(WorkerState& worker);
+  bool is_loading() const { return min_clock_ == protocol::kLoadClock; }
+  bool requires_preparation() const { return spec_.prepares_runs() && !is_loading(); }
   void erase_worker(WorkerState& worker);
-  void release_partitions(WorkerState& worker);
   void update_attempts(WorkerState& worker, const pb::WorkerReport& report);
   void update_attempt(WorkerState& worker, AttemptState& attempt,
                       const pb::WorkerReport::Attempt& reported_attempt);
@@ -134,51 +135,81 @@ class Scheduler {
   void suspend_worker(WorkerState& worker);
   void revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                       base::TimePoint interrupted_at);
+  void revoke_run(UnitIndex index);
   void abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                      std::optional<base::TimePoint> interrupted_at);
   void erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id);
 
-  // grants.cc: which worker gets which unit.
+  // worker_choice.cc: which workers take which units.
+  bool is_eligible(const WorkerState& worker) const;
   bool is_available(const WorkerState& worker) const;
+  bool is_preferred(const WorkerState& worker) const;
+  void update_queues(WorkerState& worker);
+  void defer_worker(WorkerQueue& queue, WorkerState& worker);
+  bool accepts_units(const WorkerState& worker, UnitRange units, const RetryState& retry);
+  std::optional<UnitRange> find_unassigned_units(const WorkerState& worker, UnitIndex first_index);
+  bool has_skipped_units(UnitIndex first_index, std::optional<UnitRange> found_units) const;
+  WorkerState* find_backup_worker(const WorkerQueue& queue, UnitRange units);
+  void release_held_suspects();
+  void update_preferred_workers();
+
+  // grants.cc: leases.
   std::optional<uint32_t> count_busy_slots(const WorkerState& worker) const;
-  void update_readiness(WorkerState& worker);
-  void remove_from_ready_set(WorkerState& worker);
-  void grant_units();
-  bool has_pending_backup() const;
-  bool is_preferred(const WorkerState& worker, const UnitState& unit_state) const;
-  bool holds_unit(const WorkerState& worker, protocol::UnitId unit) const;
-  bool accepts_pending_unit(const WorkerState& worker, protocol::UnitId unit) const;
-  std::optional<protocol::UnitId> find_pending_unit(const WorkerState& worker);
-  std::optional<protocol::UnitId> find_new_unit(const WorkerState& worker);
-  bool may_take_partition(const WorkerState& worker, uint32_t partition) const;
-  std::optional<protocol::UnitId> find_affine_unit(const WorkerState& worker) const;
-  bool grant_affine_unit();
-  void grant_unit(WorkerState& worker, protocol::UnitId unit);
-  void withdraw_request(protocol::UnitId unit);
-  void release_held_units();
-  void update_pending_units();
+  std::optional<UnitRange> find_ready_run(const WorkerState& worker) const;
+  std::optional<WorkerQueue::Priority> get_grant_priority(const WorkerState& worker) const;
+  void grant_backups();
+  void grant_prepared_backup(UnitRange units);
+  Constraint grant_ready_runs();
+  Constraint grant_unassigned_units();
+  std::optional<Constraint> find_constraint(UnitRange units) const;
+  void start_run(WorkerState& worker, UnitRange units);
+  void grant_attempt(WorkerState& worker, UnitRange units);
+  void withdraw_backup_request(UnitIndex index);
 
-  // runs.cc: how many units an attempt covers.
-  uint32_t choose_run_length(const WorkerState& worker) const;
-  UnitState& open_run(const WorkerState& worker, protocol::UnitId unit);
-  UnitState& reopen_run(const WorkerState& worker, protocol::UnitId unit);
+  // assignments.cc: which worker reads what.
+  std::optional<WorkerQueue::Priority> get_read_priority(const WorkerState& worker) const;
+  bool has_read_capacity(const WorkerState& worker, UnitIndex index) const;
+  base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
+  bool may_read_ahead(UnitIndex index) const;
+  void assign_units();
+  void assign_split(WorkerState& worker, UnitRange units);
+  void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length);
+  void send_revocation(WorkerState& worker, UnitRange units);
+  pb::WorkerUpdate& start_input_update(WorkerState& worker);
+  void unassign_units(WorkerState& worker, UnitRange units, RetryState cause);
+
+  // held_units.cc: what workers report to hold.
+  void update_held_units(WorkerState& worker, const pb::HeldUnits& input);
+  void update_reads(WorkerState& worker);
+  void adopt_units(WorkerState& worker, UnitRange units);
+
+  // lengths.cc: the limits, and how many units a run or an assignment covers.
+  uint64_t get_in_flight_limit(UnitIndex index) const;
   uint64_t get_in_flight_limit() const;
-  bool is_in_flight_limit_reached() const;
+  UnitIndex get_oldest_index() const;
+  UnitIndex get_window_end(UnitIndex oldest_index) const;
+  int64_t choose_run_length(const WorkerState& worker, UnitIndex index) const;
+  int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
+  std::optional<UnitIndex> find_split_end(UnitIndex index) const;
 
-  // stragglers.cc: failure detection, recalls and backups.
+  // stragglers.cc: failure detection, moves, recalls and backups.
   base::TimePoint get_next_check_time(const WorkerState& worker) const;
   void check_worker(WorkerState& worker);
   void update_stall(WorkerState& worker, bool has_missed_deadline);
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                             const Prediction& prediction);
-  void check_running_attempt(const WorkerState& worker, AttemptState& attempt,
-                             const Prediction& prediction);
-  base::Duration estimate_time_to_block(protocol::UnitId unit) const;
+  void check_running_attempt(AttemptState& attempt, const Prediction& prediction);
+  void check_assigned_units(WorkerState& worker, UnitRange units);
+  base::Duration estimate_time_to_block(UnitIndex index) const;
   bool has_idle_worker() const;
   bool has_unblocked_worker();
-  void check_for_hang();
+  void check_for_hung_attempts();
+  void check_for_hung_reads();
 
   // scheduler_status.cc.
+  Constraint find_current_constraint() const;
+  uint32_t count_committed_units(protocol::Clock clock) const;
+  UnitRange get_clock_units(protocol::Clock clock) const;
   std::string describe_wait() const;
   std::string describe_state(const WorkerState& worker) const;
   std::vector<pb::BlockingUnit> list_blocking_units(size_t max_count) const;
@@ -186,11 +217,11 @@ class Scheduler {
 
   SchedulerOptions options_;
   pb::SchedulingSpec spec_;
-  uint32_t partition_count_;
+  protocol::UnitNumbering numbering_;
   protocol::Clock clock_count_;
   protocol::Clock training_clock_count_;
   uint32_t staleness_bound_;  // 0 under POLICY_BARRIER.
-  uint32_t max_pipeline_depth_;
+  std::vector<UnitIndex> split_ends_;
   base::Duration emulated_time_;
   // An upper bound on the mean time of the units that were committed before this scheduler.
   std::optional<base::Duration> logged_unit_time_;
@@ -201,37 +232,47 @@ class Scheduler {
   uint64_t committed_unit_count_;
 
   base::TimePoint now_;
+  base::TimePoint started_at_;
   // Unset until the first grant.
   std::optional<base::TimePoint> clock_advanced_at_;
 
-  PartitionTable partitions_;
-  std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
-  absl::btree_map<protocol::UnitId, UnitState> units_;
-  uint64_t in_flight_unit_count_ = 0;  // In all runs of units_.
-  uint32_t next_run_length_ = 1;       // Of the worker that last asked for a new run.
-  // Members of units_ that need one more attempt. They precede every new unit.
-  absl::btree_set<protocol::UnitId> pending_units_;
-  // Suspects that return to pending_units_ when their backoff ends.
-  absl::btree_set<protocol::UnitId> held_units_;
-  std::map<protocol::Clock, uint32_t> winner_counts_;
+  // The units without a winner. Each is in exactly one of open_units_ and runs_.
+  protocol::RangeSet uncommitted_units_;
+  OpenUnits open_units_;
+  protocol::RangeMap<RunState> runs_;
+  uint64_t in_flight_unit_count_ = 0;  // In all of runs_.
+  // The first units of the runs that need one more attempt.
+  absl::btree_set<UnitIndex> backup_requests_;
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
+  std::vector<WorkerId> partition_owners_;           // The worker of each partition's last grant.
+  std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
 
   std::map<WorkerId, WorkerState> workers_;
   // One for each worker. Contiguous, so that a tick skips most of a large fleet cheaply.
   std::vector<WorkerCheck> worker_checks_;
-  absl::btree_map<ReadyKey, WorkerState*> ready_workers_;
-  uint64_t ready_sequence_ = 0;
+  WorkerQueue grant_queue_;
+  WorkerQueue read_queue_;
+  std::vector<WorkerId> preferred_worker_ids_;  // Some of them, as of the last tick.
   uint32_t trainer_count_ = 0;
-  uint64_t slot_count_ = 0;
+  uint64_t slot_count_ = 0;  // Of the trainers.
+  size_t read_count_ = 0;
+  // After a failover, workers have until then to report the units that they hold.
+  base::TimePoint assignments_start_at_;
 
   TimingModel timing_;
-  BackupBudget budget_;
+  BackupBudget backup_budget_;
+  BackupBudget move_budget_;
+  ConcurrencyLimit read_limit_;
+  ConcurrencyLimit server_limit_;
   FailurePolicy failure_policy_;
+  bool has_held_suspects_ = false;
   // Servers were reachable at this time: an attempt granted then has committed.
   base::TimePoint servers_verified_at_;
   std::optional<base::TimePoint> probe_searched_at_;
   base::TimePoint hang_checked_at_;
 
+  Constraint grant_constraint_ = Constraint::kWorkers;  // What ended the last round of grants.
+  UtilizationMeter utilization_;
   std::string pause_reason_;
   bool has_failed_ = false;
   SchedulerEffects effects_;

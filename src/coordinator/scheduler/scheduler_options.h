@@ -16,8 +16,8 @@ struct SchedulerOptions {
   base::Duration tick_interval = std::chrono::milliseconds(20);
   // A worker's next attempt is granted this long before its running one is expected to end.
   base::Duration grant_lead_time = std::chrono::milliseconds(80);
-  // The compute time that a run of several units should take.
-  base::Duration run_time = std::chrono::milliseconds(100);
+  // The most compute time that a run of several units should take.
+  base::Duration run_time = std::chrono::milliseconds(250);
   // The job pauses when a unit has failed, or has hung on every worker, for this long.
   base::Duration outage_timeout = std::chrono::minutes(2);
 
@@ -31,6 +31,8 @@ struct SchedulerOptions {
   // For measuring one mechanism at a time.
   bool enable_backups = true;
   bool enable_recalls = true;
+  bool enable_moves = true;
+  bool enable_concurrency_limits = true;
 };
 
 }  // namespace spotps::coordinator

@@ -1,4 +1,4 @@
-// Scheduler: failure detection, recalls and backup attempts.
+// Scheduler: failure detection, moves of assigned units, recalls and backup attempts.
 
 #include <utility>
 
@@ -19,17 +19,22 @@ void Scheduler::tick(base::TimePoint now) {
       erase_worker(worker);
       continue;
     }
-    if (!fixed_assignment_) check_worker(worker);
-    update_readiness(worker);
+    if (!fixed_assignment_ || is_loading()) check_worker(worker);
+    update_queues(worker);
     worker_checks_[index].due_at = get_next_check_time(worker);
     computing_backup_count += std::ranges::count_if(worker.attempts, [](const auto& attempt) {
       return attempt.is_backup() && attempt.phase == pb::ATTEMPT_COMPUTING;
     });
   }
-  budget_.update_probe_interval(timing_.get_typical_server_wait(), computing_backup_count);
-  release_held_units();
-  update_pending_units();
-  check_for_hang();
+  backup_budget_.update_probe_interval(timing_.get_typical_server_wait(), computing_backup_count);
+  release_held_suspects();
+  update_preferred_workers();
+  utilization_.add_interval(find_current_constraint(), options_.tick_interval);
+  if (now_ - hang_checked_at_ >= rpc::kWorkerHeartbeatInterval) {
+    hang_checked_at_ = now_;
+    check_for_hung_attempts();
+    check_for_hung_reads();
+  }
 }
 
 // Returns when to look at the worker again if no event concerns it. A delay is polled with a
@@ -40,6 +45,9 @@ base::TimePoint Scheduler::get_next_check_time(const WorkerState& worker) const 
   base::TimePoint check_time =
       worker.is_silent ? poll_time : worker.reported_at + kSuspicionTimeout;
   if (now_ < worker.suspended_until) check_time = std::min(check_time, worker.suspended_until);
+  if (!open_units_.get_ranges(worker.id).empty()) {
+    check_time = std::min(check_time, now_ + rpc::kHeartbeatInterval);
+  }
   for (const AttemptState& attempt : worker.attempts) {
     if (attempt.is_backup()) return now_;  // Each tick counts them.
     const base::Duration time_to_grant =
@@ -75,11 +83,19 @@ void Scheduler::check_worker(WorkerState& worker) {
     if (is_movable) {
       check_queued_attempt(worker, attempt, prediction);
     } else {
-      check_running_attempt(worker, attempt, prediction);
+      check_running_attempt(attempt, prediction);
     }
     ++index;
   }
   update_stall(worker, has_missed_deadline && !worker.is_silent);
+  if (worker.is_silent || worker.is_stalled) {
+    unassign_units(worker, protocol::kAllUnits, {.interrupted_at = worker.reported_at});
+  }
+  for (const UnitRange units :
+       open_units_.get_ranges(worker.id).list_overlaps(protocol::kAllUnits)) {
+    check_assigned_units(worker, units);
+  }
+  if (worker.is_silent || worker.is_stalled || worker.fault_count > 1) count_reassignment(worker);
 }
 
 void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
@@ -89,12 +105,11 @@ void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
                            timing_.get_expected_time(worker) + rpc::kReassignmentDeadline / 2;
   const bool is_disconnected = worker.fault_count > 0 && worker.has_unresponsive_server;
   worker.is_stalled = has_missed_deadline || is_hung || is_disconnected;
-  if (worker.is_silent || worker.is_stalled || worker.fault_count > 1) count_reassignments(worker);
 }
 
 void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                                      const Prediction& prediction) {
-  if (spec_.has_partition_affinity()) return;  // Another worker would have to read the input first.
+  if (requires_preparation()) return;  // Another worker would have to read the input first.
   // A more recent grant is likely to start before a recall could move it.
   const bool is_start_overdue =
       now_ - attempt.granted_at >= 2 * options_.grant_lead_time + timing_.get_typical_server_wait();
@@ -102,7 +117,7 @@ void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& at
       workers_.size() == 1 || !worker.is_computing()) {
     return;
   }
-  const base::Duration restart_time = timing_.get_attempt_time(attempt.unit_count);
+  const base::Duration restart_time = timing_.get_attempt_time(attempt.units.size());
   // A retry is late already.
   if (!attempt.is_retry && !has_idle_worker() &&
       !needs_backup(prediction, base::Duration{0}, restart_time)) {
@@ -112,73 +127,131 @@ void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& at
   effects_.updates[worker.id].add_recalled_attempt_ids(attempt.id);
 }
 
-void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& attempt,
-                                      const Prediction& prediction) {
-  // A unit whose backup is late too is probably slow everywhere. Loaders are threads of one process
-  // and wait for servers, to whose load a backup only adds.
-  const base::Duration time_to_block = attempt.is_backup() || worker.is_loader
-                                           ? Prediction::kInfinite
-                                           : estimate_time_to_block(attempt.unit);
+void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& prediction) {
+  const UnitRange units = attempt.units;
+  const base::Duration attempt_time = timing_.get_attempt_time(units.size());
+  const base::Duration backup_time = timing_.get_read_time() + attempt_time;
+  const auto get_time_to_block = [&] {
+    // A unit whose backup is late too is probably slow everywhere. Load units wait for servers, to
+    // whose load a backup only adds.
+    if (attempt.is_backup() || is_loading()) return Prediction::kInfinite;
+    const bool is_limit_reached = in_flight_unit_count_ + units.size() > get_in_flight_limit();
+    return is_limit_reached ? base::Duration{0} : estimate_time_to_block(units.begin);
+  };
   const bool is_late =
-      options_.enable_backups &&
-      needs_backup(prediction, time_to_block, timing_.get_attempt_time(attempt.unit_count));
+      options_.enable_backups && needs_backup(prediction, get_time_to_block(), backup_time);
   if (!std::exchange(attempt.is_late, is_late) && !is_late) return;
-  UnitState& unit_state = units_.at(attempt.unit);
-  if (unit_state.attempt_ids.back() != attempt.id) return;
-  if (!is_late) return withdraw_request(attempt.unit);
-  // A probe that no worker took at once becomes an ordinary backup.
-  unit_state.is_probe = false;
-  if (!budget_.allows_backup(prediction, now_) || pending_units_.contains(attempt.unit) ||
-      held_units_.contains(attempt.unit) || (prediction.is_uncertain && !has_unblocked_worker())) {
+  RunState& run = runs_.at(units.begin);
+  if (run.attempt_ids.back() != attempt.id) return;
+  if (!is_late) return withdraw_backup_request(units.begin);
+  if (!backup_budget_.allows_backup(prediction, now_) || backup_requests_.contains(units.begin) ||
+      (prediction.is_uncertain && !has_unblocked_worker())) {
     return;
   }
-  unit_state.backup_cost =
-      budget_.charge_backup(prediction, timing_.get_attempt_time(attempt.unit_count), now_);
-  unit_state.is_probe = prediction.is_uncertain;
+  run.backup_cost = backup_budget_.charge_backup(prediction, attempt_time, now_);
+  run.retry.is_retry = true;
   if (prediction.misses_deadline && !prediction.is_uncertain) {
-    unit_state.interrupted_at = prediction.delayed_since;
+    run.retry.interrupted_at = prediction.delayed_since;
   }
-  pending_units_.insert(attempt.unit);
+  backup_requests_.insert(units.begin);
+}
+
+// Applies the backup rule to units that wait for their worker's reader or for its earlier units.
+void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
+  if (!options_.enable_moves || trainer_count_ == 1 || is_loading()) return;
+  const uint32_t move_count = open_units_.get_ranges(worker.id).find(units.begin)->value.move_count;
+  const ReadState* read = worker.find_read(units);
+  Prediction prediction;
+  if (read != nullptr) prediction = timing_.predict_finish(worker, *read, move_count, now_);
+  const base::Duration backlog = estimate_backlog(worker, units.end);
+  const bool is_read_slow = prediction.remaining_time > backlog;
+  prediction.remaining_time = std::max(prediction.remaining_time, backlog);
+
+  constexpr uint32_t kMaxDoublingCount = 10;
+  const int64_t part_length = std::min(choose_part_length(worker, units.begin), units.size());
+  const base::Duration move_time =
+      timing_.get_read_time(part_length) +
+      timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
+  if (!needs_backup(prediction, estimate_time_to_block(units.end - 1),
+                    move_time * (1 << std::min(move_count, kMaxDoublingCount)))) {
+    return;
+  }
+  if (!is_read_slow && units.size() >= 2 * part_length) {
+    // The split was assigned before the compute time or the fleet's size was known.
+    const UnitRange excess{units.begin + part_length, units.end};
+    open_units_.move_units(excess, worker.id, kNoWorker, {});
+    return send_revocation(worker, excess);
+  }
+  RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
+  if (prediction.misses_deadline) {
+    cause.interrupted_at = prediction.delayed_since;
+  } else if (is_read_slow) {
+    if (!move_budget_.allows_backup(prediction, now_)) return;
+    move_budget_.charge_backup({}, move_time, now_);
+  }
+  unassign_units(worker, units, cause);
+  if (prediction.misses_deadline) count_reassignment(worker);
 }
 
 // Returns the time for which the fleet has other work while the unit is uncommitted.
-base::Duration Scheduler::estimate_time_to_block(protocol::UnitId unit) const {
-  if (is_in_flight_limit_reached()) return base::Duration{0};
-  const double seconds = partitions_.count_ungranted_units(unit.clock + staleness_bound_) *
+base::Duration Scheduler::estimate_time_to_block(UnitIndex index) const {
+  const auto granted_count = static_cast<int64_t>(committed_unit_count_ + in_flight_unit_count_);
+  const double seconds = static_cast<double>(get_window_end(index) - granted_count) *
                          base::to_seconds(timing_.get_typical_compute_time()) /
                          static_cast<double>(std::max<uint64_t>(slot_count_, 1));
   constexpr double kMaxSeconds = 1e9;  // Prevents an overflow.
-  return base::scale_duration(std::chrono::seconds(1), std::min(seconds, kMaxSeconds));
+  return base::from_seconds(std::clamp(seconds, 0.0, kMaxSeconds));
 }
 
 bool Scheduler::has_idle_worker() const {
-  if (ready_workers_.empty() || !pause_reason_.empty()) return false;
-  const WorkerState& worker = *ready_workers_.begin()->second;
-  const auto& [busy_count, is_slow, sequence] = ready_workers_.begin()->first;
-  return busy_count == 0 && !is_slow &&
-         std::ranges::none_of(worker.attempts, &AttemptState::is_blocked);
+  const WorkerState* worker = grant_queue_.find_first();
+  return worker != nullptr && pause_reason_.empty() && worker->attempts.empty() &&
+         !timing_.is_slow(*worker);
 }
 
-// Returns whether a ready worker has no attempt. Searches at most once per tick.
+// Returns whether a worker that could take a backup has no attempt. Searches at most once per tick.
 bool Scheduler::has_unblocked_worker() {
   return std::exchange(probe_searched_at_, now_) != now_ &&
-         std::ranges::any_of(ready_workers_,
+         std::ranges::any_of(requires_preparation() ? read_queue_ : grant_queue_,
                              [](const auto& entry) { return entry.second->attempts.empty(); });
 }
 
-// Examines the unit with the most attempts. Others may only be queued behind it in a pipeline.
-void Scheduler::check_for_hang() {
-  if (units_.empty() || now_ - hang_checked_at_ < rpc::kWorkerHeartbeatInterval) return;
-  hang_checked_at_ = now_;
-  const auto entry = std::ranges::max_element(
-      units_, {}, [](const auto& candidate) { return candidate.second.attempt_ids.size(); });
-  std::vector<AttemptState> attempts;
-  for (const protocol::AttemptId attempt_id : entry->second.attempt_ids) {
-    attempts.push_back(*workers_.at(leases_.at(attempt_id).worker_id).find_attempt(attempt_id));
+// Examines the run with the most attempts. Others may only be queued behind it in a pipeline.
+void Scheduler::check_for_hung_attempts() {
+  if (runs_.empty()) return;
+  const auto run = std::ranges::max_element(
+      runs_, {}, [](const auto& entry) { return entry.second.value.attempt_ids.size(); });
+  std::vector<UnitTask> tasks;
+  for (const protocol::AttemptId attempt_id : run->second.value.attempt_ids) {
+    const AttemptState& attempt =
+        *workers_.at(leases_.at(attempt_id).worker_id).find_attempt(attempt_id);
+    const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
+    tasks.push_back(
+        {.units = attempt.units,
+         .started_at = attempt.granted_at,
+         .compute_time = is_computing ? attempt.get_compute_time(now_) : base::Duration{0},
+         .inactive_time = attempt.inactive_time});
   }
   const base::Duration typical_time = timing_.get_typical_compute_time();
   failure_policy_.check_for_hang(
-      attempts, typical_time > base::Duration{0} ? typical_time : logged_unit_time_, now_);
+      tasks, typical_time > base::Duration{0} ? typical_time : logged_unit_time_, now_);
+}
+
+// Examines the oldest unit, which any unit that hangs its readers becomes.
+void Scheduler::check_for_hung_reads() {
+  const UnitIndex index = get_oldest_index();
+  if (!requires_preparation() || runs_.find(index) != nullptr) return;
+  std::vector<UnitTask> tasks;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.ready_runs.find(index) != nullptr) return;
+    if (const ReadState* read = worker.find_read({index, index + 1})) {
+      tasks.push_back({.units = {index, read->units.end},
+                       .started_at = read->assigned_at,
+                       .inactive_time = worker.reader_inactive_time});
+    }
+  }
+  std::ranges::sort(tasks, {}, &UnitTask::started_at);
+  failure_policy_.check_for_hang(tasks, base::Duration{0}, now_);
 }
 
 }  // namespace spotps::coordinator

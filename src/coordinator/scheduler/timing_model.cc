@@ -22,10 +22,10 @@ constexpr base::Duration kMaxUnloadedServerWait = 100ms;
 
 // Returns the overrun that predicts a finish kReassignmentDeadline late, unless recent attempts
 // varied by more. It doubles with each further attempt, so a unit that is slow everywhere gets few.
-base::Duration get_max_overrun(const RecentDurations& durations, const AttemptState& attempt) {
+base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_attempt_count) {
   constexpr size_t kMaxDoublingCount = 16;
   return std::max(rpc::kReassignmentDeadline / (1 + kOverrunRatio), durations.get_spread()) *
-         (1 << std::min(attempt.prior_attempt_count, kMaxDoublingCount));
+         (1 << std::min(prior_attempt_count, kMaxDoublingCount));
 }
 
 double get_speed(const WorkerState& worker) {
@@ -59,21 +59,45 @@ void TimingModel::set_worker_count(size_t worker_count) {
 }
 
 void TimingModel::record_computation(WorkerState& worker, const AttemptState& attempt) {
-  const base::Duration unit_time = attempt.reported_compute_time / attempt.unit_count;
+  const base::Duration unit_time = attempt.reported_compute_time / attempt.units.size();
   worker.add_compute_time(unit_time);
   compute_times_.add_sample(unit_time, sample_span_);
   if (const double speed = get_speed(worker); speed > 0) {
     mean_speed_ +=
         (speed - mean_speed_) / (mean_speed_ > 0 ? static_cast<double>(sample_span_) : 1);
   }
+  mean_run_length_ += (static_cast<double>(attempt.units.size()) - mean_run_length_) /
+                      static_cast<double>(sample_span_);
   inactive_times_.add_sample(attempt.max_inactive_time, sample_span_);
 }
 
-void TimingModel::record_commit(const AttemptState& attempt, base::TimePoint now) {
+base::Duration TimingModel::record_commit(const AttemptState& attempt, base::TimePoint now) {
   const base::Duration idle_time = now - attempt.started_at - attempt.get_compute_time(now);
   // A worker may start an attempt this much early, to overlap its pull with the previous attempt.
   const base::Duration early_start = std::max(kZero, options_.grant_lead_time);
-  server_waits_.add_sample(std::max(kZero, idle_time - early_start), sample_span_);
+  const base::Duration server_wait = std::max(kZero, idle_time - early_start);
+  server_waits_.add_sample(server_wait, sample_span_);
+  if (attempt.phase == pb::ATTEMPT_PUSHING) {
+    push_times_.add_sample(now - attempt.blocked_since, sample_span_);
+  }
+  return server_wait;
+}
+
+void TimingModel::record_read(const ReadState& read, base::TimePoint now) {
+  read_times_.add_sample(now - read.started_at, kMinSampleSpan);
+  mean_read_length_ += (static_cast<double>(read.units.size()) - mean_read_length_) /
+                       static_cast<double>(std::min(read_times_.get_count(), kMinSampleSpan));
+}
+
+// The end of a pull is not reported, so it is assumed to take as long as a push.
+base::Duration TimingModel::get_exchange_time() const {
+  return std::max(2 * push_times_.get_mean(), get_typical_server_wait());
+}
+
+base::Duration TimingModel::get_read_time(int64_t unit_count) const {
+  if (read_times_.is_empty()) return kZero;
+  return base::scale_duration(read_times_.get_mean(),
+                              std::max(static_cast<double>(unit_count) / mean_read_length_, 1.0));
 }
 
 base::Duration TimingModel::get_expected_time(const WorkerState& worker) const {
@@ -81,23 +105,24 @@ base::Duration TimingModel::get_expected_time(const WorkerState& worker) const {
   return worker_time > kZero ? worker_time : get_typical_compute_time();
 }
 
-base::Duration TimingModel::get_attempt_time(uint32_t unit_count) const {
+base::Duration TimingModel::get_attempt_time(int64_t unit_count) const {
   return options_.tick_interval + unit_count * get_typical_compute_time() +
          get_typical_server_wait();
 }
 
 double TimingModel::get_relative_speed(const WorkerState& worker) const {
-  return mean_speed_ > 0 ? get_speed(worker) / mean_speed_ : 0;
+  return mean_speed_ > 0 && get_speed(worker) > 0 ? get_speed(worker) / mean_speed_ : 1;
 }
 
-// A pipelined worker's compute times include the waits of its other attempts.
+// Compares whole runs, and ignores differences that are too short to matter.
 bool TimingModel::is_slow(const WorkerState& worker) const {
-  return worker.get_compute_time() > kSlowRatio * get_attempt_time(1);
+  return base::scale_duration(worker.get_compute_time() / kSlowRatio - get_typical_compute_time(),
+                              mean_run_length_) > options_.tick_interval;
 }
 
 Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptState& attempt,
                                        base::TimePoint now) const {
-  const base::Duration expected_time = attempt.unit_count * get_expected_time(worker);
+  const base::Duration expected_time = attempt.units.size() * get_expected_time(worker);
   const base::Duration compute_time = attempt.get_compute_time(now);
   Prediction prediction;
   base::Duration overrun = kZero;
@@ -110,19 +135,20 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
     // The end of a pull is not reported at once, so only a report shows that it is still waiting.
     overrun = blocked->listed_at - blocked->isolated_since.value_or(blocked->blocked_since) -
               get_typical_server_wait();
-    prediction.misses_deadline =
-        overrun + (now - blocked->listed_at) > get_max_overrun(server_waits_, attempt);
+    prediction.misses_deadline = overrun + (now - blocked->listed_at) >
+                                 get_max_overrun(server_waits_, attempt.prior_attempt_count);
     is_silent = blocked->isolated_since && worker.has_unresponsive_server && overrun > kZero;
   } else {
     prediction.delayed_since =
         attempt.phase == pb::ATTEMPT_QUEUED ? worker.progressed_at : now - compute_time;
     prediction.is_uncertain = compute_times_.is_empty();
     overrun = now - prediction.delayed_since - expected_time;
-    prediction.misses_deadline = overrun > get_max_overrun(compute_times_, attempt);
+    prediction.misses_deadline =
+        overrun > get_max_overrun(compute_times_, attempt.prior_attempt_count);
     // Without an expected time, only the deadline can be missed.
     if (prediction.is_uncertain && !prediction.misses_deadline) overrun = kZero;
     is_silent = attempt.inactive_time - inactive_times_.get_mean() >
-                get_max_overrun(inactive_times_, attempt);
+                get_max_overrun(inactive_times_, attempt.prior_attempt_count);
   }
   const base::Duration planned_time =
       attempt.phase == pb::ATTEMPT_PUSHING ? kZero : std::max(kZero, expected_time - compute_time);
@@ -133,12 +159,31 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
   return prediction;
 }
 
+Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadState& read,
+                                       uint32_t move_count, base::TimePoint now) const {
+  const base::Duration elapsed_time = now - read.started_at;
+  const base::Duration inactive_time = std::min(worker.reader_inactive_time, elapsed_time);
+  if (inactive_time > get_max_overrun({}, move_count)) {
+    return {.remaining_time = Prediction::kInfinite,
+            .delayed_since = now - inactive_time,
+            .misses_deadline = true};
+  }
+  // A read that advances may take any time until another has finished.
+  if (read_times_.is_empty()) return {.is_uncertain = true};
+  const base::Duration planned_time = get_read_time(read.units.size()) - elapsed_time;
+  const base::Duration overrun = std::max(kZero, -planned_time);
+  return {.remaining_time = std::max(kZero, planned_time) + kOverrunRatio * overrun,
+          .overrun = overrun,
+          .delayed_since = now - overrun,
+          .misses_deadline = overrun > get_max_overrun(read_times_, move_count)};
+}
+
 std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerState& worker,
                                                                   const AttemptState& attempt,
                                                                   base::TimePoint now) const {
   base::Duration remaining_time =
-      attempt.unit_count * get_expected_time(worker) - attempt.get_compute_time(now);
-  if (compute_times_.is_empty() || -remaining_time > get_attempt_time(attempt.unit_count)) {
+      attempt.units.size() * get_expected_time(worker) - attempt.get_compute_time(now);
+  if (compute_times_.is_empty() || -remaining_time > get_attempt_time(attempt.units.size())) {
     return std::nullopt;
   }
   if (attempt.phase != pb::ATTEMPT_COMPUTING) remaining_time += get_typical_server_wait();

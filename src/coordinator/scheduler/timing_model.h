@@ -12,6 +12,7 @@ class RecentDurations {
   void add_sample(base::Duration sample, uint64_t sample_span);
 
   bool is_empty() const { return sample_count_ == 0; }
+  uint64_t get_count() const { return sample_count_; }
   base::Duration get_mean() const { return mean_; }
 
   // Returns an excess over the mean that samples are unlikely to reach.
@@ -24,7 +25,7 @@ class RecentDurations {
   std::array<base::Duration, 2> maxima_{};
 };
 
-// When an attempt will finish.
+// When an attempt or a read will finish.
 struct Prediction {
   static constexpr base::Duration kInfinite = base::Duration::max();
 
@@ -38,7 +39,7 @@ struct Prediction {
   bool is_uncertain = false;
 };
 
-// What the fleet's recent compute times and waits for servers say about a worker or an attempt.
+// What the fleet's recent reads, compute times and waits for servers say about a worker's work.
 // Compute times are per unit.
 class TimingModel {
  public:
@@ -49,21 +50,35 @@ class TimingModel {
   void set_worker_count(size_t worker_count);
   // Call when the attempt has finished computing.
   void record_computation(WorkerState& worker, const AttemptState& attempt);
-  void record_commit(const AttemptState& attempt, base::TimePoint now);
+  // Returns the time for which the attempt waited for servers.
+  base::Duration record_commit(const AttemptState& attempt, base::TimePoint now);
+  // Call when all its units are prepared.
+  void record_read(const ReadState& read, base::TimePoint now);
 
   base::Duration get_typical_compute_time() const { return compute_times_.get_mean(); }
   base::Duration get_typical_server_wait() const { return server_waits_.get_mean(); }
   base::Duration get_expected_time(const WorkerState& worker) const;
 
-  // Returns the time from a request for an attempt of unit_count units to its commit.
-  base::Duration get_attempt_time(uint32_t unit_count) const;
+  // Returns the time that an attempt's pull and push usually take, or zero before the first.
+  base::Duration get_exchange_time() const;
 
-  // Returns the worker's speed over the fleet's mean speed, or 0 if it is not yet measured.
+  // Returns the time from an assignment of unit_count units until all are prepared, or zero before
+  // the first. A short one is assumed to take as long as the usual one.
+  base::Duration get_read_time(int64_t unit_count = 1) const;
+
+  // Returns the time from a request for an attempt of unit_count units to its commit.
+  base::Duration get_attempt_time(int64_t unit_count) const;
+
+  // Returns the worker's speed over the fleet's mean speed, or 1 if it is not yet measured.
   double get_relative_speed(const WorkerState& worker) const;
 
   bool is_slow(const WorkerState& worker) const;
 
   Prediction predict_finish(const WorkerState& worker, const AttemptState& attempt,
+                            base::TimePoint now) const;
+
+  // The units of the read have been moved move_count times.
+  Prediction predict_finish(const WorkerState& worker, const ReadState& read, uint32_t move_count,
                             base::TimePoint now) const;
 
   // Returns the time until the next grant is due for the attempt's compute slot, or nullopt if that
@@ -80,6 +95,10 @@ class TimingModel {
   SchedulerOptions options_;
   uint64_t sample_span_;
   double mean_speed_ = 0;  // In units per second.
+  double mean_run_length_ = 1;
+  double mean_read_length_ = 0;
+  RecentDurations read_times_;
+  RecentDurations push_times_;
   RecentDurations compute_times_;
   RecentDurations inactive_times_;
   RecentDurations server_waits_;

@@ -5,12 +5,12 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "base/executor.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
+#include "protocol/range_map.h"
 #include "rpc/failure_detector.h"
 
 namespace spotps::coordinator {
@@ -27,8 +27,7 @@ struct WorkerFailures;
 // A live attempt, as of its worker's last report.
 struct AttemptState {
   protocol::AttemptId id = 0;
-  protocol::UnitId unit;  // The first of its run.
-  uint32_t unit_count = 1;
+  protocol::UnitRange units;
   size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
   bool is_retry = false;           // The unit has had another attempt.
   bool is_late = false;            // needs_backup was true at the last tick.
@@ -53,13 +52,20 @@ struct AttemptState {
   }
 };
 
-// Orders the workers that can take a unit: busy slots, is_slow, arrival sequence.
-using ReadyKey = std::tuple<uint32_t, bool, uint64_t>;
+// An assignment that its worker has not finished preparing.
+struct ReadState {
+  protocol::UnitRange units;
+  base::TimePoint assigned_at;
+  base::TimePoint started_at = assigned_at;  // Or the end of its last wait for memory.
+  bool is_timed = true;                      // Its duration will be a sample of the read time.
+};
 
 struct WorkerState {
   WorkerId id = kNoWorker;
   std::string name;
   bool is_loader = false;
+  bool can_load = false;
+  uint32_t core_count = 1;
   uint32_t pipeline_depth = 1;
   uint32_t max_run_length = 1;
 
@@ -71,6 +77,17 @@ struct WorkerState {
   // Per unit. Zero until three attempts have been measured.
   std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;
+
+  // What it holds, as of its last report that acknowledged input_sequence. That can include units
+  // which are assigned to another worker.
+  uint32_t read_depth = 0;
+  protocol::RangeSet unprepared_units;
+  protocol::RangeSet ready_runs;
+  bool is_waiting_for_memory = false;
+  base::Duration reader_inactive_time{0};
+  std::vector<ReadState> reads;
+  uint64_t input_sequence = 0;
+  std::optional<base::TimePoint> input_sent_at;  // Unset once input_sequence is acknowledged.
 
   uint64_t report_sequence = 0;
   base::TimePoint reported_at;
@@ -87,11 +104,10 @@ struct WorkerState {
   base::TimePoint suspended_until;
   std::optional<base::TimePoint> slow_since;
   std::shared_ptr<WorkerFailures> failures;  // Null if none since the last commit.
-  // Units taken from it since its last commit. They are reassignments if it turns out to be faulty.
-  uint32_t displaced_unit_count = 0;
-  bool has_reassigned_units = false;  // Since its last commit.
+  // Since its last commit. Units taken from it are a reassignment if it turns out to be faulty.
+  bool has_lost_units = false;
+  bool is_reassignment_counted = false;
 
-  std::optional<ReadyKey> ready_key;
   size_t check_index = 0;  // In Scheduler::worker_checks_.
 
   // The minimum, so that it takes three long units in a row to make a worker slow.
@@ -111,6 +127,14 @@ struct WorkerState {
     return has_aborted_attempt ||
            (find_pull() == nullptr &&
             std::ranges::count(attempts, pb::ATTEMPT_COMPUTING, &AttemptState::phase) > 0);
+  }
+
+  bool has_hung_reader() const { return reader_inactive_time > rpc::kReassignmentDeadline / 3; }
+
+  const ReadState* find_read(protocol::UnitRange units) const {
+    const auto read = std::ranges::find_if(
+        reads, [units](const ReadState& candidate) { return candidate.units.overlaps(units); });
+    return read == reads.end() ? nullptr : &*read;
   }
 
   AttemptState* find_attempt(protocol::AttemptId attempt_id) {

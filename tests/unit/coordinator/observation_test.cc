@@ -49,14 +49,50 @@ TEST(BottleneckTest, NamesSlowCommitsAndHungInputAmongWaitingWorkers) {
   pb::WorkerUsage& usage = *status.mutable_recent_usage();
   usage.set_waiting_seconds(9);
   usage.set_input_seconds(1);
-  diagnose_bottleneck({}, "", status);
+  diagnose_bottleneck(Constraint::kInput, "", status);
   EXPECT_EQ(status.bottleneck(), "input");
-  usage.set_cpu_seconds(1);
-  diagnose_bottleneck({}, "", status);
+  diagnose_bottleneck(Constraint::kWindow, "", status);
   EXPECT_EQ(status.bottleneck(), "staleness");
   usage.set_commit_seconds(5);
-  diagnose_bottleneck({}, "", status);
+  diagnose_bottleneck(Constraint::kWindow, "", status);
   EXPECT_EQ(status.bottleneck(), "commit");
+}
+
+TEST(BottleneckTest, BlamesNoServerWhileTheJobWaitsForReads) {
+  pb::JobStatus status;
+  status.set_worker_count(10);
+  status.mutable_recent_usage()->set_push_seconds(6);
+  status.mutable_recent_usage()->set_input_seconds(4);
+  for (const double seconds : {0.04, 0.05, 0.2})
+    status.add_servers()->set_push_latency_seconds(seconds);
+  diagnose_bottleneck(Constraint::kInput, "", status);
+  EXPECT_EQ(status.bottleneck(), "input");
+  diagnose_bottleneck(Constraint::kWorkers, "", status);
+  EXPECT_THAT(status.advice(), testing::HasSubstr("Repair or drain"));
+}
+
+TEST(BottleneckTest, AsksForNoWorkersBeyondTheLimitOnUnitsInFlight) {
+  pb::JobStatus status;
+  status.set_worker_count(100);
+  status.set_useful_worker_count(90);
+  status.mutable_recent_usage()->set_compute_seconds(72);
+  status.mutable_recent_usage()->set_waiting_seconds(28);
+  diagnose_bottleneck(Constraint::kInFlightLimit, "", status);
+  EXPECT_THAT(status.advice(), testing::HasSubstr("Fewer workers would do"));
+  EXPECT_EQ(status.useful_worker_count(), 90);
+  diagnose_bottleneck(Constraint::kWorkers, "", status);
+  EXPECT_THAT(status.advice(), testing::HasSubstr("More workers would help"));
+  EXPECT_EQ(status.useful_worker_count(), 125);
+}
+
+TEST(UtilizationMeterTest, CountsTheWorkersThatTheBusyTimeNeeds) {
+  UtilizationMeter meter;
+  EXPECT_EQ(meter.estimate_useful_worker_count(100), 0);
+  pb::WorkerUsage usage;
+  usage.set_pull_seconds(1);
+  usage.set_cpu_seconds(2);
+  meter.add_usage(usage, /*core_count=*/8);
+  EXPECT_EQ(meter.estimate_useful_worker_count(160), 50);
 }
 
 TEST(EventLogTest, KeepsTheLatestRestartsBetweenUpdates) {

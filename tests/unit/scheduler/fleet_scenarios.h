@@ -4,6 +4,49 @@
 
 namespace spotps::coordinator {
 
+// 3e9 rows in units of 4,096 and in splits of 1.25M on average, times scale. The store sends
+// 4 GB/s. Server times are fitted to 77M rows/s at 131,072 rows in a run, and 19M at 12,000.
+inline FleetOptions make_night_options(uint32_t worker_count, uint32_t thread_count,
+                                       uint64_t seed = 1, double scale = 1) {
+  using std::chrono::nanoseconds;
+  constexpr int kUnitRowCount = 4096;
+  constexpr double kUnitBytes = 48 * kUnitRowCount;
+  FleetOptions options{
+      .worker_count = worker_count,
+      .thread_count = thread_count,
+      .partition_count = static_cast<uint32_t>(29'297 * scale),
+      .clock_count = 25,
+      .get_unit_time = [](protocol::UnitId) { return nanoseconds(300 * kUnitRowCount); },
+      .server_delay = std::chrono::milliseconds(10),
+      .get_server_time =
+          [](uint32_t unit_count) {
+            const double row_count = unit_count * kUnitRowCount;
+            const double key_count = 6.4 * row_count * std::pow(row_count / 16384, -0.215);
+            return base::from_seconds((0.43e-3 + 2.42e-9 * key_count) / 2);
+          },
+      .store_latency = std::chrono::milliseconds(50),
+      .store_units_per_second = 4e9 / kUnitBytes,
+      .connection_units_per_second = 100e6 / kUnitBytes,
+      .prepare_time = nanoseconds(900 * kUnitRowCount),
+      .seed = seed};
+  pb::SchedulingSpec& scheduling = options.scheduling;
+  const int64_t unit_count = options.partition_count * options.clock_count;
+  scheduling.set_prepares_runs(true);
+  scheduling.set_max_run_length(64);
+  scheduling.set_max_units_in_flight(unit_count * 8 / 100);
+  scheduling.set_ramp_fraction(1);
+  scheduling.set_taper_fraction(0.5);
+  std::mt19937_64 generator(seed);
+  for (int64_t remaining_count = unit_count; remaining_count > 0;) {
+    const auto drawn_count =
+        static_cast<int64_t>(270 * std::lognormal_distribution(0.0, 0.5)(generator));
+    const int64_t split_count = std::clamp<int64_t>(drawn_count, 1, remaining_count);
+    scheduling.add_split_unit_counts(split_count);
+    remaining_count -= split_count;
+  }
+  return options;
+}
+
 // Revokes a random worker every interval and starts its replacement after boot_time. A share of
 // silent_fraction goes silent; the others are warned.
 inline void schedule_revocations(FleetSimulation& fleet, base::Duration interval,

@@ -65,17 +65,23 @@ FleetSimulation::FleetSimulation(FleetOptions options)
       scheduler_(state_, options_.scheduler, now_) {
   for (uint32_t index = 0; index < options_.worker_count; ++index) add_worker();
   tick();
+  for (const uint64_t unit_count : options_.scheduling.split_unit_counts()) {
+    split_bounds_.push_back(split_bounds_.back() + static_cast<int64_t>(unit_count));
+  }
+  if (options_.scheduling.prepares_runs()) advance_reads();
 }
 
 FleetSimulation::Worker& FleetSimulation::add_worker() {
   Worker& worker = workers_.emplace_back();
   worker.id = workers_.size();
   worker.host_name = fmt::format("host-{}", worker.id - 1);
+  if (options_.scheduling.prepares_runs()) start_reader(worker);
   schedule(base::Duration(generator_() % kUnitTime.count()), [this, &worker] {
     if (!worker.is_alive) return;
     send_to_coordinator([this, &worker] {
       pb::WorkerHello hello;
       hello.set_name(fmt::format("{}:{}", worker.host_name, worker.id));
+      hello.set_pipeline_depth(options_.thread_count);
       hello.set_max_run_length(UINT32_MAX);
       scheduler_.add_worker(worker.id, hello, get_running_time());
     });
@@ -104,6 +110,7 @@ void FleetSimulation::block_worker(Worker& worker) const {
 
 void FleetSimulation::warn_worker(Worker& worker) {
   worker.is_draining = true;
+  worker.input.stop();
   receive_update(worker, {});
 }
 
@@ -217,7 +224,8 @@ void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_
       worker.committed_unit_count += unit_count;
       acknowledged_seconds_ += base::to_seconds(get_run_time(unit, unit_count));
       useful_seconds_ += base::to_seconds(compute_time);
-      std::erase_if(worker.attempts, [&](const auto& attempt) { return attempt.id == attempt_id; });
+      ++measurements_.committed_run_count;
+      erase_attempt(worker, attempt_id);
       if (worker.is_draining && worker.attempts.empty()) kill_worker(worker);
     });
   });
@@ -234,6 +242,7 @@ void FleetSimulation::send_report(Worker& worker) {
   worker.next_report.set_sequence(report.sequence() + 1);
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
+  worker.input.fill_report(report, now_);
   for (const Worker::Attempt& attempt : worker.attempts) {
     const base::Duration phase_time = now_ - attempt.phase_started_at;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
@@ -256,14 +265,21 @@ void FleetSimulation::send_report(Worker& worker) {
 
 void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& update) {
   if (!worker.is_alive || worker.is_silent) return;
+  bool has_changed = worker.is_draining;
   for (const auto& grant : update.grants()) {
     worker.attempts.push_back({.id = grant.attempt_id(),
                                .unit = {grant.clock(), grant.partition()},
                                .unit_count = 1 + grant.further_unit_count()});
     worker.max_granted_run_length =
         std::max(worker.max_granted_run_length, worker.attempts.back().unit_count);
+    if (options_.scheduling.prepares_runs() &&
+        !worker.input.start_attempt(get_units(worker.attempts.back()), grant.attempt_id())) {
+      worker.next_report.add_released_attempt_ids(grant.attempt_id());
+      worker.attempts.pop_back();
+      has_changed = true;
+    }
   }
-  bool has_changed = worker.is_draining;
+  has_changed |= worker.input.handle_update(update, now_);
   for (const Worker::Attempt& attempt : std::vector(worker.attempts)) {
     const bool is_revoked = std::ranges::count(update.revoked_attempt_ids(), attempt.id) > 0;
     const bool is_recalled = std::ranges::count(update.recalled_attempt_ids(), attempt.id) > 0;
@@ -283,13 +299,17 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
 
 void FleetSimulation::start_next_attempt(Worker& worker) {
   Worker::Attempt* next_attempt = nullptr;
+  uint32_t busy_count = 0;
   for (Worker::Attempt& attempt : worker.attempts) {
-    if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
-    if (attempt.phase != pb::ATTEMPT_QUEUED) return;
+    if (attempt.phase == pb::ATTEMPT_PULLING || attempt.phase == pb::ATTEMPT_COMPUTING)
+      ++busy_count;
+    if (attempt.phase != pb::ATTEMPT_QUEUED) continue;
     if (next_attempt == nullptr || attempt.unit < next_attempt->unit) next_attempt = &attempt;
   }
-  if (next_attempt != nullptr)
-    enter_phase(worker, *next_attempt, pb::ATTEMPT_PULLING, kPullTime + draw_server_delay());
+  if (next_attempt == nullptr || busy_count == options_.thread_count) return;
+  enter_phase(worker, *next_attempt, pb::ATTEMPT_PULLING,
+              kPullTime + draw_server_delay(next_attempt->unit_count));
+  start_next_attempt(worker);
 }
 
 // Ends the attempt's current phase, or tries again later if a fault prevents that.
@@ -318,18 +338,14 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
     });
   }
   const bool has_failed = worker.fails_unit && std::ranges::any_of(units, worker.fails_unit);
-  if (has_failed) {
-    pb::WorkerReport::Failure& failure = *worker.next_report.add_failures();
-    failure.set_attempt_id(attempt_id);
-    failure.set_reason("clicks.tsv:7: injected failure");
-    failure.set_kind(options_.failure_kind);
-  }
+  if (has_failed) add_failure(worker).set_attempt_id(attempt_id);
   if (has_failed || attempt->is_revoked) {
     drop_attempt(worker, attempt_id);
     send_report(worker);
   } else {
     attempt->compute_time = now_ - attempt->phase_started_at;
-    enter_phase(worker, *attempt, pb::ATTEMPT_PUSHING, kStageTime + draw_server_delay());
+    enter_phase(worker, *attempt, pb::ATTEMPT_PUSHING,
+                kStageTime + draw_server_delay(attempt->unit_count));
   }
   start_next_attempt(worker);
 }
@@ -350,7 +366,26 @@ void FleetSimulation::drop_attempt(Worker& worker, protocol::AttemptId attempt_i
     repeated_seconds_ +=
         base::to_seconds(is_computing ? now_ - attempt->phase_started_at : attempt->compute_time);
   }
+  erase_attempt(worker, attempt_id);
+}
+
+void FleetSimulation::erase_attempt(Worker& worker, protocol::AttemptId attempt_id) {
+  const Worker::Attempt* attempt = find_attempt(worker, attempt_id);
+  if (attempt == nullptr) return;
+  worker.input.end_attempt(get_units(*attempt), attempt_id, /*keeps_run=*/attempt->is_revoked);
   std::erase_if(worker.attempts, [&](const auto& other) { return other.id == attempt_id; });
+}
+
+pb::WorkerReport::Failure& FleetSimulation::add_failure(Worker& worker) const {
+  pb::WorkerReport::Failure& failure = *worker.next_report.add_failures();
+  failure.set_reason("clicks.tsv:7: injected failure");
+  failure.set_kind(options_.failure_kind);
+  return failure;
+}
+
+protocol::UnitRange FleetSimulation::get_units(const Worker::Attempt& attempt) const {
+  const protocol::UnitIndex begin = numbering_.get_index(attempt.unit);
+  return {begin, begin + attempt.unit_count};
 }
 
 base::Duration FleetSimulation::get_run_time(protocol::UnitId first_unit,
@@ -362,9 +397,13 @@ base::Duration FleetSimulation::get_run_time(protocol::UnitId first_unit,
   return run_time;
 }
 
-base::Duration FleetSimulation::draw_server_delay() {
-  if (options_.server_delay == base::Duration{0}) return base::Duration{0};
-  return base::scale_duration(options_.server_delay, std::exponential_distribution()(generator_));
+base::Duration FleetSimulation::draw_server_delay(uint32_t unit_count) {
+  servers_free_at_ = std::max(servers_free_at_, now_);
+  if (options_.get_server_time) servers_free_at_ += options_.get_server_time(unit_count);
+  const base::Duration queue_time = servers_free_at_ - now_;
+  if (options_.server_delay == base::Duration{0}) return queue_time;
+  return queue_time +
+         base::scale_duration(options_.server_delay, std::exponential_distribution()(generator_));
 }
 
 bool FleetSimulation::is_message_lost() {

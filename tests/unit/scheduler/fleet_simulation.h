@@ -4,12 +4,14 @@
 #include <functional>
 #include <random>
 
+#include "client/held_input.h"
 #include "coordinator/scheduler/scheduler.h"
 
 namespace spotps::coordinator {
 
 struct FleetOptions {
   uint32_t worker_count = 32;
+  uint32_t thread_count = 1;
   uint32_t partition_count = 64;
   protocol::Clock clock_count = 1'000'000;
   uint32_t staleness_bound = 3;
@@ -21,10 +23,24 @@ struct FleetOptions {
   bool uses_cpu = true;
   // The mean of an exponential delay that each pull and each stage takes in addition.
   base::Duration server_delay{0};
+  // The time for which a pull or a stage of that many units occupies all servers. Unset means 0.
+  std::function<base::Duration(uint32_t)> get_server_time;
+  // With scheduling.prepares_runs.
+  base::Duration store_latency{0};
+  double store_units_per_second = 1e12;
+  double connection_units_per_second = 1e12;
+  base::Duration prepare_time{0};  // Of a unit, at speed 1.
   // Of grants and reports.
   double loss_probability = 0;
   pb::FailureKind failure_kind = pb::FAILURE_RETRYABLE;
   uint64_t seed = 1;
+};
+
+struct SimulatedRead {
+  uint32_t run_length = 1;
+  base::TimePoint first_byte_at;
+  double unfetched_count = 0;
+  base::Duration cpu_time{0};  // Spent on its next run.
 };
 
 // An event simulation of the production Scheduler and JobState, with modelled workers, servers and
@@ -32,12 +48,15 @@ struct FleetOptions {
 // twice.
 class FleetSimulation {
  public:
-  // A worker process. Tests inject faults by setting the first four fields.
+  // A worker process. Tests inject faults by setting the first group of fields.
   struct Worker {
     double speed = 1;  // 0 hangs the compute thread.
     bool is_silent = false;
     bool reaches_servers = true;
     std::function<bool(protocol::UnitId)> fails_unit;
+    double fetch_speed = 1;
+    std::function<bool(protocol::UnitRange)> fails_read;
+    std::function<bool(protocol::UnitRange)> hangs_read;
 
     std::string host_name;
     bool is_alive = true;
@@ -58,6 +77,9 @@ class FleetSimulation {
     WorkerId id = kNoWorker;
     std::vector<Attempt> attempts;
     pb::WorkerReport next_report;
+    client::HeldInput input;
+    protocol::RangeMap<SimulatedRead> reads;
+    uint64_t read_progress = 0;
   };
 
   struct Measurements {
@@ -66,6 +88,8 @@ class FleetSimulation {
     // Compute time of live workers in attempts that did not commit, over that in attempts that did.
     double repeated_fraction = 0;
     size_t max_leased_count = 0;
+    uint64_t fetched_unit_count = 0;
+    uint64_t committed_run_count = 0;
     pb::JobCounters counters;
   };
 
@@ -87,6 +111,8 @@ class FleetSimulation {
   // Returns the measurements since the last call.
   Measurements take_measurements();
 
+  double get_elapsed_seconds() const { return base::to_seconds(now_.time_since_epoch()); }
+  Constraint get_constraint() const { return scheduler_.get_constraint(); }
   bool is_complete() const { return state_.get_min_clock() == options_.clock_count; }
   const std::optional<std::string>& get_failure_reason() const { return failure_reason_; }
   size_t count_undecided_attempts() const { return undecided_attempts_.size(); }
@@ -95,6 +121,8 @@ class FleetSimulation {
 
   // Called when a worker starts to compute a unit.
   std::function<void(Worker&, protocol::UnitId)> on_computation;
+  // Called when a worker is assigned units.
+  std::function<void(Worker&, protocol::UnitRange)> on_read;
 
  private:
   // The coordinator.
@@ -114,9 +142,18 @@ class FleetSimulation {
   void enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
                    base::Duration duration);
   void drop_attempt(Worker& worker, protocol::AttemptId attempt_id);
+  void erase_attempt(Worker& worker, protocol::AttemptId attempt_id);
+  pb::WorkerReport::Failure& add_failure(Worker& worker) const;
+
+  // fleet_reads.cc.
+  void start_reader(Worker& worker);
+  void advance_reads();
+  void advance_reads(Worker& worker, double fetch_rate);
+  void finish_prepared_runs(Worker& worker, protocol::UnitRange units);
 
   base::Duration get_run_time(protocol::UnitId first_unit, uint32_t unit_count) const;
-  base::Duration draw_server_delay();
+  base::Duration draw_server_delay(uint32_t unit_count);
+  protocol::UnitRange get_units(const Worker::Attempt& attempt) const;
   bool is_message_lost();
 
   FleetOptions options_;
@@ -124,10 +161,14 @@ class FleetSimulation {
   base::TimePoint now_;
   std::multimap<base::TimePoint, std::function<void()>> events_;
   base::TimePoint servers_resume_at_;
+  base::TimePoint servers_free_at_;
   base::TimePoint coordinator_resumes_at_;
   base::Duration paused_time_{0};
 
   protocol::JobState state_;
+  protocol::UnitNumbering numbering_{state_.get_spec()};
+  std::vector<protocol::UnitIndex> split_bounds_ = {0};
+  uint32_t fetch_count_ = 0;  // In progress.
   Scheduler scheduler_;
   std::deque<Worker> workers_;  // Worker ID i is at index i - 1.
   std::set<protocol::AttemptId> undecided_attempts_;

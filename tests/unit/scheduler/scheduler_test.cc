@@ -270,19 +270,5 @@ TEST_F(SchedulerTest, PermanentFailureStopsTheJobAtOnce) {
   EXPECT_THAT(effects.updates, IsEmpty());
 }
 
-TEST(PartitionTableTest, PrefersOwnThenUnownedThenTheLargestOwner) {
-  PartitionTable table(5, 0, 2, {});
-  table.set_owner(0, 1);
-  table.set_owner(1, 2);
-  table.set_owner(2, 3);
-  table.set_owner(3, 3);
-  for (const uint32_t expected_partition : {0, 4, 2}) {
-    ASSERT_EQ(table.find_lowest_unit(1), (protocol::UnitId{0, expected_partition}));
-    table.mark_granted({0, expected_partition});
-  }
-  EXPECT_EQ(table.count_ungranted_units(0), 2);
-  EXPECT_EQ(table.count_ungranted_units(100), 7);
-}
-
 }  // namespace
 }  // namespace spotps::coordinator

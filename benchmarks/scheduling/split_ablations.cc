@@ -1,0 +1,115 @@
+// Prints the training time of 3e9 rows from a store, in an event simulation of the production
+// scheduler. The fleet has 3.6 revocations per worker and hour, half of them silent, and 2.5% of it
+// runs at 30% speed. A cell is one seed's seconds / bytes read over the input's / units in a run.
+// Usage: split_ablations [SUBSTRING OF A VARIANT'S NAME]
+
+#include <future>
+
+#include "unit/scheduler/fleet_scenarios.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Variant {
+  const char* name;
+  uint32_t worker_count;
+  uint32_t thread_count;
+  std::function<void(FleetOptions&)> configure = [](FleetOptions&) {};
+  std::function<void(FleetSimulation&)> inject_faults = [](FleetSimulation&) {};
+};
+
+std::function<void(FleetOptions&)> add_fast_store(
+    const std::function<void(FleetOptions&)>& configure) {
+  return [configure](FleetOptions& options) {
+    options.store_units_per_second *= 10;
+    configure(options);
+  };
+}
+
+std::vector<Variant> list_variants() {
+  const auto keep_defaults = [](FleetOptions&) {};
+  const auto disable_moves = [](FleetOptions& options) { options.scheduler.enable_moves = false; };
+  const auto disable_limits = [](FleetOptions& options) {
+    options.scheduler.enable_concurrency_limits = false;
+  };
+  const auto generate_rows = [](FleetOptions& options) {
+    options.scheduling.clear_split_unit_counts();
+    options.store_latency = 0s;
+    options.store_units_per_second = options.connection_units_per_second = 1e12;
+  };
+  const auto lose_third = [](FleetSimulation& fleet) {
+    fleet.schedule(15s, [&fleet] {
+      for (int count = 0; count < 67; ++count) {
+        fleet.choose_live_worker().is_silent = true;
+        fleet.schedule(1ms, [&fleet] { fleet.add_worker(); });
+      }
+    });
+  };
+  return {
+      {"25 x 8", 25, 8},
+      {"25 x 8, generated rows", 25, 8, generate_rows},
+      {"200 x 1", 200, 1},
+      {"200 x 1, 0.8 silent revocations a second", 200, 1, keep_defaults,
+       [](FleetSimulation& fleet) { schedule_revocations(fleet, 1250ms, 1, 0s); }},
+      {"200 x 1, a third replaced at once", 200, 1, keep_defaults, lose_third},
+      {"800 x 1", 800, 1},
+      {"800 x 1, no moves", 800, 1, disable_moves},
+      {"800 x 1, no concurrency limits", 800, 1, disable_limits},
+      {"800 x 1, generated rows", 800, 1, generate_rows},
+      {"800 x 1, fast store", 800, 1, add_fast_store(keep_defaults)},
+      {"800 x 1, fast store, no moves", 800, 1, add_fast_store(disable_moves)},
+      {"800 x 1, fast store, no concurrency limits", 800, 1, add_fast_store(disable_limits)},
+      {"800 x 1, fast store, no taper", 800, 1,
+       add_fast_store([](FleetOptions& options) { options.scheduling.set_taper_fraction(0); })},
+      {"800 x 1, fast store, runs of 4 units", 800, 1,
+       add_fast_store([](FleetOptions& options) { options.scheduling.set_max_run_length(4); })},
+  };
+}
+
+std::string run_cell(const Variant& variant, uint64_t seed) {
+  FleetOptions options = make_night_options(variant.worker_count, variant.thread_count, seed);
+  variant.configure(options);
+  FleetSimulation fleet(options);
+  for (size_t index = 0; index < variant.worker_count; index += 40)
+    fleet.get_worker(index).speed = 0.3;
+  schedule_revocations(fleet, base::Duration(1000s) / variant.worker_count, 0.5, 180s);
+  variant.inject_faults(fleet);
+  if (getenv("TRACE") && seed == 1) {
+    uint64_t last = 0;
+    while (!fleet.is_complete() && fleet.get_elapsed_seconds() < 200) {
+      fleet.run_for(1s);
+      auto s = fleet.get_status();
+      fmt::print("{:.0f}:{:.0f}M/c{} ", fleet.get_elapsed_seconds(),
+                 (s.committed_unit_count() - last) * 4096e-6, (int)fleet.get_constraint());
+      last = s.committed_unit_count();
+    }
+  }  // TRACE
+  fleet.run_for(600s);
+  const FleetSimulation::Measurements result = fleet.take_measurements();
+  const auto unit_count = static_cast<double>(fleet.get_status().committed_unit_count());
+  return fmt::format("{:.1f} s / {:.2f} / {:.0f}", fleet.get_elapsed_seconds(),
+                     static_cast<double>(result.fetched_unit_count) / unit_count,
+                     unit_count / static_cast<double>(result.committed_run_count));
+}
+
+void print_table(std::string_view name_filter) {
+  for (const Variant& variant : list_variants()) {
+    if (std::string_view(variant.name).find(name_filter) == std::string_view::npos) continue;
+    std::vector<std::future<std::string>> cells;
+    for (const uint64_t seed : {1, 2, 3}) {
+      cells.push_back(std::async(std::launch::async, run_cell, variant, seed));
+    }
+    fmt::print("| {} |", variant.name);
+    for (auto& cell : cells) fmt::print(" {} |", cell.get());
+    fmt::print("\n");
+  }
+}
+
+}  // namespace
+}  // namespace spotps::coordinator
+
+int main(int argument_count, char** arguments) {
+  spotps::coordinator::print_table(argument_count > 1 ? arguments[1] : "");
+}

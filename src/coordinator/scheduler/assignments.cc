@@ -1,0 +1,164 @@
+// Scheduler: which worker reads what. See journal/splits.md.
+
+#include "coordinator/scheduler/scheduler.h"
+
+namespace spotps::coordinator {
+namespace {
+
+// A worker holds at most this many assignments for each that it can prepare at once.
+constexpr size_t kMaxAssignmentsPerRead = 2;
+// A worker that is not preferred counts as this many times as loaded.
+constexpr int64_t kUnpreferredLoadFactor = 4;
+
+// Returns the length that cuts unit_count units evenly into the fewest runs of at most max_length.
+int64_t get_even_length(int64_t unit_count, int64_t max_length) {
+  const int64_t run_count = (unit_count + max_length - 1) / max_length;
+  return (unit_count + run_count - 1) / run_count;
+}
+
+}  // namespace
+
+// Orders workers by the time that they would take for one more assignment.
+std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerState& worker) const {
+  if (worker.read_depth == 0 || !is_available(worker) || worker.has_hung_reader()) {
+    return std::nullopt;
+  }
+  constexpr int64_t kLoadScale = 1 << 16;
+  const int64_t load = kLoadScale * (std::ssize(open_units_.get_ranges(worker.id)) + 1) *
+                       (is_preferred(worker) ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
+  return WorkerQueue::Priority{!has_read_capacity(worker, protocol::kAllUnits.end), load};
+}
+
+// A worker does its oldest units first, so only those before index delay an assignment there. The
+// oldest open unit can therefore always be assigned.
+bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) const {
+  const size_t read_count = std::ranges::count_if(
+      worker.reads, [index](const ReadState& read) { return read.units.end <= index; });
+  const size_t assignment_count =
+      std::ranges::count_if(open_units_.get_ranges(worker.id),
+                            [index](const auto& entry) { return entry.first <= index; });
+  return read_count < (worker.is_waiting_for_memory ? 1 : worker.read_depth) &&
+         assignment_count < kMaxAssignmentsPerRead * worker.read_depth &&
+         estimate_backlog(worker, index) <= 2 * timing_.get_read_time() + rpc::kHeartbeatInterval;
+}
+
+// Returns the time in which the worker computes its attempts and its assigned units before end.
+base::Duration Scheduler::estimate_backlog(const WorkerState& worker, UnitIndex end) const {
+  base::Duration time{0};
+  for (const auto& [range_end, entry] : open_units_.get_ranges(worker.id)) {
+    if (range_end <= end) time += entry.units.size() * timing_.get_expected_time(worker);
+  }
+  for (const AttemptState& attempt : worker.attempts) {
+    if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
+    const Prediction prediction = timing_.predict_finish(worker, attempt, now_);
+    const base::Duration planned_time = attempt.units.size() * timing_.get_expected_time(worker);
+    // A delay that may be the whole fleet's is no reason to prefer another worker.
+    time += std::min(
+        prediction.remaining_time,
+        planned_time + (prediction.is_uncertain ? base::Duration{0} : rpc::kReassignmentDeadline));
+  }
+  if (is_loading()) return base::Duration{0};
+  return time / worker.pipeline_depth + std::max(worker.suspended_until - now_, base::Duration{0}) +
+         (worker.has_aborted_attempt ? now_ - worker.progressed_at : base::Duration{0});
+}
+
+// More concurrent reads than the store can serve would only delay the oldest ones. Reading further
+// ahead would occupy workers that the job does not need.
+bool Scheduler::may_read_ahead(UnitIndex index) const {
+  if (!options_.enable_concurrency_limits) return true;
+  const UnitIndex oldest_index = std::max<UnitIndex>(get_oldest_index(), 0);
+  const int64_t window_size = get_window_end(oldest_index) - oldest_index;
+  return static_cast<double>(read_count_) < read_limit_.get_limit() &&
+         (index < oldest_index + 2 * window_size ||
+          static_cast<double>(open_units_.get_assignees().size()) < 2 * read_limit_.get_limit());
+}
+
+void Scheduler::assign_units() {
+  if (now_ < assignments_start_at_) return;
+  while (WorkerState* worker = read_queue_.find_first()) {
+    const std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
+    const bool is_newest = !units || open_units_.get_assignees().find_next(units->end) == nullptr;
+    if (units && has_read_capacity(*worker, units->begin) &&
+        (!is_newest || may_read_ahead(units->begin))) {
+      assign_split(*worker, *units);
+    } else if (is_newest && !has_skipped_units(0, units)) {
+      return;
+    } else {
+      defer_worker(read_queue_, *worker);
+    }
+  }
+}
+
+// Assigns the first split, part of a split or run of the unassigned units.
+void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
+  const OpenUnits::Ranges& ranges = open_units_.get_ranges(kNoWorker);
+  const bool is_retried_singly = ranges.find(units.begin)->value.is_retried_singly;
+  const bool is_suspect =
+      ranges.find(units.begin)->value.is_retry && failure_policy_.has_suspect(units);
+  const std::optional<UnitIndex> split_end = find_split_end(units.begin);
+  if (split_end) {
+    // A lost worker leaves adjacent ranges, which one read serves.
+    while (const auto* next = ranges.find(units.end)) {
+      if (units.end >= *split_end || fixed_assignment_ || is_suspect ||
+          next->value.is_retried_singly != is_retried_singly ||
+          failure_policy_.has_suspect(next->units) ||
+          !accepts_units(worker, next->units, next->value)) {
+        break;
+      }
+      units.end = next->units.end;
+    }
+    units.end = std::min(units.end, *split_end);
+    const int64_t part_count = units.size() / choose_part_length(worker, units.begin);
+    if (part_count > 1) units.end = units.begin + units.size() / part_count;
+  } else {
+    units = numbering_.get_first_run(units, is_suspect ? 1 : units.size());
+  }
+  const UnitIndex middle_index = units.begin + (split_end ? units.size() / 2 : 0);
+  const int64_t run_length =
+      is_retried_singly ? 1
+                        : get_even_length(units.size(), choose_run_length(worker, middle_index));
+  if (!split_end) units.end = units.begin + run_length;
+
+  RetryState retry = open_units_.erase_units(units);
+  record_reassignment_time(retry);
+  open_units_.insert_units(units, worker.id, std::move(retry));
+  send_assignment(worker, units, run_length);
+}
+
+void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t run_length) {
+  pb::WorkerUpdate::Range& assignment = *start_input_update(worker).add_assignments();
+  assignment.set_begin(units.begin);
+  assignment.set_end(units.end);
+  assignment.set_run_length(run_length);
+  // A worker that gets its own units back continues to read them.
+  if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
+    worker.reads.push_back(
+        {.units = units, .assigned_at = now_, .is_timed = !worker.ready_runs.overlaps(units)});
+    ++read_count_;
+  }
+  update_queues(worker);
+}
+
+void Scheduler::send_revocation(WorkerState& worker, UnitRange units) {
+  pb::WorkerUpdate::Range& range = *start_input_update(worker).add_revoked_ranges();
+  range.set_begin(units.begin);
+  range.set_end(units.end);
+  worker.unprepared_units.erase(units);
+  worker.ready_runs.erase_entries(units);
+  for (ReadState& read : worker.reads) read.is_timed &= !read.units.overlaps(units);
+}
+
+pb::WorkerUpdate& Scheduler::start_input_update(WorkerState& worker) {
+  pb::WorkerUpdate& update = effects_.updates[worker.id];
+  if (update.input_sequence() == 0) update.set_input_sequence(++worker.input_sequence);
+  worker.input_sent_at = now_;
+  return update;
+}
+
+// The worker keeps what it holds, and is still granted the runs that it has ready first.
+void Scheduler::unassign_units(WorkerState& worker, UnitRange units, RetryState cause) {
+  cause.is_retry = true;
+  worker.has_lost_units |= open_units_.move_units(units, worker.id, kNoWorker, cause);
+}
+
+}  // namespace spotps::coordinator

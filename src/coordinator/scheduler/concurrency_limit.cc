@@ -1,0 +1,31 @@
+#include "coordinator/scheduler/concurrency_limit.h"
+
+#include <algorithm>
+
+namespace spotps::coordinator {
+namespace {
+
+constexpr int64_t kSampleSpan = 16;
+constexpr double kMaxLatencyRatio = 1.5;
+// For each sample, so that the limit changes by up to half in one latency.
+constexpr double kStep = 0.5;
+
+}  // namespace
+
+void ConcurrencyLimit::add_sample(base::Duration latency, size_t request_count) {
+  sample_count_ = std::min(sample_count_ + 1, kSampleSpan);
+  latency_ += (latency - latency_) / sample_count_;
+  const bool is_unloaded = limit_ <= min_limit_ || sample_count_ < kSampleSpan;
+  unloaded_latency_ = is_unloaded ? latency_ : std::min(unloaded_latency_, latency_);
+  const bool is_queueing =
+      latency_ >
+      std::max(tolerated_latency_, base::scale_duration(unloaded_latency_, kMaxLatencyRatio));
+  const auto count = static_cast<double>(request_count);
+  if (is_queueing) {
+    limit_ = std::max(std::min(limit_, count) - kStep, min_limit_);
+  } else if (limit_ < 2 * count) {
+    limit_ += kStep;
+  }
+}
+
+}  // namespace spotps::coordinator

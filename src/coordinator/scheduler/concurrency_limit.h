@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/executor.h"
+
+namespace spotps::coordinator {
+
+// How many requests a shared resource can use at once: the input store, or the servers. The limit
+// grows until latency shows that requests are queueing, and then shrinks. At min_limit the latency
+// counts as unloaded, so a resource that is slow at any load does not hold the limit down.
+class ConcurrencyLimit {
+ public:
+  // A latency up to tolerated_latency never counts as queueing.
+  ConcurrencyLimit(double min_limit, base::Duration tolerated_latency)
+      : min_limit_(min_limit), tolerated_latency_(tolerated_latency), limit_(min_limit) {}
+
+  // request_count is the number of requests in progress.
+  void add_sample(base::Duration latency, size_t request_count);
+
+  double get_limit() const { return limit_; }
+  // The mean of the last few samples.
+  base::Duration get_latency() const { return latency_; }
+
+ private:
+  double min_limit_;
+  base::Duration tolerated_latency_;
+  double limit_;
+  int64_t sample_count_ = 0;
+  base::Duration latency_{0};
+  base::Duration unloaded_latency_{0};
+};
+
+}  // namespace spotps::coordinator

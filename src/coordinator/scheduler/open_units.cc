@@ -1,0 +1,48 @@
+#include "coordinator/scheduler/open_units.h"
+
+namespace spotps::coordinator {
+
+void RetryState::merge(const RetryState& other) {
+  is_retry |= other.is_retry;
+  if (!interrupted_at) interrupted_at = other.interrupted_at;
+  for (const WorkerId worker_id : other.avoided_worker_ids) {
+    if (!avoids_worker(worker_id)) avoided_worker_ids.push_back(worker_id);
+  }
+  is_retried_singly |= other.is_retried_singly;
+  move_count = std::max(move_count, other.move_count);
+}
+
+const OpenUnits::Ranges& OpenUnits::get_ranges(WorkerId assignee) const {
+  static const Ranges kNoRanges;
+  const auto entry = ranges_by_assignee_.find(assignee);
+  return entry == ranges_by_assignee_.end() ? kNoRanges : entry->second;
+}
+
+void OpenUnits::insert_units(protocol::UnitRange units, WorkerId assignee, RetryState retry) {
+  if (units.empty()) return;
+  assignees_.insert(units, assignee);
+  ranges_by_assignee_[assignee].insert(units, std::move(retry));
+}
+
+RetryState OpenUnits::erase_units(protocol::UnitRange units) {
+  RetryState retry;
+  for (const auto& [part, assignee] : assignees_.erase(units)) {
+    Ranges& ranges = ranges_by_assignee_.at(assignee);
+    retry.merge(ranges.erase(part).front().value);
+    if (ranges.empty()) ranges_by_assignee_.erase(assignee);
+  }
+  return retry;
+}
+
+bool OpenUnits::move_units(protocol::UnitRange units, WorkerId source, WorkerId destination,
+                           const RetryState& cause) {
+  const std::vector<protocol::UnitRange> parts = get_ranges(source).list_overlaps(units);
+  for (const protocol::UnitRange part : parts) {
+    RetryState retry = erase_units(part);
+    retry.merge(cause);
+    insert_units(part, destination, std::move(retry));
+  }
+  return !parts.empty();
+}
+
+}  // namespace spotps::coordinator

@@ -1,0 +1,145 @@
+// Scheduler: which workers take which units, for both assignments and grants.
+
+#include "base/hash.h"
+#include "coordinator/scheduler/scheduler.h"
+
+namespace spotps::coordinator {
+namespace {
+
+bool has_attempt(const WorkerState& worker, protocol::UnitRange units) {
+  return std::ranges::count(worker.attempts, units, &AttemptState::units) > 0;
+}
+
+bool has_late_attempt(const WorkerState& worker) {
+  return std::ranges::any_of(worker.attempts, &AttemptState::is_late);
+}
+
+}  // namespace
+
+bool Scheduler::is_eligible(const WorkerState& worker) const {
+  return is_loading() ? worker.can_load : !worker.is_loader;
+}
+
+bool Scheduler::is_available(const WorkerState& worker) const {
+  return !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
+         !worker.has_aborted_attempt && now_ >= worker.suspended_until;
+}
+
+// Returns whether the worker is fit for units that need another read or attempt.
+bool Scheduler::is_preferred(const WorkerState& worker) const {
+  return worker.fault_count == 0 && !worker.failures && !worker.has_lost_units &&
+         !timing_.is_slow(worker) && !has_late_attempt(worker);
+}
+
+void Scheduler::update_queues(WorkerState& worker) {
+  worker_checks_[worker.check_index].due_at = now_;
+  grant_queue_.update_worker(worker, get_grant_priority(worker));
+  read_queue_.update_worker(worker, get_read_priority(worker));
+}
+
+// A worker that cannot take the units on offer is considered again at the next tick.
+void Scheduler::defer_worker(WorkerQueue& queue, WorkerState& worker) {
+  queue.remove_worker(worker);
+  worker_checks_[worker.check_index].due_at = now_;
+}
+
+// A retry goes to a preferred worker, or to any if the fleet has none for it.
+bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const RetryState& retry) {
+  if (!retry.is_retry) return true;
+  const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &failure_policy_);
+  if (has_suspect(units)) {
+    has_held_suspects_ |= failure_policy_.are_suspects_held(now_);
+    const auto is_assigned_suspect = [&](const auto& entry) {
+      return has_suspect(entry.second.units);
+    };
+    if (has_held_suspects_ ||
+        std::ranges::any_of(worker.attempts, has_suspect, &AttemptState::units) ||
+        std::ranges::any_of(open_units_.get_ranges(worker.id), is_assigned_suspect)) {
+      return false;
+    }
+  }
+  const auto is_candidate = [&](const WorkerState* candidate) {
+    return candidate != nullptr && is_preferred(*candidate) &&
+           !retry.avoids_worker(candidate->id) && !has_attempt(*candidate, units);
+  };
+  return fixed_assignment_ || is_candidate(&worker) ||
+         std::ranges::none_of(preferred_worker_ids_, is_candidate,
+                              std::bind_front(&Scheduler::find_worker, this));
+}
+
+// Returns the first unassigned range from first_index on that the worker accepts.
+std::optional<protocol::UnitRange> Scheduler::find_unassigned_units(const WorkerState& worker,
+                                                                    UnitIndex first_index) {
+  const OpenUnits::Ranges& ranges = open_units_.get_ranges(kNoWorker);
+  size_t candidate_count = 0;
+  while (const auto* entry = ranges.find_next(first_index)) {
+    UnitRange units = entry->units.intersect({first_index, entry->units.end});
+    if (fixed_assignment_ && units.begin >= 0) {
+      const auto unit =
+          fixed_assignment_->find_own_unit(worker.id, numbering_.get_unit(units.begin));
+      if (!unit) return std::nullopt;
+      first_index = numbering_.get_index(*unit);
+      if (!units.contains(first_index)) continue;
+      units = {first_index, first_index + 1};
+    }
+    if (accepts_units(worker, units, entry->value)) return units;
+    first_index = units.end;
+    // The last range has the units that no worker has had yet.
+    if (++candidate_count == kMaxCandidateCount) {
+      first_index = std::max(first_index, std::prev(ranges.end())->second.units.begin);
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns whether another worker could be offered earlier units than those of its search.
+bool Scheduler::has_skipped_units(UnitIndex first_index,
+                                  std::optional<UnitRange> found_units) const {
+  return open_units_.get_ranges(kNoWorker).overlaps(
+      {first_index, found_units ? found_units->begin : protocol::kAllUnits.end});
+}
+
+// A worker with a late attempt would probably be late with the backup too.
+WorkerState* Scheduler::find_backup_worker(const WorkerQueue& queue, UnitRange units) {
+  size_t candidate_count = 0;
+  for (const auto& [key, worker] : queue) {
+    if (!has_attempt(*worker, units) && !has_late_attempt(*worker) &&
+        units.size() <= worker->max_run_length &&
+        accepts_units(*worker, units, runs_.at(units.begin).retry)) {
+      return worker;
+    }
+    if (++candidate_count == kMaxCandidateCount) break;
+  }
+  return nullptr;
+}
+
+// Also shuffles the queues. The worker that has been idle longest may be the next to be revoked,
+// and a suspect that always went to it would seem to kill its workers.
+void Scheduler::release_held_suspects() {
+  if (!has_held_suspects_ || failure_policy_.are_suspects_held(now_)) return;
+  has_held_suspects_ = false;
+  std::vector<WorkerCheck> checks = worker_checks_;
+  const uint64_t seed = base::mix64(now_.time_since_epoch().count());
+  std::ranges::sort(checks, {}, [seed](const WorkerCheck& check) {
+    return base::mix64(seed + check.worker->id);
+  });
+  for (const WorkerCheck& check : checks) {
+    grant_queue_.remove_worker(*check.worker);
+    read_queue_.remove_worker(*check.worker);
+    update_queues(*check.worker);
+  }
+}
+
+void Scheduler::update_preferred_workers() {
+  preferred_worker_ids_.clear();
+  for (const auto& [worker_id, worker] : workers_) {
+    const bool can_read = worker.read_depth > 0 && !worker.has_hung_reader();
+    if (is_eligible(worker) && is_available(worker) && is_preferred(worker) &&
+        (can_read || !requires_preparation())) {
+      preferred_worker_ids_.push_back(worker_id);
+      if (preferred_worker_ids_.size() == kMaxCandidateCount) break;
+    }
+  }
+}
+
+}  // namespace spotps::coordinator

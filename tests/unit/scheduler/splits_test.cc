@@ -1,0 +1,241 @@
+#include <gmock/gmock.h>
+
+#include "fleet_scenarios.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::UnitRange;
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using Worker = FleetSimulation::Worker;
+
+constexpr int kSplitLength = 40;
+constexpr UnitRange kBadSplit{1000, 1000 + kSplitLength};
+constexpr const char* kBadSplitName = "unit (partition 200, clock 2)";
+
+// A split takes 0.4 s to fetch, 0.4 s to prepare and 0.2 s to compute.
+FleetOptions make_split_options(uint32_t worker_count, int split_count) {
+  FleetOptions options{.worker_count = worker_count,
+                       .partition_count = 10 * kSplitLength,
+                       .clock_count = split_count / 10,
+                       .get_unit_time = [](protocol::UnitId) { return 5ms; },
+                       .connection_units_per_second = 100,
+                       .prepare_time = 10ms};
+  options.scheduling.set_prepares_runs(true);
+  options.scheduling.set_max_run_length(8);
+  options.scheduling.mutable_split_unit_counts()->Resize(split_count, kSplitLength);
+  return options;
+}
+
+// Runs the job to its end, and returns the units fetched for each that it has.
+double measure_read_ratio(FleetSimulation& fleet, base::Duration timeout) {
+  fleet.run_for(timeout);
+  EXPECT_TRUE(fleet.is_complete()) << fleet.get_status().wait_reason();
+  return static_cast<double>(fleet.take_measurements().fetched_unit_count) /
+         static_cast<double>(fleet.get_status().committed_unit_count());
+}
+
+TEST(SplitsTest, EachSplitIsReadOnceByAFleetOfAnySize) {
+  for (const uint32_t worker_count : {1, 4, 100}) {
+    FleetSimulation fleet(make_split_options(worker_count, 100));
+    EXPECT_EQ(measure_read_ratio(fleet, 100s), 1) << worker_count;
+  }
+}
+
+TEST(SplitsTest, MoreWorkersDoNotSlowAJobThatTheStoreLimits) {
+  std::vector<double> seconds;
+  for (const auto& [worker_count, thread_count] : {std::pair(8, 8), {64, 1}, {400, 1}}) {
+    FleetOptions options = make_night_options(worker_count, thread_count, 1, 0.25);
+    options.store_units_per_second /= 4;
+    FleetSimulation fleet(options);
+    fleet.run_for(25s);
+    EXPECT_EQ(fleet.get_constraint(), Constraint::kInput);
+    EXPECT_LT(measure_read_ratio(fleet, 100s), 1.2);
+    seconds.push_back(fleet.get_elapsed_seconds());
+  }
+  EXPECT_LT(seconds[0], 36 / 0.8);
+  EXPECT_THAT(seconds, testing::Each(testing::Lt(1.15 * seconds[0])));
+}
+
+TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
+  const struct {
+    const char* name;
+    std::function<void(FleetSimulation&, Worker&)> inject_fault;
+  } test_cases[] = {
+      {"kill", [](auto& fleet, Worker& worker) { fleet.kill_worker(worker); }},
+      {"warning", [](auto& fleet, Worker& worker) { fleet.warn_worker(worker); }},
+      {"silence", [](auto&, Worker& worker) { worker.is_silent = true; }},
+      {"hung reader",
+       [](auto&, Worker& worker) { worker.hangs_read = [](UnitRange) { return true; }; }},
+      {"slow reader", [](auto&, Worker& worker) { worker.fetch_speed = 0.001; }},
+      {"hung compute", [](auto&, Worker& worker) { worker.speed = 0; }},
+      {"cut from servers", [](auto&, Worker& worker) { worker.reaches_servers = false; }},
+  };
+  for (const auto& test_case : test_cases) {
+    for (const uint32_t staleness_bound : {0, 3, 100'000}) {
+      SCOPED_TRACE(fmt::format("{}, bound {}", test_case.name, staleness_bound));
+      FleetOptions options = make_split_options(8, 400);
+      options.staleness_bound = staleness_bound;
+      FleetSimulation fleet(options);
+      fleet.run_for(5s);
+      test_case.inject_fault(fleet, fleet.get_worker(5));
+      fleet.run_for(90s);
+      EXPECT_TRUE(fleet.is_complete());
+      const pb::JobCounters counters = fleet.take_measurements().counters;
+      EXPECT_LT(counters.max_reassignment_seconds(), 5);
+      EXPECT_LT(counters.max_clock_stall_seconds(), 7);
+    }
+  }
+}
+
+TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
+  FleetSimulation fleet(make_split_options(400, 4000));
+  fleet.get_worker(0).speed = 0.3;
+  fleet.run_for(20s);
+  const uint64_t committed_unit_count = fleet.get_worker(0).committed_unit_count;
+  fleet.run_for(40s);
+  EXPECT_EQ(fleet.get_worker(0).committed_unit_count, committed_unit_count);
+}
+
+TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
+  FleetOptions options{.worker_count = 64,
+                       .partition_count = 1000,
+                       .clock_count = 24,
+                       .get_unit_time = [](protocol::UnitId) { return 100ms; },
+                       .uses_cpu = false,
+                       .connection_units_per_second = 20'000,
+                       .prepare_time = 100us};
+  options.scheduling.set_prepares_runs(true);
+  options.scheduling.mutable_split_unit_counts()->Resize(4, 6000);
+  FleetSimulation fleet(options);
+  fleet.run_for(3s);
+  fleet.take_measurements();
+  fleet.run_for(60s);
+  EXPECT_TRUE(fleet.is_complete());
+  EXPECT_GT(fleet.take_measurements().efficiency, 0.9);
+}
+
+TEST(SplitsTest, SplitThatFailsEverywherePausesTheJob) {
+  for (const pb::FailureKind kind : {pb::FAILURE_REPRODUCIBLE, pb::FAILURE_RETRYABLE}) {
+    for (const uint32_t worker_count : {1, 2, 16}) {
+      SCOPED_TRACE(fmt::format("kind {}, {} workers", kind, worker_count));
+      FleetOptions options = make_split_options(worker_count, 400);
+      options.failure_kind = kind;
+      FleetSimulation fleet(options);
+      for (size_t index = 0; index < worker_count; ++index) {
+        fleet.get_worker(index).fails_read = [](UnitRange run) { return run.overlaps(kBadSplit); };
+      }
+      fleet.run_for(60s);
+      EXPECT_THAT(fleet.get_failure_reason().value_or(""),
+                  AllOf(HasSubstr(kBadSplitName), HasSubstr("clicks.tsv:7")));
+    }
+  }
+}
+
+TEST(SplitsTest, SplitThatKillsItsReadersPausesTheJob) {
+  for (const uint32_t worker_count : {1, 4, 100}) {
+    SCOPED_TRACE(worker_count);
+    FleetSimulation fleet(make_split_options(worker_count, 400));
+    fleet.on_read = [&](Worker& worker, UnitRange units) {
+      if (!units.overlaps(kBadSplit)) return;
+      fleet.schedule(100ms, [&] { fleet.kill_worker(worker); });
+      fleet.schedule(3s, [&] { fleet.add_worker(); });
+    };
+    fleet.run_for(300s);
+    EXPECT_THAT(fleet.get_failure_reason().value_or(""),
+                AllOf(HasSubstr(kBadSplitName), HasSubstr("lost its worker")));
+  }
+}
+
+TEST(SplitsTest, SplitThatHangsItsReadersPausesTheJob) {
+  for (const uint32_t worker_count : {1, 2, 32}) {
+    SCOPED_TRACE(worker_count);
+    FleetSimulation fleet(make_split_options(worker_count, 100));
+    for (size_t index = 0; index < worker_count; ++index) {
+      fleet.get_worker(index).hangs_read = [](UnitRange units) {
+        return units.overlaps(kBadSplit);
+      };
+    }
+    fleet.run_for(110s);
+    EXPECT_EQ(fleet.get_failure_reason(), std::nullopt);
+    fleet.run_for(110s);
+    EXPECT_THAT(fleet.get_failure_reason().value_or(""),
+                AllOf(HasSubstr(kBadSplitName), HasSubstr("hangs")));
+  }
+}
+
+TEST(SplitsTest, UnitThatFailsInAPreparedRunIsNamed) {
+  FleetSimulation fleet(make_split_options(4, 400));
+  for (size_t index = 0; index < 4; ++index) {
+    fleet.get_worker(index).fails_unit = [](protocol::UnitId unit) {
+      return unit == protocol::UnitId{2, 203};
+    };
+  }
+  fleet.run_for(60s);
+  EXPECT_THAT(fleet.get_failure_reason().value_or(""),
+              HasSubstr("(partition 203, clock 2) failed"));
+}
+
+TEST(SplitsTest, WorkersThatCannotReadAreExcluded) {
+  FleetSimulation fleet(make_split_options(8, 100));
+  for (size_t index = 2; index < 8; ++index) {
+    fleet.get_worker(index).fails_read = [](UnitRange) { return true; };
+  }
+  fleet.run_for(25s);
+  EXPECT_EQ(fleet.get_status().excluded_worker_count(), 6);
+  fleet.run_for(25s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
+TEST(SplitsTest, ThrottledStoreRepeatsFewReads) {
+  FleetSimulation fleet(make_split_options(32, 400));
+  fleet.run_for(3s);
+  for (size_t index = 0; index < 32; ++index) fleet.get_worker(index).fetch_speed = 0.02;
+  EXPECT_LT(measure_read_ratio(fleet, 300s), 1.2);
+}
+
+TEST(SplitsTest, FinishesUnderRandomFaultsAndMessageLoss) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    const auto draw = [&](uint32_t bound) -> uint32_t { return generator() % bound; };
+    FleetOptions options = make_split_options(1 + draw(12), 10 * static_cast<int>(1 + draw(5)));
+    options.thread_count = 1 + draw(3);
+    options.staleness_bound = draw(4);
+    options.loss_probability = 0.05 * draw(3);
+    options.seed = seed;
+    options.scheduling.mutable_split_unit_counts()->Truncate(
+        static_cast<int>(draw(options.scheduling.split_unit_counts_size())));
+    options.scheduling.set_max_units_in_flight(draw(100));
+    options.scheduling.set_taper_fraction(0.5 * draw(2));
+    FleetSimulation fleet(options);
+    for (int step = 0; step < 20 && !fleet.is_complete(); ++step) {
+      fleet.add_worker();
+      Worker& worker = fleet.choose_live_worker();
+      const std::function<void()> faults[] = {
+          [&] { fleet.kill_worker(worker); },
+          [&] { fleet.warn_worker(worker); },
+          [&] { worker.is_silent = true; },
+          [&] { worker.speed = 0.05 * draw(3); },
+          [&] { worker.fetch_speed = 0.01; },
+          [&] { worker.hangs_read = [](UnitRange) { return true; }; },
+          [&] { worker.reaches_servers = false; },
+          [&] { fleet.pause_coordinator(4s); },
+          [&] { fleet.pause_servers(3s); }};
+      faults[draw(std::size(faults))]();
+      fleet.run_for(draw(2000) * 1ms);
+    }
+    for (int minute = 0; minute < 20 && !fleet.is_complete(); ++minute) {
+      fleet.add_worker();
+      fleet.run_for(60s);
+    }
+    ASSERT_TRUE(fleet.is_complete())
+        << fleet.get_status().wait_reason() << fleet.get_failure_reason().value_or("");
+    EXPECT_EQ(fleet.count_undecided_attempts(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace spotps::coordinator
