@@ -34,7 +34,7 @@ MUTATIONS = [
     Mutation(
         "lease check: a second attempt keeps its lease",
         "src/coordinator/scheduler/scheduler.cc",
-        "revoke_attempt(loser, losing_attempt_id, now_);",
+        "revoke_run(attempt.units.begin);",
         "",
     ),
     Mutation(
@@ -63,10 +63,28 @@ MUTATIONS = [
         "",
     ),
     Mutation(
-        "runs: a run is split while an attempt covers all of it",
-        "src/coordinator/scheduler/runs.cc",
-        "!run.attempt_ids.empty() || length >= run.unit_count",
-        "length >= run.unit_count",
+        "runs: a backup is granted although its worker cut the run differently",
+        "src/client/held_input.cc",
+        "run->units != units || ",
+        "",
+    ),
+    Mutation(
+        "runs: a ready run is granted although some of its units are leased or committed",
+        "src/coordinator/scheduler/grants.cc",
+        "get_assignees().covers(run.units)",
+        "get_assignees().overlaps(run.units)",
+    ),
+    Mutation(
+        "assignments: the units of a hung reader stay with it",
+        "src/coordinator/scheduler/stragglers.cc",
+        "!options_.enable_moves",
+        "options_.enable_moves",
+    ),
+    Mutation(
+        "assignments: units that a worker has dropped stay assigned to it",
+        "src/coordinator/scheduler/held_units.cc",
+        "move_units(released_units, worker.id, kNoWorker, {})",
+        "move_units(released_units, worker.id, worker.id, {})",
     ),
     Mutation(
         "runs: the commit record covers only the first unit",

@@ -59,9 +59,28 @@ std::vector<Scenario> list_scenarios() {
   };
 }
 
+void add_local_input(coordinator::FleetOptions& options) {
+  options.scheduling.set_prepares_runs(true);
+  options.compute_time_ms = 250;
+  options.uses_cpu = false;
+}
+
+// A job of 20 minutes with the planner's clock size, in row groups of 305 units.
+void add_remote_input(coordinator::FleetOptions& options) {
+  const auto get_unit_time = options.get_unit_time;
+  options = coordinator::make_night_options(kWorkerCount, 1, 1, /*scale=*/5);
+  options.get_unit_time = get_unit_time;
+  options.get_server_time = nullptr;
+  options.server_delay = 0s;
+  add_local_input(options);
+  options.scheduling.clear_ramp_fraction();
+}
+
 std::vector<Variant> list_variants() {
   return {
       {"default", [](auto&) {}},
+      {"local input", add_local_input},
+      {"remote input", add_remote_input},
       {"barrier", [](auto& options) { options.scheduling.set_policy(pb::POLICY_BARRIER); }},
       {"fixed partitions",
        [](auto& options) { options.scheduling.set_policy(pb::POLICY_FIXED_PARTITIONS); }},
@@ -86,7 +105,18 @@ std::string run_cell(const Variant& variant, const Scenario& scenario) {
   }
   variant.configure(options);
   coordinator::FleetSimulation fleet(options);
-  fleet.run_for(5s);
+  if (getenv("TRACE")) {
+    if (scenario.name != std::string(getenv("TRACE"))) return "";
+    for (int i = 0; i < 30; ++i) {
+      if (i == 3) scenario.inject_faults(fleet);
+      fleet.run_for(2s);
+      auto m = fleet.take_measurements();
+      fmt::print("{:.3f}/f{}/c{} ", m.efficiency, m.fetched_unit_count,
+                 (int)fleet.get_constraint());
+    }
+    return "";
+  }  // TRACE
+  fleet.run_for(options.scheduling.split_unit_counts().empty() ? 5s : 30s);
   fleet.take_measurements();
   scenario.inject_faults(fleet);
   fleet.run_for(scenario.duration);

@@ -39,6 +39,7 @@ std::vector<Variant> list_variants() {
     options.store_latency = 0s;
     options.store_units_per_second = options.connection_units_per_second = 1e12;
   };
+  const auto vary_splits = [](FleetOptions& options) { draw_splits(0.5, options); };
   const auto lose_third = [](FleetSimulation& fleet) {
     fleet.schedule(15s, [&fleet] {
       for (int count = 0; count < 67; ++count) {
@@ -55,6 +56,7 @@ std::vector<Variant> list_variants() {
        [](FleetSimulation& fleet) { schedule_revocations(fleet, 1250ms, 1, 0s); }},
       {"200 x 1, a third replaced at once", 200, 1, keep_defaults, lose_third},
       {"800 x 1", 800, 1},
+      {"800 x 1, uneven splits", 800, 1, vary_splits},
       {"800 x 1, no moves", 800, 1, disable_moves},
       {"800 x 1, no concurrency limits", 800, 1, disable_limits},
       {"800 x 1, generated rows", 800, 1, generate_rows},
@@ -83,6 +85,13 @@ std::string run_cell(const Variant& variant, uint64_t seed) {
       auto s = fleet.get_status();
       fmt::print("{:.0f}:{:.0f}M/c{} ", fleet.get_elapsed_seconds(),
                  (s.committed_unit_count() - last) * 4096e-6, (int)fleet.get_constraint());
+      if ((s.committed_unit_count() - last) * 4096e-6 < 40 && s.blocking_units_size() &&
+          !s.blocking_units(0).worker_name().empty()) {
+        auto& w = fleet.get_worker(atoi(s.blocking_units(0).worker_name().c_str() + 5));
+        fmt::print("[w{} v{} r{} f{:.0f}] ", w.id, w.speed,
+                   w.reads.empty() ? 0 : w.reads.begin()->second.units.size(),
+                   w.reads.empty() ? 0 : w.reads.begin()->second.value.unfetched_count);
+      }
       last = s.committed_unit_count();
     }
   }  // TRACE

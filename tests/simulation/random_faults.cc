@@ -40,6 +40,15 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
       held_attempts_.erase(grant.attempt_id);
     }
   };
+  cluster_.on_assigned = [this](protocol::UnitRange units) {
+    assignment_times_.erase(units);
+    assignment_times_.insert(units, simulator_.now());
+  };
+  cluster_.find_read_failure = [this](Host& host, protocol::UnitRange run) {
+    read_times_.erase(run);
+    read_times_.insert(run, simulator_.now());
+    return unit_faults_.handle_read(host, run);
+  };
   schedule_next_fault();
 }
 
@@ -196,7 +205,7 @@ void RandomFaults::inject_worker_fault() {
   Host& host = cluster_.workers[simulator_.draw_integer(0, candidate_count - 1)];
   if (host.worker == nullptr) return;
   if (is_workers_only_) expect_reassignment(host);
-  switch (simulator_.draw_integer(0, 4)) {
+  switch (simulator_.draw_integer(0, cluster_.shape.split_length ? 5 : 4)) {
     case 0:
       return crash_and_restart(host, simulator_.draw_boolean(0.5));
     case 1:
@@ -206,6 +215,12 @@ void RandomFaults::inject_worker_fault() {
     case 3:
       simulator_.trace("drain " + host.name);
       return host.process->post([worker = host.worker] { worker->drain(); });
+    case 5:
+      simulator_.trace("hang the reader of " + host.name);
+      host.worker->get_reader().is_hung = true;
+      return schedule_undo([&host] {
+        if (host.worker != nullptr) host.worker->get_reader().is_hung = false;
+      });
     default:
       simulator_.trace("hang the computation of " + host.name);
       host.worker->is_compute_hung = true;
@@ -244,7 +259,24 @@ void RandomFaults::isolate_host(Host& host) {
   });
 }
 
+void RandomFaults::expect_move(Host& worker, protocol::UnitIndex index) {
+  simulator_.schedule(kReassignmentTimeout, [=, this, &worker, fault_time = simulator_.now()] {
+    const protocol::UnitId unit = protocol::UnitNumbering(cluster_.spec).get_unit(index);
+    const auto* read = read_times_.find(index);
+    if (assignment_times_.at(index) >= fault_time ||
+        (read != nullptr && read->value >= fault_time) || last_grants_.contains(unit)) {
+      return;
+    }
+    simulator_.report_violation(
+        fmt::format("P4: unit {} stayed assigned to {}", index, worker.name));
+  });
+}
+
 void RandomFaults::expect_reassignment(Host& worker) {
+  for (const auto& [end, entry] : worker.worker->get_reader().unprepared_units) {
+    // Otherwise another worker has it ready already.
+    if (read_times_.find(entry.units.begin) == nullptr) expect_move(worker, entry.units.begin);
+  }
   for (const auto& [attempt_id, holding] : held_attempts_) {
     if (holding.first != &worker) continue;
     simulator_.schedule(

@@ -46,6 +46,7 @@ class RandomFaults {
   void crash_and_restart(Host& host, bool is_power_loss);
   void pause_host(Host& host);
   void isolate_host(Host& host);
+  void expect_move(Host& worker, protocol::UnitIndex index);
   void expect_reassignment(Host& worker);
 
   SimulatedCluster& cluster_;
@@ -61,6 +62,9 @@ class RandomFaults {
   std::map<std::string, SimulatedDisk::Entries> disk_backups_;
   std::map<protocol::AttemptId, std::pair<Host*, protocol::UnitId>> held_attempts_;
   std::map<protocol::UnitId, protocol::AttemptId> last_grants_;
+  // The last of each unit, on any worker.
+  protocol::RangeMap<base::TimePoint> assignment_times_;
+  protocol::RangeMap<base::TimePoint> read_times_;
   const Host* last_lost_server_ = nullptr;  // Null once redundancy is restored.
   std::deque<DegradedMachine> degraded_machines_;
   bool has_stopped_ = false;

@@ -75,6 +75,8 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   ClusterShape shape = draw_shape(simulator, is_workers_only, job_count);
   shape.has_window_table = seed % 2 == 1;
   shape.validation_clock_count = seed % 4 == 1 ? 1 : 0;
+  // Every second thousand seeds have input.
+  if ((seed - 1) / 1000 % 2 == 1) shape.split_length = 4 * simulator.draw_integer(0, 4);
   SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;

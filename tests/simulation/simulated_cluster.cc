@@ -27,6 +27,13 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
   spec.set_staleness_bound(shape.staleness_bound);
   spec.set_load_unit_count(shape.load_unit_count);
   spec.mutable_scheduling()->set_max_run_length(shape.max_run_length);
+  if (shape.split_length) {
+    spec.mutable_scheduling()->set_prepares_runs(true);
+    const int64_t unit_count = shape.clock_count * shape.partition_count;
+    spec.mutable_scheduling()->mutable_split_unit_counts()->Resize(
+        *shape.split_length == 0 ? 0 : static_cast<int>(unit_count / *shape.split_length),
+        *shape.split_length);
+  }
   spec.set_shard_count(shape.shard_count);
   spec.set_server_count(shape.server_count);
   *spec.add_tables() = *protocol::parse_table_spec("markers:int64:2:add");
@@ -184,7 +191,9 @@ void SimulatedCluster::heal_all_faults() {
     start_host(*host);
     host->process->set_paused(false);
     host->process->set_background_blocked(false);
-    if (host->worker != nullptr) host->worker->is_compute_hung = false;
+    if (host->worker != nullptr) {
+      host->worker->is_compute_hung = host->worker->get_reader().is_hung = false;
+    }
   }
   submitter.deadline = simulator.now() + kLivenessTimeout;
 }
@@ -265,6 +274,12 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
   host.worker = node.get();
   node->on_attempt_event = [this, &host](const client::Grant& grant, client::AttemptEvent event) {
     if (on_attempt_event) on_attempt_event(host, grant, event);
+  };
+  node->get_reader().on_assigned = [this](protocol::UnitRange units) {
+    if (on_assigned) on_assigned(units);
+  };
+  node->get_reader().find_failure = [this, &host](protocol::UnitRange run) {
+    return find_read_failure ? find_read_failure(host, run) : std::nullopt;
   };
   node->start([this, &host](const Status& status) { handle_exit(host, status); });
 }

@@ -19,6 +19,8 @@ struct ClusterShape {
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
   uint32_t max_run_length = 1;
+  // If set, workers prepare their runs. 0 lists no splits.
+  std::optional<uint32_t> split_length;
   bool has_window_table = false;
   protocol::Clock validation_clock_count = 0;
   base::Duration compute_time = 100ms;
@@ -107,6 +109,8 @@ class SimulatedCluster {
   std::function<void(Host&, const Status&)> on_failure;
   std::function<void(const Packet&)> on_packet;
   std::function<void(Host&, const client::Grant&, client::AttemptEvent)> on_attempt_event;
+  std::function<void(protocol::UnitRange)> on_assigned;
+  std::function<std::optional<pb::FailureKind>(Host&, protocol::UnitRange)> find_read_failure;
 
  private:
   void start_coordinator(Host& host, net::MeteredTransport& transport);

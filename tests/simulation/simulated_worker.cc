@@ -26,6 +26,7 @@ SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Exe
                                  net::Transport& transport, Simulator& simulator,
                                  CheckersByJob& checkers, base::Duration compute_time)
     : session_(std::move(options), executor, transport),
+      reader_(session_, executor, simulator),
       executor_(executor),
       simulator_(simulator),
       checkers_(checkers),
@@ -33,7 +34,11 @@ SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Exe
 
 void SimulatedWorker::start(std::function<void(const Status&)> on_exit) {
   session_.start(
-      {.on_granted = [this] { start_next_attempt(); },
+      {.on_joined =
+           [this] {
+             if (session_.get_spec().scheduling().prepares_runs()) reader_.start();
+           },
+       .on_granted = [this] { start_next_attempt(); },
        .on_ended = std::move(on_exit),
        .on_attempt_event = [this](const client::Grant& grant,
                                   client::AttemptEvent event) { on_attempt_event(grant, event); }});
@@ -47,6 +52,16 @@ void SimulatedWorker::start_next_attempt() {
   is_busy_ = true;
   if (!layout_) layout_.emplace(session_.get_spec());
   if (grant->unit.clock == protocol::kLoadClock) return finish_computing(*grant);
+  if (session_.get_spec().scheduling().prepares_runs()) {
+    const auto run =
+        std::static_pointer_cast<protocol::UnitRange>(session_.get_prepared_run(grant->attempt_id));
+    const protocol::UnitIndex begin =
+        protocol::UnitNumbering(session_.get_spec()).get_index(grant->unit);
+    if (!run || *run != protocol::UnitRange{begin, begin + grant->unit_count}) {
+      simulator_.report_violation(
+          fmt::format("P2: attempt {} has the rows of other units", grant->attempt_id));
+    }
+  }
   pull_markers(*grant);
 }
 

@@ -3,6 +3,7 @@
 #include "client/pull_plan.h"
 #include "client/update_batch.h"
 #include "simulation/promise_checker.h"
+#include "simulation/simulated_reader.h"
 
 namespace spotps::simulation {
 
@@ -15,6 +16,7 @@ class SimulatedWorker {
 
   void start(std::function<void(const Status&)> on_exit);
   void drain() { session_.drain(); }
+  SimulatedReader& get_reader() { return reader_; }
   // Returns 0 until it has joined a job.
   uint64_t get_job_id() const { return session_.get_spec().job_id(); }
 
@@ -34,6 +36,7 @@ class SimulatedWorker {
   void add_unit_updates(const client::Grant& grant, client::UpdateBatch& batch) const;
 
   client::WorkerSession session_;
+  SimulatedReader reader_;
   base::Executor& executor_;
   Simulator& simulator_;
   CheckersByJob& checkers_;

@@ -35,16 +35,25 @@ void UnitFaults::heal_all_faults() {
 }
 
 void UnitFaults::handle_start(Host& host, const client::Grant& grant) {
-  if (std::exchange(is_next_unit_bad_, false)) bad_unit_ = grant.unit;
-  if (has_outage_ || bad_worker_names_.contains(host.name)) {
-    host.worker->attempt_failure = pb::FAILURE_RETRYABLE;
-  } else if (grant.unit == bad_unit_ && bad_unit_failure_) {
-    host.worker->attempt_failure = bad_unit_failure_;
-  } else if (grant.unit == bad_unit_) {
+  host.worker->attempt_failure = apply_faults(host, grant.unit);
+}
+
+// Half of the faults are left for the attempt.
+std::optional<pb::FailureKind> UnitFaults::handle_read(Host& host, protocol::UnitRange run) {
+  if (cluster_.simulator.draw_boolean(0.5)) return std::nullopt;
+  return apply_faults(host, protocol::UnitNumbering(cluster_.spec).get_unit(run.begin));
+}
+
+std::optional<pb::FailureKind> UnitFaults::apply_faults(Host& host, protocol::UnitId unit) {
+  if (std::exchange(is_next_unit_bad_, false)) bad_unit_ = unit;
+  if (has_outage_ || bad_worker_names_.contains(host.name)) return pb::FAILURE_RETRYABLE;
+  if (unit != bad_unit_) return std::nullopt;
+  if (!bad_unit_failure_) {
     cluster_.simulator.schedule(
         1ms, [this, &host] { cluster_.crash_host(host, /*is_power_loss=*/false); });
     cluster_.simulator.schedule(2ms, [this, &host] { cluster_.start_host(host); });
   }
+  return bad_unit_failure_;
 }
 
 }  // namespace spotps::simulation

@@ -16,8 +16,12 @@ class UnitFaults {
 
   // Call when a worker starts an attempt.
   void handle_start(Host& host, const client::Grant& grant);
+  // Call when a worker has read a run. Returns how the read fails.
+  std::optional<pb::FailureKind> handle_read(Host& host, protocol::UnitRange run);
 
  private:
+  std::optional<pb::FailureKind> apply_faults(Host& host, protocol::UnitId unit);
+
   SimulatedCluster& cluster_;
   bool has_outage_ = false;
   std::set<std::string> bad_worker_names_;

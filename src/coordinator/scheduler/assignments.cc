@@ -23,28 +23,45 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
   if (worker.read_depth == 0 || !is_available(worker) || worker.has_hung_reader()) {
     return std::nullopt;
   }
+  if (!has_free_reader(worker, protocol::kAllUnits.end) ||
+      has_backlog(worker, protocol::kAllUnits.end)) {
+    const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
+    return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
+  }
   constexpr int64_t kLoadScale = 1 << 16;
   const int64_t load = kLoadScale * (std::ssize(open_units_.get_ranges(worker.id)) + 1) *
                        (is_preferred(worker) ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
-  return WorkerQueue::Priority{!has_read_capacity(worker, protocol::kAllUnits.end), load};
+  return WorkerQueue::Priority{0, load};
 }
 
 // A worker does its oldest units first, so only those before index delay an assignment there. The
 // oldest open unit can therefore always be assigned.
-bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) const {
+bool Scheduler::has_free_reader(const WorkerState& worker, UnitIndex index) const {
   const size_t read_count = std::ranges::count_if(
       worker.reads, [index](const ReadState& read) { return read.units.end <= index; });
   const size_t assignment_count =
       std::ranges::count_if(open_units_.get_ranges(worker.id),
                             [index](const auto& entry) { return entry.first <= index; });
   return read_count < (worker.is_waiting_for_memory ? 1 : worker.read_depth) &&
-         assignment_count < kMaxAssignmentsPerRead * worker.read_depth &&
-         estimate_backlog(worker, index) <= 2 * timing_.get_read_time() + rpc::kHeartbeatInterval;
+         assignment_count < kMaxAssignmentsPerRead * worker.read_depth;
+}
+
+// Returns whether units at index would be ready long before the worker could compute them.
+bool Scheduler::has_backlog(const WorkerState& worker, UnitIndex index) const {
+  return estimate_backlog(worker, index) > 2 * timing_.get_read_time() + rpc::kHeartbeatInterval;
+}
+
+// Units that a fault has interrupted do not wait long for a worker without a backlog.
+bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) const {
+  const auto interrupted_at = open_units_.get_ranges(kNoWorker).find(index)->value.interrupted_at;
+  const bool is_overdue = interrupted_at && now_ - *interrupted_at > rpc::kReassignmentDeadline / 2;
+  return has_free_reader(worker, index) && (is_overdue || !has_backlog(worker, index));
 }
 
 // Returns the time in which the worker computes its attempts and its assigned units before end.
 base::Duration Scheduler::estimate_backlog(const WorkerState& worker, UnitIndex end) const {
   base::Duration time{0};
+  if (is_loading()) return time;
   for (const auto& [range_end, entry] : open_units_.get_ranges(worker.id)) {
     if (range_end <= end) time += entry.units.size() * timing_.get_expected_time(worker);
   }
@@ -57,7 +74,6 @@ base::Duration Scheduler::estimate_backlog(const WorkerState& worker, UnitIndex 
         prediction.remaining_time,
         planned_time + (prediction.is_uncertain ? base::Duration{0} : rpc::kReassignmentDeadline));
   }
-  if (is_loading()) return base::Duration{0};
   return time / worker.pipeline_depth + std::max(worker.suspended_until - now_, base::Duration{0}) +
          (worker.has_aborted_attempt ? now_ - worker.progressed_at : base::Duration{0});
 }
@@ -78,10 +94,11 @@ void Scheduler::assign_units() {
   while (WorkerState* worker = read_queue_.find_first()) {
     const std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
     const bool is_newest = !units || open_units_.get_assignees().find_next(units->end) == nullptr;
-    if (units && has_read_capacity(*worker, units->begin) &&
-        (!is_newest || may_read_ahead(units->begin))) {
+    const bool is_allowed = units && (!is_newest || may_read_ahead(units->begin));
+    if (is_allowed && has_read_capacity(*worker, units->begin)) {
       assign_split(*worker, *units);
-    } else if (is_newest && !has_skipped_units(0, units)) {
+    } else if (is_newest && !has_skipped_units(0, units) &&
+               (!is_allowed || read_queue_.get_priority(*worker)[0] > 0)) {
       return;
     } else {
       defer_worker(read_queue_, *worker);

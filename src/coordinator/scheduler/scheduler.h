@@ -168,6 +168,8 @@ class Scheduler {
 
   // assignments.cc: which worker reads what.
   std::optional<WorkerQueue::Priority> get_read_priority(const WorkerState& worker) const;
+  bool has_free_reader(const WorkerState& worker, UnitIndex index) const;
+  bool has_backlog(const WorkerState& worker, UnitIndex index) const;
   bool has_read_capacity(const WorkerState& worker, UnitIndex index) const;
   base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
   bool may_read_ahead(UnitIndex index) const;

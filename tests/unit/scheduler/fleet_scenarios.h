@@ -4,7 +4,20 @@
 
 namespace spotps::coordinator {
 
-// 3e9 rows in units of 4,096 and in splits of 1.25M on average, times scale. The store sends
+// Split lengths are log-normal, with a mean of 305 units.
+inline void draw_splits(double sigma, FleetOptions& options) {
+  options.scheduling.clear_split_unit_counts();
+  std::mt19937_64 generator(options.seed);
+  for (int64_t remaining_count = options.partition_count * options.clock_count;
+       remaining_count > 0;) {
+    const double factor = std::exp(sigma * (std::normal_distribution()(generator) - sigma / 2));
+    const int64_t unit_count = std::clamp<int64_t>(std::llround(305 * factor), 1, remaining_count);
+    options.scheduling.add_split_unit_counts(unit_count);
+    remaining_count -= unit_count;
+  }
+}
+
+// 3e9 rows in units of 4,096 and in splits of 1.25M, times scale. The store sends
 // 4 GB/s. Server times are fitted to 77M rows/s at 131,072 rows in a run, and 19M at 12,000.
 inline FleetOptions make_night_options(uint32_t worker_count, uint32_t thread_count,
                                        uint64_t seed = 1, double scale = 1) {
@@ -36,14 +49,7 @@ inline FleetOptions make_night_options(uint32_t worker_count, uint32_t thread_co
   scheduling.set_max_units_in_flight(unit_count * 8 / 100);
   scheduling.set_ramp_fraction(1);
   scheduling.set_taper_fraction(0.5);
-  std::mt19937_64 generator(seed);
-  for (int64_t remaining_count = unit_count; remaining_count > 0;) {
-    const auto drawn_count =
-        static_cast<int64_t>(270 * std::lognormal_distribution(0.0, 0.5)(generator));
-    const int64_t split_count = std::clamp<int64_t>(drawn_count, 1, remaining_count);
-    scheduling.add_split_unit_counts(split_count);
-    remaining_count -= split_count;
-  }
+  draw_splits(/*sigma=*/0, options);
   return options;
 }
 

@@ -23,6 +23,7 @@ pb::JobSpec make_spec(const FleetOptions& options) {
   spec.set_partition_count(options.partition_count);
   spec.set_clock_count(options.clock_count);
   spec.set_staleness_bound(options.staleness_bound);
+  spec.set_compute_time_ms(options.compute_time_ms);
   *spec.mutable_scheduling() = options.scheduling;
   return spec;
 }

@@ -19,6 +19,8 @@ struct FleetOptions {
   SchedulerOptions scheduler;
   // A unit's compute time at speed 1, the same on every worker. Unset means 250 ms.
   std::function<base::Duration(protocol::UnitId)> get_unit_time;
+  // What the JobSpec announces of that time.
+  uint32_t compute_time_ms = 0;
   // Otherwise units sleep, or wait for another process.
   bool uses_cpu = true;
   // The mean of an exponential delay that each pull and each stage takes in addition.

@@ -9,11 +9,13 @@ using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
 constexpr uint64_t kMaxUnitsInFlight = 4000;
+constexpr base::Duration kRunTime = 100ms;
 
 FleetOptions make_run_options(uint32_t worker_count) {
   FleetOptions options{.worker_count = worker_count,
                        .partition_count = kMaxUnitsInFlight,
                        .get_unit_time = [](protocol::UnitId) { return 20ms; }};
+  options.scheduler.run_time = kRunTime;
   options.scheduling.set_max_run_length(128);
   options.scheduling.set_max_units_in_flight(kMaxUnitsInFlight);
   return options;
@@ -33,8 +35,8 @@ TEST(RunsTest, RunsFollowTheSpeedOfEachWorker) {
   for (size_t index = 0; index < 24; ++index) fleet.get_worker(index).speed = kSpeeds[index % 3];
   EXPECT_GT(measure_efficiency(fleet, 10s), 0.95);
   for (size_t index = 0; index < 3; ++index) {
-    EXPECT_NEAR(fleet.get_worker(index).max_granted_run_length,
-                kSpeeds[index] * (SchedulerOptions().run_time / 20ms), 1);
+    EXPECT_NEAR(fleet.get_worker(index).max_granted_run_length, kSpeeds[index] * (kRunTime / 20ms),
+                1);
   }
 }
 
