@@ -28,10 +28,6 @@ namespace spotps::protocol {
 
 static_assert(std::endian::native == std::endian::little);
 
-// A row's index in one replica's table.
-using RowId = uint32_t;
-constexpr RowId kNoRowId = UINT32_MAX;
-
 enum class Operation : uint8_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key.
@@ -101,7 +97,8 @@ Status verify_checksum(const Slice& slice);
 
 // Returns kInvalidArgument unless the keys of each block belong to the slice's shard and ascend,
 // strictly in a write.
-Status validate_keys(const Slice& slice, uint32_t shard_count);
+// Clears *are_distinct, if given, when a read repeats a key.
+Status validate_keys(const Slice& slice, uint32_t shard_count, bool* are_distinct = nullptr);
 
 // Returns the keys of block, in its order.
 std::vector<uint64_t> decode_keys(const Block& block);

@@ -49,17 +49,22 @@ Result<uint64_t> TableSchema::validate_read(const protocol::Slice& slice) const 
   return reply_bytes;
 }
 
-Status TableSchema::validate_update(const protocol::Slice& slice) const {
+Status TableSchema::validate_values(const protocol::Slice& slice) const {
   RETURN_IF_ERROR(protocol::verify_checksum(slice));
   for (const protocol::Block& block : slice.blocks) {
     RETURN_IF_ERROR(validate_table(block));
     RETURN_IF_ERROR(validate_block_values(block));
   }
+  return {};
+}
+
+Status TableSchema::validate_update(const protocol::Slice& slice) const {
+  RETURN_IF_ERROR(validate_values(slice));
   return validate_keys(slice);
 }
 
-Status TableSchema::validate_keys(const protocol::Slice& slice) const {
-  return protocol::validate_keys(slice, shard_count_);
+Status TableSchema::validate_keys(const protocol::Slice& slice, bool* are_distinct) const {
+  return protocol::validate_keys(slice, shard_count_, are_distinct);
 }
 
 size_t TableSchema::get_reply_bytes(const protocol::BlockHeader& header) const {
