@@ -105,17 +105,6 @@ std::string run_cell(const Variant& variant, const Scenario& scenario) {
   }
   variant.configure(options);
   coordinator::FleetSimulation fleet(options);
-  if (getenv("TRACE")) {
-    if (scenario.name != std::string(getenv("TRACE"))) return "";
-    for (int i = 0; i < 30; ++i) {
-      if (i == 3) scenario.inject_faults(fleet);
-      fleet.run_for(2s);
-      auto m = fleet.take_measurements();
-      fmt::print("{:.3f}/f{}/c{} ", m.efficiency, m.fetched_unit_count,
-                 (int)fleet.get_constraint());
-    }
-    return "";
-  }  // TRACE
   fleet.run_for(options.scheduling.split_unit_counts().empty() ? 5s : 30s);
   fleet.take_measurements();
   scenario.inject_faults(fleet);

@@ -78,23 +78,6 @@ std::string run_cell(const Variant& variant, uint64_t seed) {
     fleet.get_worker(index).speed = 0.3;
   schedule_revocations(fleet, base::Duration(1000s) / variant.worker_count, 0.5, 180s);
   variant.inject_faults(fleet);
-  if (getenv("TRACE") && seed == 1) {
-    uint64_t last = 0;
-    while (!fleet.is_complete() && fleet.get_elapsed_seconds() < 200) {
-      fleet.run_for(1s);
-      auto s = fleet.get_status();
-      fmt::print("{:.0f}:{:.0f}M/c{} ", fleet.get_elapsed_seconds(),
-                 (s.committed_unit_count() - last) * 4096e-6, (int)fleet.get_constraint());
-      if ((s.committed_unit_count() - last) * 4096e-6 < 40 && s.blocking_units_size() &&
-          !s.blocking_units(0).worker_name().empty()) {
-        auto& w = fleet.get_worker(atoi(s.blocking_units(0).worker_name().c_str() + 5));
-        fmt::print("[w{} v{} r{} f{:.0f}] ", w.id, w.speed,
-                   w.reads.empty() ? 0 : w.reads.begin()->second.units.size(),
-                   w.reads.empty() ? 0 : w.reads.begin()->second.value.unfetched_count);
-      }
-      last = s.committed_unit_count();
-    }
-  }  // TRACE
   fleet.run_for(600s);
   const FleetSimulation::Measurements result = fleet.take_measurements();
   const auto unit_count = static_cast<double>(fleet.get_status().committed_unit_count());

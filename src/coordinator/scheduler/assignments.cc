@@ -7,7 +7,8 @@ namespace {
 
 // A worker holds at most this many assignments for each that it can prepare at once.
 constexpr size_t kMaxAssignmentsPerRead = 2;
-// A worker that is not preferred counts as this many times as loaded.
+// A worker that is not preferred, or is slower than this, counts as several times as loaded.
+constexpr double kMinRelativeSpeed = 0.5;
 constexpr int64_t kUnpreferredLoadFactor = 4;
 
 // Returns the length that cuts unit_count units evenly into the fewest runs of at most max_length.
@@ -28,9 +29,11 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
     const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
     return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
   }
+  const bool is_fast =
+      is_preferred(worker) && timing_.get_relative_speed(worker) > kMinRelativeSpeed;
   constexpr int64_t kLoadScale = 1 << 16;
   const int64_t load = kLoadScale * (std::ssize(open_units_.get_ranges(worker.id)) + 1) *
-                       (is_preferred(worker) ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
+                       (is_fast ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
   return WorkerQueue::Priority{0, load};
 }
 

@@ -79,6 +79,7 @@ void Scheduler::grant_prepared_backup(UnitRange units) {
   }
   if (WorkerState* reader = find_backup_worker(read_queue_, units)) {
     run.backup_reader_id = reader->id;
+    reader->backup_index = units.begin;
     record_reassignment_time(run.retry);
     send_assignment(*reader, units, units.size());
   }

@@ -91,7 +91,10 @@ int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index
   const double unit_seconds =
       base::to_seconds(timing_.get_expected_time(worker)) / worker.pipeline_depth;
   if (unit_seconds == 0 || is_loading()) return INT32_MAX;
-  const double share = timing_.get_relative_speed(worker) / (kPartsPerWorker * trainer_count_);
+  const double speed = std::min(base::to_seconds(timing_.get_typical_compute_time()) /
+                                    base::to_seconds(timing_.get_expected_time(worker)),
+                                1.0);
+  const double share = speed / (kPartsPerWorker * trainer_count_);
   const double min_seconds = base::to_seconds(std::max(kMinPartTime, timing_.get_read_time()));
   return static_cast<int64_t>(
       std::clamp<double>(std::max(share * static_cast<double>(get_window_end(index) - index),

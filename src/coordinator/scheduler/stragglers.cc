@@ -109,7 +109,6 @@ void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
 
 void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                                      const Prediction& prediction) {
-  if (requires_preparation()) return;  // Another worker would have to read the input first.
   // A more recent grant is likely to start before a recall could move it.
   const bool is_start_overdue =
       now_ - attempt.granted_at >= 2 * options_.grant_lead_time + timing_.get_typical_server_wait();
@@ -117,12 +116,11 @@ void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& at
       workers_.size() == 1 || !worker.is_computing()) {
     return;
   }
-  const base::Duration restart_time = timing_.get_attempt_time(attempt.units.size());
+  const base::Duration restart_time =
+      timing_.get_read_time() + timing_.get_attempt_time(attempt.units.size());
   // A retry is late already.
-  if (!attempt.is_retry && !has_idle_worker() &&
-      !needs_backup(prediction, base::Duration{0}, restart_time)) {
-    return;
-  }
+  const bool is_move_free = !requires_preparation() && (attempt.is_retry || has_idle_worker());
+  if (!is_move_free && !needs_backup(prediction, base::Duration{0}, restart_time)) return;
   attempt.recalled_at = now_;
   effects_.updates[worker.id].add_recalled_attempt_ids(attempt.id);
 }
@@ -157,6 +155,7 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
 }
 
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
+// Assignments run ahead of the window, so any delay may block it.
 void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   if (!options_.enable_moves || trainer_count_ == 1 || is_loading()) return;
   const uint32_t move_count = open_units_.get_ranges(worker.id).find(units.begin)->value.move_count;
@@ -172,7 +171,7 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   const base::Duration move_time =
       timing_.get_read_time(part_length) +
       timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
-  if (!needs_backup(prediction, estimate_time_to_block(units.end - 1),
+  if (!needs_backup(prediction, base::Duration{0},
                     move_time * (1 << std::min(move_count, kMaxDoublingCount)))) {
     return;
   }
@@ -183,10 +182,10 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
     return send_revocation(worker, excess);
   }
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
-  if (prediction.misses_deadline) {
-    cause.interrupted_at = prediction.delayed_since;
-  } else if (is_read_slow) {
-    if (!move_budget_.allows_backup(prediction, now_)) return;
+  if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
+  // When many reads are slow, the store is, and repeating them would add to its load.
+  if (is_read_slow && prediction.remaining_time != Prediction::kInfinite) {
+    if (!move_budget_.allows_backup({}, now_)) return;
     move_budget_.charge_backup({}, move_time, now_);
   }
   unassign_units(worker, units, cause);

@@ -174,7 +174,7 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
   const base::Duration overrun = std::max(kZero, -planned_time);
   return {.remaining_time = std::max(kZero, planned_time) + kOverrunRatio * overrun,
           .overrun = overrun,
-          .delayed_since = now - overrun,
+          .delayed_since = now,
           .misses_deadline = overrun > get_max_overrun(read_times_, move_count)};
 }
 

@@ -103,7 +103,9 @@ bool Scheduler::has_skipped_units(UnitIndex first_index,
 WorkerState* Scheduler::find_backup_worker(const WorkerQueue& queue, UnitRange units) {
   size_t candidate_count = 0;
   for (const auto& [key, worker] : queue) {
-    if (!has_attempt(*worker, units) && !has_late_attempt(*worker) &&
+    const auto* run = runs_.find(worker->backup_index);
+    const bool prepares_backup = run != nullptr && run->value.backup_reader_id == worker->id;
+    if (!prepares_backup && !has_attempt(*worker, units) && !has_late_attempt(*worker) &&
         units.size() <= worker->max_run_length &&
         accepts_units(*worker, units, runs_.at(units.begin).retry)) {
       return worker;

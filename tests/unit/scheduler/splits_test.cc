@@ -92,11 +92,13 @@ TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
 
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
-  fleet.get_worker(0).speed = 0.3;
-  fleet.run_for(20s);
-  const uint64_t committed_unit_count = fleet.get_worker(0).committed_unit_count;
-  fleet.run_for(40s);
-  EXPECT_EQ(fleet.get_worker(0).committed_unit_count, committed_unit_count);
+  Worker& slow_worker = fleet.get_worker(0);
+  slow_worker.speed = 0.3;
+  fleet.on_read = [&](Worker& worker, UnitRange) {
+    EXPECT_TRUE(&worker != &slow_worker || worker.committed_unit_count < kSplitLength);
+  };
+  fleet.run_for(30s);
+  EXPECT_GE(slow_worker.committed_unit_count, kSplitLength);
 }
 
 TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
