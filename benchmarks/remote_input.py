@@ -1,4 +1,4 @@
-"""Times `spotps train` on the same synthetic rows from a local file and from a slow object store.
+"""Times `spotps train` on the same synthetic rows from local text and from a slow object store.
 
 The store is the tests' S3 mock. It delays each response by 30 to 100 ms, answers 1% of the requests
 with 503, and stalls 0.2% for 5 s. Further options go to `train`.
@@ -10,15 +10,28 @@ import itertools
 import json
 import os
 import random
+import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY, make_parser, run_command
 
-GZIP_OBJECT_COUNT = 2000
+FORMATS = ["text", "gzip", "zstd", "parquet"]
+ORDERS = ["time", "shuffle", "sorted"]  # The last is shuffled input that is sorted by label.
+ROWS_PER_OBJECT = {"gzip": 2000, "zstd": 350_000, "parquet": 1_000_000}
+PARQUET_SCRIPT = """
+import sys, pyarrow as pa, pyarrow.csv as csv, pyarrow.parquet as pq
+types = {"label": pa.int64(), **{f"I{number}": pa.int64() for number in range(1, 14)},
+         **{f"C{number}": pa.string() for number in range(1, 27)}}
+table = csv.read_csv(sys.stdin.buffer, csv.ReadOptions(column_names=list(types)),
+                     csv.ParseOptions(delimiter="\\t"), csv.ConvertOptions(column_types=types))
+pq.write_table(table, output := pa.BufferOutputStream(), len(table), compression="zstd")
+sys.stdout.buffer.write(output.getvalue())
+"""
 
 
 class SlowStore:
@@ -28,66 +41,89 @@ class SlowStore:
         module.KEYS_PER_PAGE = 1000
         self.server = module.StorageServer()
         self.server.select_request_fault = self.delay_request
-        self.request_sizes: list[int] = []
+        self.requests: list[tuple[float, int]] = []  # The time and size of each.
         os.environ.update(module.make_environment(self.server.url))
 
     def delay_request(self, request: Any) -> str | None:
         first, last = request.headers.get("Range", "0-0").removeprefix("bytes=").split("-")
-        self.request_sizes.append(int(last) - int(first) + 1)
+        self.requests.append((time.time(), int(last) - int(first) + 1))
         time.sleep(5 if random.random() < 0.002 else random.uniform(0.03, 0.1))
         return "unavailable" if random.random() < 0.01 else None
 
-    def put_gzip_objects(self, prefix: str, text: bytes) -> None:
-        offsets = [text.rfind(b"\n", 0, len(text) * index // GZIP_OBJECT_COUNT) + 1
-                   for index in range(GZIP_OBJECT_COUNT + 1)]
-        for index, (begin, end) in enumerate(itertools.pairwise(offsets)):
-            self.server.put_object(f"{prefix}/{index:05}.gz", gzip.compress(text[begin:end], 1))
+    def replace_objects(self, objects: list[bytes]) -> None:
+        self.server.objects.clear()
+        for index, contents in enumerate(objects):
+            self.server.put_object(f"/bucket/clicks/{index:05}", memoryview(contents))
+
+
+def encode_objects(text: bytes, input_format: str, row_count: int) -> list[bytes]:
+    if input_format == "text":
+        return [text]
+    count = max(round(row_count / ROWS_PER_OBJECT[input_format]), 1)
+    offsets = [text.rfind(b"\n", 0, len(text) * index // count) + 1 for index in range(count + 1)]
+    command = ["zstd"]
+    if input_format == "parquet":
+        prefix = run_command(BUILD_DIRECTORY.parent / "tools/conda-environment", "find", "pyarrow")
+        command = [f"{prefix.decode().strip()}/bin/python", "-I", "-c", PARQUET_SCRIPT]
+
+    def encode_part(bounds: tuple[int, int]) -> bytes:
+        part = text[bounds[0]:bounds[1]]
+        if input_format == "gzip":
+            return gzip.compress(part, 1)
+        return subprocess.run(command, input=part, stdout=subprocess.PIPE, check=True).stdout
+    with ThreadPoolExecutor(4) as executor:
+        return list(executor.map(encode_part, itertools.pairwise(offsets)))
 
 
 def time_training(location: object, directory: Path, row_count: int,
-                  options: list[object]) -> float:
-    with tempfile.TemporaryDirectory(dir=directory) as output_directory:
-        start_time = time.monotonic()
+                  options: list[object]) -> tuple[float, float, float]:
+    """Returns the seconds from start to exit, and the times at which training began and ended."""
+    with tempfile.TemporaryDirectory(dir=directory) as run_directory:
+        output_directory = Path(run_directory, "out")
+        os.environ["SPOTPS_TRACE_DIRECTORY"] = run_directory
+        start_time = time.time()
         run_command(SPOTPS_BINARY, "train", "--data", location, "--output", output_directory,
                     "--epochs", 1, *options, is_quiet=True)
-        seconds = time.monotonic() - start_time
+        seconds = time.time() - start_time
         report = json.loads(Path(output_directory, "report.json").read_text())
+        event_times = [float(line.split("\t")[1]) for path in Path(run_directory).glob("*.tsv")
+                       for line in path.read_text().splitlines()
+                       if "joined" in line or "committed" in line]
     if report["example_count"] != row_count:
         sys.exit(f"{location}: trained on {report['example_count']} rows; expected {row_count}")
-    return seconds
+    return seconds, min(event_times), max(event_times)
 
 
 def main() -> None:
     parser = make_parser(__doc__, "for temporary files", worker_count=4, server_count=2)
     parser.add_argument("--rows", type=int, default=4_000_000)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--cases", nargs="+", choices=["text", "gzip", "sorted"],
-                        default=["text", "gzip", "sorted"])
+    parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
+    parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
     arguments, train_options = parser.parse_known_args()
-    options = ["--workers", arguments.workers, "--servers", arguments.servers, *train_options]
     arguments.directory.mkdir(parents=True, exist_ok=True)
     store = SlowStore()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory, store.server:
-        for case in arguments.cases:
-            path = Path(directory, "clicks.tsv")
+        path = Path(directory, "clicks.tsv")
+        for order, input_format in itertools.product(arguments.orders, arguments.formats):
             text = run_command(SPOTPS_BINARY, "generate", "--rows", arguments.rows,
-                               *(["--sorted-by-label"] if case == "sorted" else []))
+                               *(["--sorted-by-label"] if order == "sorted" else []))
             path.write_bytes(text)
-            store.server.objects.clear()
-            if case == "gzip":
-                store.put_gzip_objects("/bucket/clicks", text)
-            else:
-                store.server.put_object("/bucket/clicks", text)
+            store.replace_objects(objects := encode_objects(text, input_format, arguments.rows))
+            options = ["--workers", arguments.workers, "--servers", arguments.servers, "--order",
+                       "time" if order == "time" else "shuffle", *train_options]
             for _ in range(arguments.repeats):
-                store.request_sizes.clear()
-                local_seconds, remote_seconds = (
-                    time_training(location, path.parent, arguments.rows, options)
-                    for location in [path, "s3://bucket/clicks"])
-                stored_size = sum(len(contents) for contents, _ in store.server.objects.values())
-                print(f"{case}: local {local_seconds:.1f} s, remote {remote_seconds:.1f} s, "
-                      f"{len(store.request_sizes)} requests for "
-                      f"{sum(store.request_sizes) / stored_size:.2f} times the stored bytes",
-                      flush=True)
+                local_seconds, _, _ = time_training(path, path.parent, arguments.rows, options)
+                store.requests.clear()
+                seconds, begin_time, end_time = time_training("s3://bucket/clicks/", path.parent,
+                                                              arguments.rows, options)
+                total_size = sum(size for _, size in store.requests)
+                training_size = sum(size for request_time, size in store.requests
+                                    if begin_time <= request_time <= end_time)
+                print(f"{input_format}, {order}: local {local_seconds:.1f} s, remote "
+                      f"{seconds:.1f} s, {len(store.requests)} requests; training read "
+                      f"{training_size / sum(map(len, objects)):.2f} times the stored bytes, and "
+                      f"samples {(total_size - training_size) / 1e6:.0f} MB", flush=True)
 
 
 if __name__ == "__main__":

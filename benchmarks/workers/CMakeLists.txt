@@ -3,4 +3,4 @@ add_executable(large_table_client large_table_client.cc pull_push_loop.cc)
 target_link_libraries(large_table_client PRIVATE spotps_models)
 
 add_executable(pull_push_worker pull_push_worker.cc pull_push_loop.cc)
-target_link_libraries(pull_push_worker PRIVATE spotps_client)
+target_link_libraries(pull_push_worker PRIVATE spotps_models)

@@ -109,9 +109,9 @@ class Unit {
   // are discarded, and the loss in its metrics is the job's held-out loss.
   bool is_validation() const;
 
-  // Returns the unit's rows, possibly none, in a job with --data. The first call blocks on I/O and
-  // sets example_count and label_sum in the metrics. On an error it fails the unit, and the caller
-  // goes on to the next one.
+  // Returns the unit's rows, possibly none, in a job with --data. They were read before the unit
+  // was granted. The first call sets example_count and label_sum in the metrics. In another job, it
+  // fails the unit.
   Result<std::shared_ptr<const Examples>> read_examples();
 
   // Returns whether the push is known to be rejected, so that a long computation can stop early.

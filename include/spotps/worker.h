@@ -53,8 +53,12 @@ struct WorkerOptions {
   // The threads that send to and receive from servers. One limits a worker that computes on 8 or
   // more; see journal/worker-threads.md.
   uint32_t network_thread_count = 1;
-  // The cores that the process can keep busy, for the status's useful_worker_count.
+  // The cores that the process can keep busy: the threads that prepare input, and the worker's
+  // weight in the status's useful_worker_count.
   uint32_t core_count = 1;
+  // The budget for fetched and prepared input. 0 selects half of the memory that the process may
+  // use.
+  uint64_t input_memory_bytes = 0;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.
@@ -110,6 +114,7 @@ class Worker {
   std::optional<Unit> take_unit(bool is_blocking);
 
   std::shared_ptr<client::WorkerRuntime> runtime_;
+  std::shared_ptr<void> input_;  // Reads the input of a job with --data.
 };
 
 }  // namespace spotps

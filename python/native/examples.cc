@@ -5,10 +5,11 @@
 #include <cmath>
 
 #include "binding_support.h"
+#include "data/example_reader.h"
+#include "data/input_segments.h"
 #include "models/custom/custom_manifest.h"
 #include "models/custom/examples_builder.h"
 #include "models/custom/field_pooling.h"
-#include "models/input_sample.h"
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
 
@@ -21,7 +22,12 @@ using namespace py::literals;
 class InputReader {
  public:
   InputReader(pb::Manifest manifest, uint32_t field_count)
-      : manifest_(std::move(manifest)), builder_(manifest_, field_count) {}
+      : manifest_(std::move(manifest)),
+        reader_(data::make_example_reader(manifest_, {.includes_fields = true})),
+        builder_(field_count) {
+    const data::PositionRange range = {0, manifest_.position_count()};
+    reader_->prefetch_ranges({&range, 1});
+  }
 
   // model_directory may be empty. schema_json holds the column options, as a pb::InputSchema.
   static Result<std::unique_ptr<InputReader>> open(const std::vector<std::string>& locations,
@@ -57,16 +63,20 @@ class InputReader {
   // Returns about row_count rows, or nullptr at the end.
   Result<std::shared_ptr<Examples>> read_examples(uint32_t row_count) {
     if (range_.end == manifest_.position_count()) return nullptr;
-    range_ = {range_.end,
-              std::min(range_.end + models::estimate_position_count(manifest_, row_count),
-                       manifest_.position_count())};
-    uint64_t bad_row_count = 0;
-    ASSIGN_OR_RETURN(Examples examples, builder_.read_ranges({&range_, 1}, bad_row_count));
-    return std::make_shared<Examples>(std::move(examples));
+    range_ = {range_.end, std::min(range_.end + data::estimate_position_count(manifest_, row_count),
+                                   manifest_.position_count())};
+    builder_.start_run();
+    RETURN_IF_ERROR(
+        reader_->read_range(range_.begin, range_.end, [&](const data::ExampleBatch& batch) {
+          builder_.append_batch(batch);
+          return Status();
+        }));
+    return std::make_shared<Examples>(builder_.finish_examples());
   }
 
  private:
   const pb::Manifest manifest_;
+  std::unique_ptr<data::ExampleReader> reader_;
   models::ExamplesBuilder builder_;
   models::PositionRange range_;
 };

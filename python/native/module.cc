@@ -160,7 +160,8 @@ void bind_unit(py::module_& module) {
 
 Worker connect_worker(std::string coordinators, std::string credentials_directory, std::string name,
                       uint32_t pipeline_depth, bool drain_on_sigterm, std::string spot_notice,
-                      std::string spot_notice_address, uint64_t coordinator_timeout_ms) {
+                      std::string spot_notice_address, uint64_t coordinator_timeout_ms,
+                      uint64_t input_memory_mib) {
   WorkerOptions options{.coordinators = std::move(coordinators),
                         .credentials_directory = std::move(credentials_directory),
                         .name = std::move(name),
@@ -169,7 +170,8 @@ Worker connect_worker(std::string coordinators, std::string credentials_director
                         .spot_notice = std::move(spot_notice),
                         .spot_notice_address = std::move(spot_notice_address),
                         .coordinator_timeout = std::chrono::milliseconds(coordinator_timeout_ms),
-                        .check_interrupt = check_signals};
+                        .check_interrupt = check_signals,
+                        .input_memory_bytes = input_memory_mib << 20};
   return unwrap_result(call_without_gil([&] { return Worker::connect(std::move(options)); }));
 }
 

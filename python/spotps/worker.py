@@ -39,13 +39,14 @@ class Worker:
         spot_notice_address: The metadata service's base URL. Default: $SPOTPS_SPOT_NOTICE_ADDRESS,
             or else the provider's own.
         coordinator_timeout_seconds: The worker fails after this long without a coordinator.
+        input_memory_mib: The budget for input that is read ahead. Default: half the free memory.
     """
 
     def __init__(self, coordinators: str | None = None, *,
                  credentials: str | os.PathLike[str] | None = None, name: str | None = None,
                  pipeline_depth: int = 1, drain_on_sigterm: bool = True,
                  spot_notice: str | None = None, spot_notice_address: str | None = None,
-                 coordinator_timeout_seconds: float = 300) -> None:
+                 coordinator_timeout_seconds: float = 300, input_memory_mib: int = 0) -> None:
         self._native_worker: _native.Worker | None = None
         self._job: JobInfo | None = None
         self._pipeline_depth = pipeline_depth
@@ -55,7 +56,7 @@ class Worker:
             self._native_worker = _native.Worker(
                 coordinators or "", os.fspath(credentials or ""), name or "", pipeline_depth,
                 drain_on_sigterm, spot_notice or "", spot_notice_address or "",
-                round(coordinator_timeout_seconds * 1000))
+                round(coordinator_timeout_seconds * 1000), input_memory_mib)
             self._job = convert_job_info(self._native_worker.get_job())
 
     @property

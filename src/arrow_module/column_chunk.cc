@@ -58,6 +58,17 @@ class TypedChunk final : public data::ColumnChunk {
     }
   }
 
+  bool get_texts([[maybe_unused]] std::span<std::string_view> texts) override {
+    if constexpr (std::is_same_v<Value, parquet::ByteArray>) {
+      if (column_.logical_type()->is_string() || column_.logical_type()->is_none()) {
+        for (size_t index = 0; index < texts.size(); ++index)
+          texts[index] = std::string_view(values_[index]);
+        return true;
+      }
+    }
+    return false;
+  }
+
  private:
   using Reader = parquet::TypedColumnReader<Type>;
   using Value = typename Type::c_type;
@@ -104,6 +115,7 @@ class TypedChunk final : public data::ColumnChunk {
       throw parquet::ParquetException("a page has fewer values than its header says");
     }
     remaining_count_ -= count;
+    batch.value_count = value_count;
     return batch;
   }
 

@@ -4,6 +4,7 @@
 
 #include "arrow_module/column_chunk.h"
 #include "arrow_module/column_description.h"
+#include "arrow_module/seekable_pages.h"
 
 namespace spotps::arrow_module {
 namespace {
@@ -36,6 +37,13 @@ class ArrowFile final : public data::ParquetFile {
   std::vector<data::ParquetColumn> list_columns() const override { return columns_; }
 
   std::vector<uint64_t> list_row_group_sizes() const override { return group_sizes_; }
+
+  Result<data::ByteRange> get_chunk_bytes(int group_index, int column_index) override {
+    return catch_exceptions([&] {
+      return arrow_module::get_chunk_bytes(
+          *metadata_->RowGroup(group_index)->ColumnChunk(column_index), *source_->GetSize());
+    });
+  }
 
   Result<std::unique_ptr<data::ColumnChunk>> open_chunk(int group_index,
                                                         int column_index) override {
@@ -70,6 +78,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_2 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_3 = {open_file};
 
 }  // namespace spotps::arrow_module

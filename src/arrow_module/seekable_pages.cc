@@ -6,7 +6,6 @@
 #include <limits>
 
 namespace spotps::arrow_module {
-namespace {
 
 data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64_t file_size) {
   int64_t offset = chunk.data_page_offset();
@@ -20,8 +19,6 @@ data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64
   if (chunk.crypto_metadata()) throw parquet::ParquetException("a column is encrypted");
   return {static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + size)};
 }
-
-}  // namespace
 
 SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& metadata,
                              int group_index, int column_index,
@@ -86,9 +83,6 @@ std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
   const size_t end_count = count_pages_through(end_row - 1);
   data::ByteRange range = {begin_count == 0 ? bytes_.begin : pages_[begin_count - 1].offset,
                            end_count == pages_.size() ? bytes_.end : pages_[end_count].offset};
-  if (begin_count > 0 && begin_count == next_page_index_) {  // That page is in memory.
-    range.begin = std::min<uint64_t>(stream_->get_offset(), range.end);
-  }
   if (!has_page_index_ && end_count == pages_.size()) {
     // Writers limit the dictionary and each page to about this size.
     constexpr uint64_t kMargin = 2 * parquet::kDefaultDataPageSize;
@@ -99,10 +93,9 @@ std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
   const auto extend_range = [&](data::ByteRange page_range) {
     if (page_range.begin == page_range.end) return page_range;
     return data::ByteRange{page_range.begin,
-                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end),
-                           bytes_.end};
+                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end)};
   };
-  if (next_page_index_ > 0 || pages_.empty()) return {extend_range(range)};
+  if (pages_.empty()) return {extend_range(range)};
   return {extend_range({bytes_.begin, pages_.front().offset}), extend_range(range)};
 }
 

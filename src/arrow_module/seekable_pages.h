@@ -12,6 +12,9 @@
 
 namespace spotps::arrow_module {
 
+// Throws unless the chunk is within the file and not encrypted.
+data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64_t file_size);
+
 // The pages of a column chunk, with random access by row. Pages are located by the file's page
 // index or, without one, by the headers seen so far, which give no rows for a list. Throws on
 // corrupt input.
@@ -32,6 +35,7 @@ class SeekablePages final : public parquet::PageReader {
   int64_t get_entry_count() const { return entry_count_; }
   bool has_dictionary_indexes() const { return has_dictionary_indexes_; }
 
+  // Requires that no page has been read.
   std::vector<data::ByteRange> list_byte_ranges(uint64_t begin_row, uint64_t end_row) const;
 
  private:

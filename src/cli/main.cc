@@ -11,6 +11,7 @@
 #include "cli/configuration_file.h"
 #include "cli/heap_retention.h"
 #include "cli/init_process.h"
+#include "object_store/read_buffer.h"
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -28,6 +29,8 @@ int main(int argc, char** argv) {
   spdlog::set_pattern(std::string(isatty(STDERR_FILENO) ? "\r\033[K" : "") + "%H:%M:%S.%e %l %v");
   spdlog::cfg::load_env_levels();
 
+  // A command's samples and scans of its input overlap.
+  const auto read_buffer = spotps::object_store::ReadBuffer::get_shared_buffer();
   CLI::App app("A parameter server for training on spot machines.", "spotps");
   app.set_version_flag("--version", SPOTPS_VERSION);
   app.require_subcommand(1);

@@ -11,6 +11,8 @@ namespace spotps::cli {
 namespace {
 
 constexpr int kMaxThreadCount = 512;
+constexpr int kMinInputMemoryMib = 16;
+constexpr int kMaxInputMemoryMib = 1 << 24;
 // Sockets and TLS take about a fifth of the compute threads' CPU time.
 constexpr uint32_t kThreadsPerNetworkThread = 4;
 
@@ -19,6 +21,7 @@ struct WorkerArguments {
   WorkerOptions worker{.max_run_length = UINT32_MAX};
   std::optional<uint32_t> thread_count;
   std::optional<uint32_t> compute_time_ms;
+  uint32_t input_memory_mib = 0;
   int spot_notice_exit_status = 0;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());
 };
@@ -32,10 +35,9 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
   if (arguments.compute_time_ms) {
     options.compute_time = std::chrono::milliseconds(*arguments.compute_time_ms);
   }
-  // Emulated compute takes one unit at a time.
-  const uint32_t thread_count = arguments.compute_time_ms.value_or(0) > 0
-                                    ? 1
-                                    : arguments.thread_count.value_or(base::get_cpu_count());
+  const uint32_t thread_count = arguments.thread_count.value_or(base::get_cpu_count());
+  options.core_count = thread_count;
+  options.input_memory_bytes = uint64_t{arguments.input_memory_mib} << 20;
   options.pipeline_depth = models::get_builtin_pipeline_depth(thread_count);
   options.network_thread_count = std::max(thread_count / kThreadsPerNetworkThread, 1U);
   while (true) {
@@ -62,6 +64,11 @@ void add_worker_command(CLI::App& app) {
       .add_option("--threads", arguments->thread_count,
                   "Threads that read and compute (default: the cores that the process may use)")
       ->check(CLI::Range(1, kMaxThreadCount));
+  command
+      .add_option(
+          "--input-memory-mib", arguments->input_memory_mib,
+          "Memory for fetched and prepared input (default: half of what the process may use)")
+      ->check(CLI::Range(kMinInputMemoryMib, kMaxInputMemoryMib));
   command.add_option("--compute-time-ms", arguments->compute_time_ms,
                      "Idle time added to each unit, to emulate a heavy model (default: the job's)");
   command

@@ -98,14 +98,14 @@ std::unique_ptr<ByteStream::Decompressor> select_decompressor(std::string_view p
 
 }  // namespace
 
-ByteStream::ByteStream(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source)
-    : file_(file), source_(std::move(source)) {}
+ByteStream::ByteStream(const pb::InputFile& file, object_store::ByteSource& source)
+    : file_(file), source_(source) {}
 
 ByteStream::~ByteStream() = default;
 
-Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file) {
-  ASSIGN_OR_RETURN(auto source, open_input_file(file));
-  std::unique_ptr<ByteStream> stream(new ByteStream(file, std::move(source)));
+Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file,
+                                                     object_store::ByteSource& source) {
+  std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
   RETURN_IF_ERROR(stream->refill_input());
   stream->decompressor_ = select_decompressor(stream->input_);
   return stream;
@@ -133,9 +133,9 @@ Result<size_t> ByteStream::append_to(std::string& output, size_t byte_count) {
 
 Status ByteStream::refill_input() {
   const size_t read_size =
-      std::clamp<uint64_t>(next_offset_, kFirstReadSize, source_->get_preferred_read_size());
+      std::clamp<uint64_t>(next_offset_, kFirstReadSize, source_.get_preferred_read_size());
   input_buffer_.resize(std::min<uint64_t>(read_size, file_.byte_count() - next_offset_));
-  if (!input_buffer_.empty()) RETURN_IF_ERROR(source_->read_at(next_offset_, input_buffer_));
+  if (!input_buffer_.empty()) RETURN_IF_ERROR(source_.read_at(next_offset_, input_buffer_));
   next_offset_ += input_buffer_.size();
   input_ = input_buffer_;
   return {};

@@ -11,12 +11,16 @@ namespace spotps::data {
 // Sequential access to a file's contents, decompressed if it is gzip or zstd.
 class ByteStream {
  public:
-  // file must outlive the stream.
-  static Result<std::unique_ptr<ByteStream>> open(const pb::InputFile& file);
+  // file and source must outlive the stream.
+  static Result<std::unique_ptr<ByteStream>> open(const pb::InputFile& file,
+                                                  object_store::ByteSource& source);
 
   ~ByteStream();
 
   bool is_compressed() const { return decompressor_ != nullptr; }
+
+  // Returns the number of stored bytes that have been consumed.
+  uint64_t get_stored_offset() const { return next_offset_ - input_.size(); }
 
   // Appends byte_count bytes to output, or fewer at the end of the stream, and returns how many.
   // Returns kDataLoss if the compressed data is corrupt or truncated.
@@ -25,13 +29,13 @@ class ByteStream {
   class Decompressor;
 
  private:
-  ByteStream(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source);
+  ByteStream(const pb::InputFile& file, object_store::ByteSource& source);
 
   Status refill_input();
   Status produce_output(std::span<char>& output);
 
   const pb::InputFile& file_;
-  std::unique_ptr<object_store::ByteSource> source_;
+  object_store::ByteSource& source_;
   std::unique_ptr<Decompressor> decompressor_;
   std::string input_buffer_;
   std::string_view input_;  // The unconsumed part of input_buffer_.

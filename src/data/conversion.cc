@@ -29,7 +29,9 @@ class StreamConverter {
         bad_row_budget_(options.max_bad_row_count) {}
 
   Status convert_rows(int thread_count) {
-    ASSIGN_OR_RETURN(stream_, ChunkStream::open(file_, header_.data_offset, delimiter_));
+    ASSIGN_OR_RETURN(source_, open_input_file(file_));
+    source_->prefetch_ranges({{0, file_.byte_count()}});
+    ASSIGN_OR_RETURN(stream_, ChunkStream::open(file_, *source_, header_.data_offset, delimiter_));
     const Status status = base::run_ordered_tasks(
         std::numeric_limits<uint64_t>::max(), thread_count,
         [&](uint64_t chunk_index, int) { return convert_chunk(chunk_index); });
@@ -90,6 +92,7 @@ class StreamConverter {
 
   std::mutex mutex_;
   std::condition_variable chunk_read_;
+  std::unique_ptr<object_store::ByteSource> source_;
   std::unique_ptr<ChunkStream> stream_;
   uint64_t read_count_ = 0;
   bool is_stream_ended_ = false;

@@ -1,75 +1,135 @@
 #include "data/example_reader.h"
 
 #include <algorithm>
+#include <map>
+#include <optional>
 
-#include "data/binary/binary_reader.h"
-#include "data/parquet/parquet_reader.h"
-#include "data/prefetch_queue.h"
+#include "data/file_reader.h"
+#include "data/input_files.h"
+#include "data/input_segments.h"
 #include "data/synthetic/synthetic_reader.h"
-#include "data/text/compressed_reader.h"
-#include "data/text/text_reader.h"
 
 namespace spotps::data {
 namespace {
 
-Result<std::unique_ptr<FileReader>> open_file_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file,
-                                                     ReaderOptions options) {
-  if (file.format() == pb::FORMAT_PARQUET) return open_parquet_reader(manifest, file, options);
-  if (file.is_compressed()) return open_compressed_reader(manifest, file, options);
-  if (file.format() != pb::FORMAT_BINARY) return open_text_reader(manifest, file, options);
-  auto reader = open_binary_reader(manifest, file, options);
-  if (!file.is_converted() || reader.status().code() != ErrorCode::kNotFound) return reader;
-  return make_error(ErrorCode::kNotFound,
-                    "{}; this file was converted from compressed or multiline text when the job "
-                    "was submitted, so "
-                    "--output must be on a file system that the workers share, or the input must "
-                    "be converted with `spotps convert` first",
-                    reader.status().message());
-}
+// Announced remote files are opened together, so that their round trips overlap, up to these
+// limits.
+constexpr size_t kMaxOpenFileCount = 256;
+constexpr uint64_t kMaxOpenByteCount = 32 << 20;
 
 class MultiFileReader final : public ExampleReader {
  public:
-  MultiFileReader(const pb::Manifest& manifest, ReaderOptions options)
-      : manifest_(manifest), options_(options) {}
+  MultiFileReader(const pb::Manifest& manifest, ReaderOptions options,
+                  std::shared_ptr<object_store::ReadBuffer> buffer)
+      : manifest_(manifest), options_(options), buffer_(std::move(buffer)) {}
 
   Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
     uint64_t bad_row_budget = manifest_.max_bad_row_count();
-    end = std::min(end, manifest_.position_count());
-    while (begin < end) {
-      const FileRange part = locate_file_range(manifest_, {begin, end});
-      if (open_file_ != part.file) prefetch_queue_.advance_to(part, nullptr);
-      RETURN_IF_ERROR(select_file(*part.file));
-      prefetch_queue_.advance_to(part, file_reader_.get());
-      Status status = file_reader_->read_range(part.begin, part.end, bad_row_budget, callback);
-      if (!status.ok()) {
-        open_file_ = nullptr;  // A retry starts with a new descriptor and empty buffers.
-        return status;
-      }
-      begin = part.first_position + part.end;
+    Status status = visit_files({begin, end}, [&](int file_index, PositionRange range) -> Status {
+      RETURN_IF_ERROR(select_file(file_index));
+      return file_reader_->read_range(range.begin, range.end, bad_row_budget, callback);
+    });
+    if (!status.ok()) file_reader_.reset();  // A retry starts with a new descriptor.
+    return status;
+  }
+
+  void prefetch_ranges(std::span<const PositionRange> ranges) override {
+    announced_files_.clear();
+    const auto announce_range = [&](int file_index, PositionRange range) -> Status {
+      if (!object_store::is_url(manifest_.files(file_index).location())) return {};
+      std::vector<PositionRange>& merged = announced_files_[file_index].ranges;
+      if (merged.empty() || range.begin > merged.back().end) merged.push_back(range);
+      merged.back().end = std::max(merged.back().end, range.end);
+      return {};
+    };
+    for (const PositionRange& range : ranges) SPOTPS_CHECK(visit_files(range, announce_range).ok());
+    if (!announced_files_.empty()) file_reader_.reset();
+  }
+
+ private:
+  using Source = Result<std::unique_ptr<object_store::ByteSource>>;
+
+  struct AnnouncedFile {
+    std::vector<PositionRange> ranges;
+    std::optional<Result<std::unique_ptr<FileReader>>> reader;
+  };
+
+  // Calls visit for each non-empty part of range, counted from its file's first position.
+  Status visit_files(PositionRange range,
+                     absl::FunctionRef<Status(int, PositionRange)> visit) const {
+    while (range.begin < std::min(range.end, manifest_.position_count())) {
+      const int file_index = find_file_index(manifest_, range.begin);
+      const auto [begin, end] = get_file_range(manifest_, file_index);
+      RETURN_IF_ERROR(visit(file_index, {range.begin - begin, std::min(range.end, end) - begin}));
+      range.begin = end;
     }
     return {};
   }
 
-  void prefetch_ranges(std::span<const PositionRange> ranges) override {
-    prefetch_queue_ = PrefetchQueue(manifest_, ranges);
-  }
-
- private:
-  Status select_file(const pb::InputFile& file) {
-    if (open_file_ == &file) return {};
-    open_file_ = nullptr;
+  Status select_file(int file_index) {
+    if (file_reader_ && file_index_ == file_index) return {};
     file_reader_.reset();
-    ASSIGN_OR_RETURN(file_reader_, open_file_reader(manifest_, file, options_));
-    open_file_ = &file;
+    file_index_ = file_index;
+    const auto announced = announced_files_.find(file_index);
+    if (announced == announced_files_.end()) {
+      ASSIGN_OR_RETURN(file_reader_, open_reader(file_index, open_source(file_index), {}));
+      return {};
+    }
+    if (!announced->second.reader) open_announced_files(file_index);
+    AnnouncedFile file = std::move(announced_files_.extract(announced).mapped());
+    SPOTPS_CHECK(file.reader);
+    ASSIGN_OR_RETURN(file_reader_, *std::move(file.reader));
     return {};
   }
 
+  void open_announced_files(int first_file_index) {
+    std::vector<std::pair<int, Source>> sources;
+    double byte_count = 0;
+    for (auto entry = announced_files_.find(first_file_index);
+         entry != announced_files_.end() && sources.size() < kMaxOpenFileCount &&
+         byte_count < kMaxOpenByteCount;
+         ++entry) {
+      const auto& [file_index, announced] = *entry;
+      sources.emplace_back(file_index, open_source(file_index));
+      // An open Parquet file holds its footer, which grows with the file.
+      const pb::InputFile& file = manifest_.files(file_index);
+      byte_count += is_text_file(file) ? announced.ranges.back().end - announced.ranges[0].begin
+                                       : file.byte_count();
+    }
+    for (auto& [file_index, source] : sources) {
+      AnnouncedFile& announced = announced_files_[file_index];
+      announced.reader = open_reader(file_index, std::move(source), announced.ranges);
+      if (!announced.reader->ok()) break;
+    }
+  }
+
+  Source open_source(int file_index) const {
+    const pb::InputFile& file = manifest_.files(file_index);
+    Source source = open_input_file(file, buffer_.get());
+    if (source.ok()) prefetch_file_header(file, **source);
+    if (!file.is_converted() || source.status().code() != ErrorCode::kNotFound) return source;
+    return make_error(ErrorCode::kNotFound,
+                      "{}; this file was converted from compressed or multiline text when the job "
+                      "was submitted, so --output must be on a file system that the workers share, "
+                      "or the input must be converted with `spotps convert` first",
+                      source.status().message());
+  }
+
+  Result<std::unique_ptr<FileReader>> open_reader(int file_index, Source source,
+                                                  std::span<const PositionRange> ranges) const {
+    RETURN_IF_ERROR(source.status());
+    ASSIGN_OR_RETURN(auto reader,
+                     open_file_reader(manifest_, file_index, *std::move(source), options_));
+    if (!ranges.empty()) RETURN_IF_ERROR(reader->prefetch_ranges(ranges));
+    return reader;
+  }
+
   const pb::Manifest& manifest_;
-  ReaderOptions options_;
-  const pb::InputFile* open_file_ = nullptr;
+  const ReaderOptions options_;
+  const std::shared_ptr<object_store::ReadBuffer> buffer_;
+  int file_index_ = 0;
   std::unique_ptr<FileReader> file_reader_;
-  PrefetchQueue prefetch_queue_;
+  std::map<int, AnnouncedFile> announced_files_;  // By file index.
 };
 
 // Gives each non-click the weight of the non-clicks that it stands for.
@@ -101,11 +161,13 @@ class NegativeWeightingReader final : public ExampleReader {
 
 }  // namespace
 
-std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest,
-                                                   ReaderOptions options) {
+std::unique_ptr<ExampleReader> make_example_reader(
+    const pb::Manifest& manifest, ReaderOptions options,
+    std::shared_ptr<object_store::ReadBuffer> buffer) {
   std::unique_ptr<ExampleReader> reader =
-      manifest.has_synthetic() ? make_synthetic_reader(manifest.synthetic(), options)
-                               : std::make_unique<MultiFileReader>(manifest, options);
+      manifest.has_synthetic()
+          ? make_synthetic_reader(manifest.synthetic(), options)
+          : std::make_unique<MultiFileReader>(manifest, options, std::move(buffer));
   const double rate = manifest.schema().negative_sampling_rate();
   if (rate == 0 || rate == 1) return reader;
   return std::make_unique<NegativeWeightingReader>(std::move(reader), rate);

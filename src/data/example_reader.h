@@ -7,6 +7,10 @@
 #include "data/manifest.pb.h"
 #include "data/position_range.h"
 
+namespace spotps::object_store {
+class ReadBuffer;
+}
+
 namespace spotps::data {
 
 // Reads rows by position. Not thread-safe: keep one per thread and reuse it, because it caches
@@ -26,13 +30,15 @@ class ExampleReader {
   // caller must discard the batches that it has received.
   virtual Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) = 0;
 
-  // Announces the ranges that will be read next, in ascending order, so that their remote bytes are
-  // fetched with large concurrent requests.
+  // Announces the ranges that will be read next, sorted by their starts, so that their remote bytes
+  // are fetched with large concurrent requests.
   virtual void prefetch_ranges(std::span<const PositionRange> /*ranges*/) {}
 };
 
-// Performs no I/O. manifest must outlive the reader.
-std::unique_ptr<ExampleReader> make_example_reader(const pb::Manifest& manifest,
-                                                   ReaderOptions options = {});
+// Performs no I/O. manifest must outlive the reader. Remote bytes go through buffer or, if
+// that is null, through the shared one.
+std::unique_ptr<ExampleReader> make_example_reader(
+    const pb::Manifest& manifest, ReaderOptions options = {},
+    std::shared_ptr<object_store::ReadBuffer> buffer = nullptr);
 
 }  // namespace spotps::data

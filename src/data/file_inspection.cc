@@ -4,15 +4,15 @@
 #include <set>
 
 #include "base/file_system.h"
-#include "data/binary/binary_format.h"
-#include "data/binary/binary_reader.h"
 #include "data/conversion.h"
 #include "data/features/column_contract.h"
 #include "data/features/column_resolution.h"
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
+#include "data/file_header.h"
 #include "data/input_files.h"
-#include "data/parquet/parquet_inspection.h"
+#include "data/inspection_sample.h"
+#include "data/range_scan.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "data/text/chunk_stream.h"
 #include "data/text/compressed_reader.h"
@@ -21,10 +21,13 @@
 namespace spotps::data {
 namespace {
 
-// CSV files are searched for quoted newlines in this many bytes in all, and at least in the
-// minimum per file.
+// CSV files are searched for quoted newlines in this many bytes in all.
 constexpr uint64_t kTotalQuoteSampleSize = 32 << 20;
-constexpr uint64_t kMinQuoteSampleSize = 128 << 10;
+
+// The stored bytes of a streamed file from which its rows are estimated, and its cells sampled.
+constexpr uint64_t kDensitySampleSize = 1 << 20;
+constexpr uint64_t kReservoirSampleSize = 8 << 20;
+constexpr int kMaxSampledChunkCount = 256;
 
 // Column types are inferred from this many bytes, of this many files and one of each other layout
 // and column kind.
@@ -40,6 +43,7 @@ struct Candidate {
   pb::InputSchema binary_schema;
   TextReservoir reservoir;
   std::vector<std::optional<StoredKind>> column_kinds;  // As in ParquetHeader.
+  uint64_t footer_byte_count = 0;
 
   bool has_named_columns() const { return !header.layout.column_names().empty(); }
   bool needs_conversion() const {
@@ -47,81 +51,104 @@ struct Candidate {
   }
 };
 
-Result<std::vector<Candidate>> list_candidates(const std::vector<std::string>& locations) {
-  std::vector<Candidate> candidates;
+int count_inspection_threads(const InputOptions& options) {
+  return std::ranges::any_of(options.locations, object_store::is_url)
+             ? object_store::kMaxConcurrentRequestCount
+             : base::kIoThreadCount;
+}
+
+Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
+  std::vector<pb::InputFile> files;
   std::set<std::string> listed_locations;
-  for (const std::string& location : locations) {
+  const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
+    const std::string& location = options.locations[index];
     if (location.starts_with(kSyntheticPrefix)) {
       return make_error(ErrorCode::kInvalidArgument, "{} cannot be combined with other inputs",
                         location);
     }
-    ASSIGN_OR_RETURN(std::vector<pb::InputFile> files, list_input_files(location));
-    if (files.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
-    for (pb::InputFile& file : files) {
-      if (!listed_locations.insert(file.location()).second) continue;
-      candidates.emplace_back().result.file = std::move(file);
-    }
-  }
+    ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches, list_input_files(location));
+    if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
+    return base::Completion([&, matches = std::move(matches)]() mutable {
+      for (pb::InputFile& file : matches) {
+        if (listed_locations.insert(file.location()).second) files.push_back(std::move(file));
+      }
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
+                                          count_inspection_threads(options), list_location));
+  if (options.is_read_by_workers) mark_uninspected_files(files);
+  std::vector<Candidate> candidates(files.size());
+  for (size_t index = 0; index < files.size(); ++index)
+    candidates[index].result.file = std::move(files[index]);
   return candidates;
 }
 
-Result<std::string> read_signature(const pb::InputFile& file) {
-  if (file.byte_count() < kBinaryMagic.size()) return "";
+Result<FileHeader> open_and_read_header(const pb::InputFile& file, const HeaderOptions& options,
+                                        pb::InputSchema& schema) {
   ASSIGN_OR_RETURN(const auto source, open_input_file(file));
-  std::string signature(kBinaryMagic.size(), '\0');
-  RETURN_IF_ERROR(source->read_at(0, signature));
-  return signature;
+  return read_file_header(file, *source, options, schema);
 }
 
-Status inspect_binary_file(Candidate& candidate) {
-  ASSIGN_OR_RETURN(const pb::BinaryFooter footer, read_binary_footer(candidate.result.file));
-  candidate.result.file.set_format(pb::FORMAT_BINARY);
-  candidate.result.binary_row_count = get_end_row(footer.pages());
-  candidate.binary_schema = footer.schema();
-  return {};
-}
-
-Status inspect_parquet_file(Candidate& candidate,
-                            std::span<const HivePartition> selecting_partitions,
-                            pb::InputSchema& schema) {
-  pb::InputFile& file = candidate.result.file;
-  ASSIGN_OR_RETURN(const ParquetHeader header,
-                   read_parquet_header(file, schema, selecting_partitions));
-  file.set_format(pb::FORMAT_PARQUET);
-  candidate.result.binary_row_count = header.row_count;
-  candidate.header.is_empty = header.row_count == 0;
-  if (candidate.header.is_empty) return {};
-  candidate.header.layout = header.layout;
-  candidate.column_kinds = header.column_kinds;
-  candidate.header.location = object_store::redact_location(file.location());
-  const Status status = resolve_table_format(header.layout.column_names(), schema);
-  return status.ok()
-             ? status
-             : make_error(status.code(), "{}: {}", candidate.header.location, status.message());
-}
-
-Status inspect_text_file(Candidate& candidate, pb::LabelType label_type, uint64_t quote_sample_size,
+Status inspect_candidate(Candidate& candidate, const HeaderOptions& options,
                          pb::InputSchema& schema) {
-  pb::InputFile& file = candidate.result.file;
-  ASSIGN_OR_RETURN(candidate.header, read_text_header(file, label_type, schema));
-  if (candidate.header.is_empty) return {};
-  file.set_format(schema.format());
-  file.set_data_offset(candidate.header.data_offset);
-  ASSIGN_OR_RETURN(candidate.header.has_multiline_rows,
-                   detect_multiline_rows(file, candidate.header, schema, quote_sample_size));
+  SplittableFile& result = candidate.result;
+  ASSIGN_OR_RETURN(FileHeader header, open_and_read_header(result.file, options, schema));
+  result.file.clear_is_uninspected();
+  result.file.set_format(header.format);
+  result.file.set_data_offset(header.text.data_offset);
+  result.binary_row_count = header.row_count;
+  result.segment_row_count = header.parquet.segment_row_count;
+  result.reader_byte_count = header.parquet.reader_byte_count;
+  candidate.header = std::move(header.text);
+  candidate.footer_byte_count = header.parquet.footer_byte_count;
+  candidate.binary_schema = std::move(header.binary_schema);
+  candidate.column_kinds = std::move(header.parquet.column_kinds);
   return {};
 }
 
-void defer_decompression(Candidate& candidate) {
-  pb::InputFile& file = candidate.result.file;
-  if (candidate.header.is_compressed && object_store::is_url(file.location()) &&
-      file.byte_count() <= kMaxDirectCompressedSize) {
-    file.set_is_compressed(true);
-    file.set_has_multiline_rows(candidate.header.has_multiline_rows);
+// Passes the chunks of about the first stored_size bytes of a streamed file to consume. Returns the
+// file's estimated number of rows.
+Result<uint64_t> read_first_chunks(const Candidate& candidate, const pb::InputSchema& schema,
+                                   uint64_t stored_size,
+                                   absl::FunctionRef<void(std::string_view)> consume) {
+  const pb::InputFile& file = candidate.result.file;
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+  source->prefetch_ranges({{0, stored_size + kDensitySampleSize}});
+  const RowDelimiter delimiter = make_row_delimiter(schema, candidate.header);
+  ASSIGN_OR_RETURN(const auto stream,
+                   ChunkStream::open(file, *source, file.data_offset(), delimiter));
+  uint64_t row_count = 0;
+  for (int index = 0; index < kMaxSampledChunkCount && stream->get_stored_offset() < stored_size;
+       ++index) {
+    ASSIGN_OR_RETURN(const TextChunk chunk, stream->read_chunk());
+    std::string_view text = chunk.get_text();
+    if (text.empty()) break;
+    consume(text);
+    while (const size_t size = delimiter.find_first_end(text) + 1) {
+      text.remove_prefix(size);
+      ++row_count;
+    }
   }
+  return get_part_offset(row_count + 1, file.byte_count(), stream->get_stored_offset());
 }
 
-// Reads each file's header or footer, and sets the format of options.schema if it is to be
+// Leaves a remote file that cannot be split to the workers, which stream it.
+Status plan_streaming(Candidate& candidate, const pb::InputSchema& schema) {
+  pb::InputFile& file = candidate.result.file;
+  if (!candidate.needs_conversion() || !object_store::is_url(file.location())) return {};
+  file.set_is_compressed(true);
+  file.set_has_multiline_rows(candidate.header.has_multiline_rows);
+  candidate.result.reader_byte_count = kMaxRetainedRowBytes;
+  if (file.byte_count() <= kMaxCountedFileSize) return {};
+  ASSIGN_OR_RETURN(
+      const uint64_t row_count,
+      read_first_chunks(candidate, schema, kDensitySampleSize, [](std::string_view) {}));
+  file.set_estimated_row_count(row_count);
+  return {};
+}
+
+// Reads the sampled files' headers or footers, and sets the format of options.schema if it is to be
 // detected.
 Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat given_format,
                           InputOptions& options) {
@@ -129,38 +156,33 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
   if (options.schema.format() == pb::FORMAT_PARQUET) options.schema.set_format(pb::FORMAT_CSV);
   const std::vector<HivePartition> selecting_partitions =
       list_selecting_partitions(options.locations);
-  const uint64_t sample_size =
-      std::max(kTotalQuoteSampleSize / candidates.size(), kMinQuoteSampleSize);
+  const HeaderOptions header_options = {
+      given_format, options.label_type, selecting_partitions,
+      std::max(kTotalQuoteSampleSize / candidates.size(), kMinQuoteSampleSize)};
   const auto inspect = [&](Candidate& candidate, pb::InputSchema& schema) -> Status {
-    const pb::InputFile& file = candidate.result.file;
-    ASSIGN_OR_RETURN(const std::string signature, read_signature(file));
-    if (signature == kBinaryMagic) return inspect_binary_file(candidate);
-    if (has_parquet_signature(signature) ||
-        (given_format == pb::FORMAT_PARQUET && file.byte_count() > 0)) {
-      return inspect_parquet_file(candidate, selecting_partitions, schema);
-    }
-    if (given_format != pb::FORMAT_BINARY) {
-      return inspect_text_file(candidate, options.label_type, sample_size, schema);
-    }
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is not in the binary format that `spotps convert` writes",
-                      object_store::redact_location(file.location()));
+    RETURN_IF_ERROR(inspect_candidate(candidate, header_options, schema));
+    return options.is_read_by_workers ? plan_streaming(candidate, schema) : Status();
   };
+  // The first file with rows determines the format, and the memory that a footer takes.
   size_t first_index = 0;
-  while (options.schema.format() == pb::FORMAT_DETECT && first_index < candidates.size()) {
-    Candidate& candidate = candidates[first_index++];
-    RETURN_IF_ERROR(inspect(candidate, options.schema));
-    if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
-    options.schema.set_format(candidate.binary_schema.format());
+  do {
+    RETURN_IF_ERROR(inspect(candidates[first_index], options.schema));
+  } while (candidates[first_index++].header.is_empty && first_index < candidates.size());
+  const Candidate& first = candidates[first_index - 1];
+  // Binary files must be checked against each other.
+  const bool is_binary = first.result.file.format() == pb::FORMAT_BINARY;
+  if (is_binary && options.schema.format() == pb::FORMAT_DETECT)
+    options.schema.set_format(first.binary_schema.format());
+  const int thread_count =
+      count_sampling_threads(first.footer_byte_count, count_inspection_threads(options));
+  std::vector<Candidate*> pending;
+  for (Candidate& candidate : std::span(candidates).subspan(first_index)) {
+    if (is_binary || !candidate.result.file.is_uninspected()) pending.push_back(&candidate);
   }
-  const int thread_count = std::ranges::any_of(options.locations, object_store::is_url)
-                               ? object_store::kMaxConcurrentRequestCount
-                               : base::kIoThreadCount;
-  return base::run_parallel_tasks(candidates.size() - first_index, thread_count,
-                                  [&](uint64_t index) {
-                                    pb::InputSchema schema = options.schema;
-                                    return inspect(candidates[first_index + index], schema);
-                                  });
+  return base::run_parallel_tasks(pending.size(), thread_count, [&](uint64_t index) {
+    pb::InputSchema schema = options.schema;
+    return inspect(*pending[index], schema);
+  });
 }
 
 Status apply_binary_schemas(const std::vector<Candidate>& candidates,
@@ -227,18 +249,17 @@ std::map<std::string, std::string> find_empty_columns(const std::vector<Candidat
 
 // Returns files at even steps through the input's bytes, and a file of each layout and kind.
 std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& candidates) {
-  const auto get_size = [](const Candidate& candidate) {
-    return candidate.has_named_columns() ? candidate.result.file.byte_count() : 0;
-  };
-  uint64_t total_size = 0;
-  for (const Candidate& candidate : candidates) total_size += get_size(candidate);
-  const uint64_t step = std::max<uint64_t>(total_size / kCellSampleFileCount, 1);
+  std::vector<uint64_t> sizes;
+  for (const Candidate& candidate : candidates) {
+    const pb::InputFile& file = candidate.result.file;
+    sizes.push_back(candidate.has_named_columns() || file.is_uninspected() ? file.byte_count() : 0);
+  }
   std::vector<const Candidate*> selection = select_distinct_layouts(candidates);
   select_distinct_kinds(candidates, selection);
-  uint64_t offset = 0;
-  for (const Candidate& candidate : candidates) {
-    const uint64_t begin = std::exchange(offset, offset + get_size(candidate));
-    if (begin / step != offset / step) selection.push_back(&candidate);
+  for (const size_t index : select_even_steps(sizes, kCellSampleFileCount)) {
+    const auto candidate = std::ranges::find_if(candidates.begin() + index, candidates.end(),
+                                                &Candidate::has_named_columns);
+    if (candidate != candidates.end()) selection.push_back(&*candidate);
   }
   std::ranges::sort(selection);
   selection.erase(std::unique(selection.begin(), selection.end()), selection.end());
@@ -249,16 +270,10 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
 Result<TextReservoir> read_reservoir(const Candidate& candidate, const pb::InputSchema& schema) {
   const pb::InputFile& file = candidate.result.file;
   if (!file.is_compressed()) return candidate.reservoir;
-  prefetch_input_bytes(file, 0, file.byte_count());
-  ASSIGN_OR_RETURN(
-      const auto stream,
-      ChunkStream::open(file, file.data_offset(), make_row_delimiter(schema, candidate.header)));
   TextReservoir reservoir;
-  while (true) {
-    ASSIGN_OR_RETURN(const TextChunk chunk, stream->read_chunk());
-    if (chunk.get_text().empty()) return reservoir;
-    reservoir.add_chunk(chunk.get_text());
-  }
+  const auto add_chunk = [&](std::string_view text) { reservoir.add_chunk(text); };
+  RETURN_IF_ERROR(read_first_chunks(candidate, schema, kReservoirSampleSize, add_chunk).status());
+  return reservoir;
 }
 
 Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
@@ -316,7 +331,13 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
         result.file,
         convert_unsplittable_file(result.file, pending[index]->header, options, scratch_directory,
                                   thread_count, is_sampled ? &pending[index]->reservoir : nullptr));
-    return inspect_binary_file(*pending[index]);
+    pb::InputSchema schema;
+    ASSIGN_OR_RETURN(
+        const FileHeader header,
+        open_and_read_header(result.file, {.given_format = pb::FORMAT_BINARY}, schema));
+    result.file.set_format(header.format);
+    result.binary_row_count = header.row_count;
+    return {};
   });
 }
 
@@ -362,17 +383,17 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
                                                   const std::string& scratch_directory) {
   const pb::InputSchema given_schema = options.schema;
   RETURN_IF_ERROR(apply_model_schema(options));
-  ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options.locations));
+  ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options));
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
-  if (options.is_read_by_workers) std::ranges::for_each(candidates, defer_decompression);
   RETURN_IF_ERROR(resolve_and_convert(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {
     candidate.result.layout = std::move(candidate.header.layout);
     if (!candidate.header.is_empty) files.push_back(std::move(candidate.result));
   }
+  estimate_uninspected_files(files);
   return files;
 }
 

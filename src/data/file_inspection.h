@@ -12,6 +12,9 @@ struct SplittableFile {
   pb::InputFile file;  // With format and data_offset set.
   pb::TextLayout layout;
   uint64_t binary_row_count = 0;  // Of a binary or Parquet file.
+  // These two are as in ParquetHeader.
+  uint64_t segment_row_count = 0;
+  uint64_t reader_byte_count = 0;
 };
 
 // Lists the files of options.locations in order, determines their formats, and converts those that

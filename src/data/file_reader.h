@@ -1,12 +1,30 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "data/example_batch.h"
+#include "data/manifest.pb.h"
+#include "data/position_range.h"
+#include "object_store/byte_source.h"
 
 namespace spotps::data {
 
-// Reads the rows of one splittable file by position, counted from the file's first position.
+// A file of a manifest whose header is known.
+struct OpenFile {
+  const pb::Manifest& manifest;
+  pb::InputFile entry;
+  pb::TextLayout layout;
+  uint64_t position_count;  // Positive.
+  std::unique_ptr<object_store::ByteSource> source;
+  ReaderOptions options;
+
+  std::string get_redacted_location() const {
+    return object_store::redact_location(entry.location());
+  }
+};
+
+// Reads the rows of one file by position, counted from the file's first position.
 class FileReader {
  public:
   virtual ~FileReader() = default;
@@ -16,8 +34,17 @@ class FileReader {
   virtual Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                             BatchCallback callback) = 0;
 
-  // Announces a range of a remote file that will be read soon.
-  virtual void prefetch_range(uint64_t /*begin*/, uint64_t /*end*/) {}
+  // Announces ascending, disjoint ranges of a remote file that will be read next.
+  virtual Status prefetch_ranges(std::span<const PositionRange> ranges) = 0;
 };
+
+// Starts to fetch the bytes that open_file_reader will read.
+void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& source);
+
+// Opens a file that has positions. If the planner has not inspected it, reads its header and checks
+// it against the schema. manifest must outlive the reader.
+Result<std::unique_ptr<FileReader>> open_file_reader(
+    const pb::Manifest& manifest, int file_index, std::unique_ptr<object_store::ByteSource> source,
+    ReaderOptions options);
 
 }  // namespace spotps::data

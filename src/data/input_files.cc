@@ -1,9 +1,7 @@
 #include "data/input_files.h"
 
-#include <algorithm>
-
-#include "base/ordered_tasks.h"
 #include "object_store/content_fingerprint.h"
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 namespace {
@@ -48,26 +46,10 @@ Status add_fingerprints(pb::Manifest& manifest) {
   return {};
 }
 
-Result<std::unique_ptr<object_store::ByteSource>> open_input_file(const pb::InputFile& file) {
-  return object_store::open_byte_source(make_file_info(file));
-}
-
-void prefetch_input_bytes(const pb::InputFile& file, uint64_t begin, uint64_t end) {
-  if (const auto source = open_input_file(file); source.ok()) {
-    (*source)->prefetch_ranges({{.begin = begin, .end = end}});
-  }
-}
-
-int choose_sampling_thread_count(const pb::Manifest& manifest) {
-  // The reader of a larger Parquet or compressed file takes too much memory.
-  constexpr uint64_t kMaxDecodedFileSize = 1 << 20;
-  const bool is_latency_bound = std::ranges::all_of(manifest.files(), [](const auto& file) {
-    const bool is_decoded = file.is_compressed() || file.format() == pb::FORMAT_PARQUET;
-    return object_store::is_url(file.location()) &&
-           (!is_decoded || file.byte_count() <= kMaxDecodedFileSize);
-  });
-  return is_latency_bound && !manifest.files().empty() ? object_store::kMaxConcurrentRequestCount
-                                                       : base::kIoThreadCount;
+Result<std::unique_ptr<object_store::ByteSource>> open_input_file(
+    const pb::InputFile& file, object_store::ReadBuffer* buffer) {
+  if (buffer != nullptr) return buffer->open_source(make_file_info(file));
+  return object_store::ReadBuffer::get_shared_buffer()->open_source(make_file_info(file));
 }
 
 }  // namespace spotps::data

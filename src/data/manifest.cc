@@ -5,14 +5,16 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <mutex>
 
+#include "base/hash.h"
 #include "data/features/columns.h"
 #include "data/features/field_coverage.h"
 #include "data/file_inspection.h"
 #include "data/input_files.h"
 #include "data/parallel_scan.h"
+#include "data/sample_windows.h"
 #include "data/synthetic/synthetic_spec.h"
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 namespace {
@@ -22,21 +24,37 @@ constexpr uint64_t kFirstSampleRowCount = 64;
 constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
 
-// Labels and weights are summed in fixed point, so that the sums do not depend on the order of the
-// threads.
-constexpr double kSumResolution = 1 << 30;
-constexpr double kMaxSummand = 1e20;
+// Tests whether labels are constant, or differ between consecutive rows by less than half of what
+// independent ones would.
+class LabelGroupingTest {
+ public:
+  void add_label(double label) {
+    if (count_++ == 0) first_label_ = previous_label_ = label;
+    sum_ += label - first_label_;
+    square_sum_ += std::pow(label - first_label_, 2);
+    difference_square_sum_ += std::pow(label - std::exchange(previous_label_, label), 2);
+  }
 
-__int128 convert_to_fixed_point(double number) {
-  return static_cast<__int128>(std::clamp(number, -kMaxSummand, kMaxSummand) * kSumResolution);
-}
+  bool is_grouped() const {
+    return count_ > 0 && difference_square_sum_ <= square_sum_ - sum_ * sum_ / count_;
+  }
+
+ private:
+  uint64_t count_ = 0;
+  double first_label_ = 0;
+  double previous_label_ = 0;
+  double sum_ = 0;
+  double square_sum_ = 0;
+  double difference_square_sum_ = 0;
+};
 
 struct SampleTotals {
   RowCounts counts;
   uint64_t position_count = 0;
   uint64_t feature_count = 0;
-  __int128 label_sum = 0;
-  __int128 weight_sum = 0;
+  double label_sum = 0;
+  double weight_sum = 0;
+  LabelGroupingTest grouping_test;
   uint32_t field_count = 0;
   bool has_values = false;
   bool lacks_fields = false;
@@ -47,14 +65,19 @@ uint32_t count_schema_fields(const pb::InputSchema& schema) {
   return schema.format() == pb::FORMAT_DETECT ? 0 : list_field_names(schema).size();
 }
 
-Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size) {
+Result<SampleTotals> read_samples(const pb::Manifest& manifest,
+                                  std::span<const PositionRange> windows, uint64_t size) {
   SampleTotals totals;
   totals.coverage = FieldCoverage(count_schema_fields(manifest.schema()));
-  totals.position_count = manifest.position_count() / stride * size +
-                          std::min(manifest.position_count() % stride, size);
-  std::mutex mutex;
+  std::vector<PositionRange> ranges;
+  for (const auto [begin, end] : windows) {
+    const uint64_t stride = std::max(size, (end - begin) * windows.size() / kSampleCount + 1);
+    for (uint64_t position = begin; position < end; position += stride) {
+      ranges.push_back({position, std::min(position + size, end)});
+      totals.position_count += ranges.back().get_length();
+    }
+  }
   const auto add_batch = [&](const ExampleBatch& batch) {
-    const std::lock_guard lock(mutex);
     totals.coverage.add_batch(batch);
     totals.feature_count += batch.keys.size();
     totals.has_values |= !batch.values.empty();
@@ -64,27 +87,42 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest, uint64_t stride,
     }
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       const double weight = batch.get_weight(row);
-      totals.label_sum += convert_to_fixed_point(weight * batch.labels[row]);
-      totals.weight_sum += convert_to_fixed_point(weight);
+      totals.label_sum += weight * batch.labels[row];
+      totals.weight_sum += weight;
+      totals.grouping_test.add_label(batch.labels[row]);
     }
     return Status();
   };
   ASSIGN_OR_RETURN(totals.counts,
-                   scan_samples(manifest, stride, size, add_batch, {.includes_fields = true}));
+                   scan_samples(manifest, ranges, add_batch, {.includes_fields = true}));
   return totals;
 }
 
-// Enlarges the samples until they have enough rows or cover the input. The estimated row count is
-// 0 only if the input has no rows.
-Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
+// Enlarges the samples until they have enough rows or cover the windows.
+Result<SampleTotals> read_enough_samples(const pb::Manifest& manifest,
+                                         std::span<const PositionRange> windows) {
+  uint64_t position_count = 0;
+  for (const PositionRange& window : windows) position_count += window.get_length();
   uint64_t size = std::ranges::any_of(manifest.files(), is_text_file) ? kFirstSampleByteCount
                                                                       : kFirstSampleRowCount;
   SampleTotals totals;
   while ((totals.counts.row_count < kMinSampledRowCount || totals.weight_sum == 0) &&
-         totals.position_count < manifest.position_count()) {
-    const uint64_t stride = std::max(size, manifest.position_count() / kSampleCount + 1);
-    ASSIGN_OR_RETURN(totals, read_samples(manifest, stride, size));
+         totals.position_count < position_count) {
+    ASSIGN_OR_RETURN(totals, read_samples(manifest, windows, size));
     size *= 8;
+  }
+  return totals;
+}
+
+// The estimated row count is 0 only if the input has no rows.
+Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
+  const std::vector<PositionRange> windows = list_sample_windows(manifest);
+  ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, windows));
+  manifest.set_is_grouped_by_label(
+      totals.weight_sum == 0 ||
+      (manifest.label_type() != pb::LABEL_IGNORED && totals.grouping_test.is_grouped()));
+  if (const auto new_windows = list_sample_windows(manifest); new_windows != windows) {
+    ASSIGN_OR_RETURN(totals, read_enough_samples(manifest, new_windows));
   }
   const double row_count = totals.counts.row_count;
   if (row_count == 0) return totals.coverage;
@@ -111,6 +149,9 @@ void assign_positions(const std::vector<SplittableFile>& files, uint32_t positio
                     ? file.byte_count() - (file.is_compressed() ? 0 : file.data_offset())
                     : files[index].binary_row_count * positions_per_binary_row;
     file.set_end_position(position);
+    manifest.set_position_hash(base::hash_bytes(
+        fmt::format("{} {} {}", position, file.estimated_row_count(), file.segment_count()),
+        manifest.position_hash()));
   }
   manifest.set_position_count(position);
   manifest.set_positions_per_binary_row(positions_per_binary_row);
@@ -139,6 +180,11 @@ Status add_files(InputOptions options, const std::string& scratch_directory,
     if (is_new) *manifest.add_layouts() = entry.layout;
     pb::InputFile& file = *manifest.add_files() = entry.file;
     file.set_layout_index(layout->second);
+    if (entry.segment_row_count > 0) {
+      file.set_segment_count(
+          std::llround(static_cast<double>(entry.binary_row_count) / entry.segment_row_count));
+    }
+    manifest.set_reader_byte_count(std::max(manifest.reader_byte_count(), entry.reader_byte_count));
   }
   ASSIGN_OR_RETURN(const uint32_t stride, choose_positions_per_binary_row(files, manifest));
   assign_positions(files, stride, manifest);
@@ -170,6 +216,7 @@ Result<pb::Manifest> make_manifest(const InputOptions& options,
                                    const std::string& scratch_directory) {
   if (options.locations.empty())
     return make_error(ErrorCode::kInvalidArgument, "--data is required");
+  const auto sample_buffer = object_store::ReadBuffer::get_shared_buffer();
   pb::Manifest manifest;
   manifest.set_label_type(options.label_type);
   manifest.set_max_bad_row_count(options.max_bad_row_count);

@@ -20,8 +20,8 @@ struct InputOptions {
   std::optional<pb::InputSchema> model_schema;
   // The input is only scored: columns that the model lacks are ignored rather than added.
   bool is_scoring = false;
-  // Small remote compressed files are left to the workers. A single process is faster if it
-  // converts.
+  // Remote files are not converted, and only a sample of them is inspected. A single process is
+  // faster if it converts.
   bool is_read_by_workers = false;
   // The model depends on the field indexes, so a binary file must have those of model_schema.
   bool uses_field_indexes = false;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "data/input_files.h"
+#include "data/range_scan.h"
 
 namespace spotps::data {
 namespace {
@@ -29,15 +29,18 @@ Status describe_excess_bad_row(pb::Manifest manifest, uint64_t begin, uint64_t e
                     status.message());
 }
 
-Result<RowCounts> scan_ranges(
-    const pb::Manifest& manifest, uint64_t stride, uint64_t chunk_size, int thread_count,
+}  // namespace
+
+Result<RowCounts> scan_chunks(
+    const pb::Manifest& manifest, int thread_count,
     absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk, ReaderOptions options) {
+  const uint64_t chunk_size = get_positions_per_chunk(manifest);
   std::vector<std::unique_ptr<ExampleReader>> readers(thread_count);
   RowCounts totals;
   const auto run_chunk = [&](uint64_t chunk_index, int thread_index) -> Result<base::Completion> {
     std::unique_ptr<ExampleReader>& reader = readers[thread_index];
     if (!reader) reader = make_example_reader(manifest, options);
-    const uint64_t begin = chunk_index * stride;
+    const uint64_t begin = chunk_index * chunk_size;
     const uint64_t end = std::min(begin + chunk_size, manifest.position_count());
     RowCounts counts;
     const auto read_chunk = [&](BatchCallback callback) {
@@ -57,29 +60,27 @@ Result<RowCounts> scan_ranges(
       return completion();
     });
   };
-  const uint64_t chunk_count = (manifest.position_count() + stride - 1) / stride;
+  const uint64_t chunk_count = (manifest.position_count() + chunk_size - 1) / chunk_size;
   RETURN_IF_ERROR(base::run_ordered_tasks(chunk_count, thread_count, run_chunk));
   return totals;
 }
 
-}  // namespace
-
-Result<RowCounts> scan_chunks(
-    const pb::Manifest& manifest, int thread_count,
-    absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk, ReaderOptions options) {
-  const uint64_t chunk_size = get_positions_per_chunk(manifest);
-  return scan_ranges(manifest, chunk_size, chunk_size, thread_count, process_chunk, options);
-}
-
-Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
+Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                                BatchCallback callback, ReaderOptions options) {
-  return scan_ranges(
-      manifest, stride, size, choose_sampling_thread_count(manifest),
-      [&](ChunkReader read_chunk) -> Result<base::Completion> {
-        RETURN_IF_ERROR(read_chunk(callback));
-        return base::Completion([] { return Status(); });
-      },
-      options);
+  RowCounts totals;
+  size_t range_index = 0;
+  uint64_t earlier_bad_row_count = 0;  // Of the ranges before range_index.
+  const auto consume = [&](size_t index, const StoredBatch& stored_batch) {
+    if (std::exchange(range_index, index) != index) earlier_bad_row_count = totals.bad_row_count;
+    const ExampleBatch batch = stored_batch.get_batch();
+    totals.row_count += batch.get_row_count();
+    totals.bad_row_count += batch.bad_row_count;
+    if (totals.bad_row_count <= manifest.max_bad_row_count()) return callback(batch);
+    return describe_excess_bad_row(manifest, ranges[index].begin, ranges[index].end,
+                                   earlier_bad_row_count);
+  };
+  RETURN_IF_ERROR(scan_sorted_ranges(manifest, ranges, {.reader = options}, consume));
+  return totals;
 }
 
 }  // namespace spotps::data

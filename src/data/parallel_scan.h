@@ -25,9 +25,9 @@ Result<RowCounts> scan_chunks(
     absl::FunctionRef<Result<base::Completion>(ChunkReader)> process_chunk,
     ReaderOptions options = {});
 
-// Passes the rows of the positions [i * stride, i * stride + size), for every i, to callback, which
-// runs concurrently. Applies the limit on bad rows to the samples.
-Result<RowCounts> scan_samples(const pb::Manifest& manifest, uint64_t stride, uint64_t size,
+// Passes the rows of ascending, disjoint ranges to callback, in order. Applies the limit on bad
+// rows to all ranges together.
+Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                                BatchCallback callback, ReaderOptions options = {});
 
 // Processes every row in parallel and delivers the results in input order. Each chunk of some

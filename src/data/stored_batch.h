@@ -23,6 +23,12 @@ class StoredBatch {
     return {labels_, row_offsets_, keys_, values_, bad_row_count_, weights_, fields_};
   }
 
+  size_t get_byte_count() const {
+    const size_t word_count =
+        labels_.size() + row_offsets_.size() + values_.size() + weights_.size() + fields_.size();
+    return sizeof(*this) + keys_.size() * sizeof(uint64_t) + word_count * sizeof(uint32_t);
+  }
+
   // Returns the rows [begin, end), where the bad rows follow the others. The result refers to
   // row_offsets, which is overwritten.
   ExampleBatch get_rows(size_t begin, size_t end, std::vector<uint32_t>& row_offsets) const {

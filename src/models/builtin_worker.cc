@@ -9,8 +9,6 @@
 
 #include "base/background_threads.h"
 #include "models/model.h"
-#include "models/unit_reader.h"
-#include "object_store/byte_source.h"
 
 namespace spotps::models {
 namespace {
@@ -40,30 +38,22 @@ void end_failed_attempt(const Status& status, Unit& unit) {
 
 // Runs attempts on each thread. A thread is added only when all others hold a unit, so
 // threads and their memory follow the attempts that the worker is granted.
-class PipelineThreads {
+class AttemptThreads {
  public:
-  PipelineThreads(Worker& worker, const pb::JobSpec& spec, const pb::Workload& workload,
-                  uint32_t max_thread_count)
+  AttemptThreads(Worker& worker, const pb::JobSpec& spec, const pb::Workload& workload,
+                 uint32_t max_thread_count)
       : worker_(worker), spec_(spec), workload_(workload), max_thread_count_(max_thread_count) {}
 
-  // Runs one pipeline on the calling thread. The destructor waits for the others.
-  Status run_pipeline() {
-    const object_store::ShortRetryScope retry_scope;
+  // Runs attempts on the calling thread. The destructor waits for the others.
+  Status run_attempts() {
     ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
                      get_model(workload_.model().kind()).make_trainer(spec_, workload_));
-    std::optional<UnitReader> reader;
-    if (workload_.has_manifest()) {
-      reader.emplace(workload_, spec_.partition_count(), spec_.clock_count());
-    }
-    UnitExamples examples;
+    const UnitExamples no_examples;
     bool is_first_wait = true;
     while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
-      Status status;
-      if (reader) {
-        status = reader->read_units(unit->get_partition(), unit->get_run_length(),
-                                    unit->get_clock(), examples);
-      }
-      end_failed_attempt(status.ok() ? compute_and_push(*trainer, examples, *unit) : status, *unit);
+      const auto examples = std::static_pointer_cast<const UnitExamples>(unit->get_prepared_run());
+      end_failed_attempt(compute_and_push(*trainer, examples ? *examples : no_examples, *unit),
+                         *unit);
     }
     return {};
   }
@@ -80,7 +70,7 @@ class PipelineThreads {
       threads_.submit([this] {
         pthread_setname_np(pthread_self(), "spotps-compute");
         // make_trainer has succeeded on the first thread, with the same arguments.
-        SPOTPS_CHECK(run_pipeline().ok());
+        SPOTPS_CHECK(run_attempts().ok());
       });
     }
     return unit;
@@ -101,10 +91,8 @@ class PipelineThreads {
 Status run_builtin_worker(Worker& worker, uint32_t max_thread_count) {
   pb::JobSpec spec;
   SPOTPS_CHECK(spec.ParseFromString(worker.get_job().serialized_spec));
-  const object_store::ShortRetryScope retry_scope;
   ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  if (spec.compute_time_ms() > 0) max_thread_count = 1;
-  RETURN_IF_ERROR(PipelineThreads(worker, spec, workload, max_thread_count).run_pipeline());
+  RETURN_IF_ERROR(AttemptThreads(worker, spec, workload, max_thread_count).run_attempts());
   return worker.finish();
 }
 

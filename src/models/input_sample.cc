@@ -1,11 +1,10 @@
 #include "models/input_sample.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "base/ordered_tasks.h"
-#include "data/batch_builder.h"
-#include "data/input_files.h"
+#include "data/input_segments.h"
+#include "data/range_scan.h"
+#include "data/sample_windows.h"
 
 namespace spotps::models {
 namespace {
@@ -26,53 +25,28 @@ PositionRange locate_probe(PositionRange range, size_t probe, size_t probe_count
   return {begin, begin + length};
 }
 
-Status copy_rows(const data::ExampleBatch& batch, data::BatchBuilder& builder) {
-  for (size_t row = 0; row < batch.get_row_count(); ++row) {
-    const size_t begin = batch.row_offsets[row];
-    const size_t end = batch.row_offsets[row + 1];
-    if (batch.values.empty()) {
-      builder.add_keys(batch.keys.subspan(begin, end - begin));
-    } else {
-      for (size_t offset = begin; offset < end; ++offset) {
-        builder.add_feature(batch.keys[offset], batch.values[offset]);
-      }
-    }
-    builder.finish_row(batch.labels[row], batch.get_weight(row));
-  }
-  return {};
-}
-
 }  // namespace
 
-uint64_t estimate_position_count(const pb::Manifest& manifest, double row_count) {
-  const double positions_per_row = static_cast<double>(manifest.position_count()) /
-                                   std::max<uint64_t>(manifest.estimated_row_count(), 1);
-  return std::max<uint64_t>(std::llround(row_count * positions_per_row), 1);
-}
-
-Status read_probes(const pb::Manifest& manifest, PositionRange range, size_t probe_count,
-                   size_t rows_per_probe,
+Status read_probes(const pb::Manifest& manifest, size_t probe_count, size_t rows_per_probe,
                    absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
-  const uint64_t max_length = estimate_position_count(
+  const uint64_t max_length = data::estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
-  const int thread_count = data::choose_sampling_thread_count(manifest);
-  std::vector<std::unique_ptr<data::ExampleReader>> readers(thread_count);
-  const auto read_probe = [&](uint64_t probe, int thread_index) -> Result<base::Completion> {
-    std::unique_ptr<data::ExampleReader>& reader = readers[thread_index];
-    if (!reader) reader = data::make_example_reader(manifest);
-    const auto [begin, end] = locate_probe(range, probe, probe_count, max_length);
-    data::BatchBuilder builder;
-    RETURN_IF_ERROR(reader->read_range(
-        begin, end, [&](const data::ExampleBatch& batch) { return copy_rows(batch, builder); }));
-    return base::Completion([consume, builder = std::move(builder)]() mutable {
-      return builder.flush([&](const data::ExampleBatch& batch) {
-        consume(batch);
-        return Status();
-      });
-    });
-  };
-  return base::run_ordered_tasks(probe_count, thread_count, read_probe);
+  const std::vector<PositionRange> windows = data::list_sample_windows(manifest);
+  std::vector<PositionRange> probes;
+  for (size_t index = 0; index < windows.size(); ++index) {
+    const size_t count = get_part_offset(probe_count, index + 1, windows.size()) -
+                         get_part_offset(probe_count, index, windows.size());
+    for (size_t probe = 0; probe < count; ++probe) {
+      const PositionRange range = locate_probe(windows[index], probe, count, max_length);
+      if (range.begin < range.end) probes.push_back(range);
+    }
+  }
+  return data::scan_sorted_ranges(manifest, probes, {},
+                                  [&](size_t, const data::StoredBatch& batch) {
+                                    consume(batch.get_batch());
+                                    return Status();
+                                  });
 }
 
 }  // namespace spotps::models

@@ -6,22 +6,18 @@
 #include "models/unit_layout.h"
 #include "models/workload.h"
 #include "object_store/byte_source.h"
-#include "protocol/training_clocks.h"
 
 namespace spotps::models {
 
 std::string describe_unit_input(const pb::JobSpec& spec, protocol::UnitId unit) {
   const Result<pb::Workload> workload = parse_workload(spec.workload());
-  const protocol::Clock clock_count = protocol::get_training_clock_count(spec);
-  if (!workload.ok() || workload->manifest().files().empty() || unit.clock < 0 ||
-      unit.clock >= clock_count) {
-    return "";
-  }
+  if (!workload.ok() || workload->manifest().files().empty() || unit.clock < 0) return "";
   const pb::Manifest& manifest = workload->manifest();
-  const std::vector<PositionRange> ranges =
-      UnitLocator(workload->layout(), manifest.position_count(), spec.partition_count(),
-                  clock_count)
-          .list_ranges(unit.partition, unit.clock);
+  const UnitLocator locator(workload->layout(), manifest.position_count());
+  const uint64_t number = unit.clock * spec.partition_count() + unit.partition;
+  if (number >= locator.get_unit_count()) return "";
+  std::vector<PositionRange> ranges = locator.list_ranges({number, number + 1});
+  std::ranges::sort(ranges, {}, &PositionRange::begin);
   if (ranges.empty()) return "";
   const auto& files = manifest.files();
   const auto file =

@@ -1,11 +1,11 @@
 #include "models/unit_layout.h"
 
 #include <algorithm>
-#include <bit>
 #include <numbers>
 #include <numeric>
 #include <utility>
 
+#include "base/errors.h"
 #include "base/hash.h"
 
 namespace spotps::models {
@@ -37,129 +37,93 @@ uint64_t choose_block_stride(uint64_t block_count) {
   return best_stride;
 }
 
+// Returns 0 and the running sums of lengths.
+std::vector<uint64_t> list_offsets(const google::protobuf::RepeatedField<uint64_t>& lengths) {
+  std::vector<uint64_t> offsets(lengths.size() + 1);
+  std::inclusive_scan(lengths.begin(), lengths.end(), offsets.begin() + 1);
+  return offsets;
+}
+
+// Returns the index of the last of the ascending offsets that is at most value.
+size_t find_interval(const std::vector<uint64_t>& offsets, uint64_t value) {
+  return std::ranges::upper_bound(offsets, value) - offsets.begin() - 1;
+}
+
 }  // namespace
 
 uint64_t get_epoch_length(const pb::UnitLayout& layout, uint64_t position_count) {
-  const uint64_t block_size = std::max<uint64_t>(layout.shuffle_block_size(), 1);
-  return (position_count + block_size - 1) / block_size * block_size;
+  const uint64_t multiple = std::max<uint64_t>(layout.shuffle_block_size(), 1) *
+                            std::max(layout.shuffled_split_count(), 1U) *
+                            std::max(layout.stripe_count(), 1U);
+  return (position_count + multiple - 1) / multiple * multiple;
 }
 
-UnitLocator::UnitLocator(pb::UnitLayout layout, uint64_t position_count, uint32_t partition_count,
-                         int64_t clock_count)
-    : layout_(std::move(layout)),
-      position_count_(position_count),
-      partition_count_(partition_count),
-      clock_count_(clock_count),
-      epoch_length_(get_epoch_length(layout_, position_count)),
-      block_size_(layout_.shuffle_block_size() > 0 ? layout_.shuffle_block_size() : epoch_length_),
-      block_count_(epoch_length_ / block_size_),
-      block_stride_(choose_block_stride(block_count_)) {}
+WorkOrder::WorkOrder(const pb::UnitLayout& layout, uint64_t position_count)
+    : position_count_(position_count),
+      block_size_(layout.shuffle_block_size() > 0 ? layout.shuffle_block_size() : position_count),
+      split_count_(std::max(layout.shuffled_split_count(), 1U)),
+      blocks_per_split_(get_epoch_length(layout, position_count) / block_size_ / split_count_),
+      blocks_per_stripe_(blocks_per_split_ / std::max(layout.stripe_count(), 1U)),
+      block_stride_(choose_block_stride(blocks_per_split_)),
+      listed_begins_(layout.listed_begins().begin(), layout.listed_begins().end()),
+      listed_offsets_(list_offsets(layout.listed_lengths())) {}
 
-uint64_t UnitLocator::get_clock_offset(int64_t clock) const {
-  const int ramp_clock_count = layout_.ramp_end_offsets_size();
-  const int64_t ramp_clock = std::min<int64_t>(clock, ramp_clock_count);
-  const uint64_t ramp_offset = ramp_clock == 0 ? 0 : layout_.ramp_end_offsets(ramp_clock - 1);
-  return ramp_offset + get_part_offset(epoch_length_ * layout_.epoch_count() - ramp_offset,
-                                       clock - ramp_clock, clock_count_ - ramp_clock_count);
+PositionRange WorkOrder::locate_block(uint64_t block_number) const {
+  const uint64_t split_number = block_number / blocks_per_split_;
+  const uint64_t epoch_hash = base::mix64(split_number / split_count_);
+  const auto index = static_cast<uint64_t>(
+      (static_cast<__uint128_t>(block_number) * block_stride_ + epoch_hash) % blocks_per_split_);
+  const uint64_t part = index / blocks_per_stripe_;
+  // Each part is rotated differently, so that stripes are not in phase if the input is periodic.
+  const uint64_t stripe =
+      part * split_count_ +
+      (split_number + base::mix64(epoch_hash + part) % split_count_) % split_count_;
+  const uint64_t stripe_count = blocks_per_split_ / blocks_per_stripe_ * split_count_;
+  const uint64_t begin = get_part_offset(position_count_, stripe, stripe_count) +
+                         index % blocks_per_stripe_ * block_size_;
+  return {begin, std::clamp(get_part_offset(position_count_, stripe + 1, stripe_count), begin,
+                            begin + block_size_)};
 }
 
-std::pair<int64_t, int64_t> UnitLocator::get_window(int64_t clock) const {
-  const int64_t length = std::max<int64_t>(layout_.window_clock_count(), 1);
-  if (layout_.stratum_count() > 0) {
-    const int64_t first_clock = clock / length * length;
-    return {first_clock, std::min(first_clock + length, clock_count_)};
-  }
-  // In time order the last windows halve, so that a row's distance from the end of the job changes
-  // by a factor of 2 at most.
-  const int64_t distance = clock_count_ - clock;
-  if (distance >= length) {
-    const int64_t end_clock = clock_count_ - distance / length * length + 1;
-    return {std::max<int64_t>(end_clock - length, 0), end_clock};
-  }
-  const auto min_distance = static_cast<int64_t>(std::bit_floor<uint64_t>(distance));
-  return {std::max<int64_t>(clock_count_ - std::min(2 * min_distance, length) + 1, 0),
-          clock_count_ - min_distance + 1};
-}
-
-PositionRange UnitLocator::get_work_range(uint32_t partition, int64_t clock) const {
-  const auto [first_clock, end_clock] = get_window(clock);
-  uint64_t offset = get_clock_offset(first_clock);
-  uint64_t length = 0;
-  for (int64_t other_clock = first_clock; other_clock < end_clock; ++other_clock) {
-    const uint64_t clock_length = get_clock_offset(other_clock + 1) - get_clock_offset(other_clock);
-    const uint64_t begin = get_part_offset(clock_length, partition, partition_count_);
-    const uint64_t end = get_part_offset(clock_length, partition + 1, partition_count_);
-    offset += other_clock < clock ? end : begin;
-    if (other_clock == clock) length = end - begin;
-  }
-  return {offset, offset + length};
-}
-
-std::vector<PositionRange> UnitLocator::list_ranges(uint32_t partition, int64_t clock,
-                                                    uint32_t unit_count) const {
-  std::vector<PositionRange> work_ranges;
-  for (uint32_t index = 0; index < unit_count; ++index) {
-    const PositionRange work = get_work_range(partition + index, clock);
-    if (work_ranges.empty() || work_ranges.back().end != work.begin) work_ranges.push_back(work);
-    work_ranges.back().end = work.end;
-  }
-  std::vector<PositionRange> ranges;
-  for (const PositionRange& work : work_ranges) {
-    if (layout_.stratum_count() > 0) {
-      append_stratum_ranges(work, ranges);
-    } else {
-      append_block_ranges(work, ranges);
-    }
-  }
-  std::ranges::sort(ranges, {}, &PositionRange::begin);
-  return ranges;
-}
-
-// Offset x of an epoch is element x / stratum_count of stratum x % stratum_count. Each stratum is
-// rotated by another fraction, so that strata are not in phase if the input is periodic.
-void UnitLocator::append_stratum_ranges(PositionRange work,
-                                        std::vector<PositionRange>& ranges) const {
-  constexpr uint64_t kGoldenFraction = 0x9e3779b97f4a7c15;  // Of 2^64.
-  const uint64_t stratum_count = layout_.stratum_count();
+void WorkOrder::append_ranges(PositionRange work, std::vector<PositionRange>& ranges) const {
   while (work.begin < work.end) {
-    const uint64_t begin = work.begin % epoch_length_;
-    const uint64_t end = std::min(begin + work.end - work.begin, epoch_length_);
-    uint64_t fraction = base::mix64(work.begin / epoch_length_);
-    uint64_t stratum_position = 0;
-    for (uint64_t stratum = 0; stratum < stratum_count; ++stratum, fraction += kGoldenFraction) {
-      const auto count_elements = [&](uint64_t end_offset) {
-        return (end_offset + stratum_count - 1 - stratum) / stratum_count;
-      };
-      const uint64_t size = count_elements(epoch_length_);
-      const auto rotation = static_cast<uint64_t>(static_cast<__uint128_t>(fraction) * size >> 64);
-      for (uint64_t index = count_elements(begin); index < count_elements(end);) {
-        const uint64_t offset = (index + rotation) % size;
-        const uint64_t length = std::min(count_elements(end) - index, size - offset);
-        ranges.push_back({stratum_position + offset, stratum_position + offset + length});
-        index += length;
-      }
-      stratum_position += size;
+    PositionRange offsets;  // Of a block or a listed range.
+    PositionRange positions;
+    if (listed_begins_.empty()) {
+      const uint64_t block_number = work.begin / block_size_;
+      offsets = {block_number * block_size_, (block_number + 1) * block_size_};
+      positions = locate_block(block_number);
+    } else {
+      const size_t index = find_interval(listed_offsets_, work.begin);
+      offsets = {listed_offsets_[index], listed_offsets_.at(index + 1)};
+      positions = {listed_begins_[index], listed_begins_[index] + offsets.get_length()};
     }
-    work.begin += end - begin;
+    const uint64_t begin = positions.begin + work.begin - offsets.begin;
+    const uint64_t end = std::min(begin + work.get_length(), positions.end);
+    if (begin < end) ranges.push_back({begin, end});
+    work.begin = offsets.end;
   }
 }
 
-void UnitLocator::append_block_ranges(PositionRange work,
-                                      std::vector<PositionRange>& ranges) const {
-  auto [offset, end_offset] = work;
-  while (offset < end_offset) {
-    const uint64_t block_number = offset / block_size_;
-    const uint64_t epoch = block_number / block_count_;
-    const auto block = static_cast<uint64_t>(
-        (static_cast<__uint128_t>(block_number) * block_stride_ + base::mix64(epoch)) %
-        block_count_);
-    const uint64_t length = std::min(end_offset - offset, block_size_ - offset % block_size_);
-    const uint64_t begin = block * block_size_ + offset % block_size_;
-    if (begin < position_count_) {
-      ranges.push_back({begin, std::min(begin + length, position_count_)});
-    }
-    offset += length;
-  }
+UnitLocator::UnitLocator(const pb::UnitLayout& layout, uint64_t position_count)
+    : order_(layout, position_count),
+      section_units_(list_offsets(layout.section_unit_counts())),
+      section_offsets_(list_offsets(layout.section_lengths())) {}
+
+uint64_t UnitLocator::get_work_offset(uint64_t unit) const {
+  SPOTPS_CHECK(unit <= get_unit_count());
+  const size_t index = find_interval(section_units_, unit);
+  if (unit == section_units_[index]) return section_offsets_[index];
+  return section_offsets_[index] +
+         get_part_offset(section_offsets_[index + 1] - section_offsets_[index],
+                         unit - section_units_[index],
+                         section_units_[index + 1] - section_units_[index]);
+}
+
+std::vector<PositionRange> UnitLocator::list_ranges(UnitRange units) const {
+  std::vector<PositionRange> ranges;
+  order_.append_ranges({get_work_offset(units.begin), get_work_offset(units.end)}, ranges);
+  return ranges;
 }
 
 }  // namespace spotps::models

@@ -6,48 +6,60 @@
 #include "data/position_range.h"
 #include "models/workload.pb.h"
 
+// The input of each unit, a pure function of the job. pb::UnitLayout defines the terms.
 namespace spotps::models {
 
+using data::get_part_offset;
 using data::PositionRange;
 
-// Returns the start of part `index` when [0, length) is divided into part_count even parts.
-constexpr uint64_t get_part_offset(uint64_t length, uint64_t index, uint64_t part_count) {
-  return static_cast<uint64_t>(static_cast<__uint128_t>(length) * index / part_count);
-}
+// Consecutive units, numbered clock * partition_count + partition.
+using UnitRange = PositionRange;
 
-// Returns the number of work offsets in one epoch: position_count, rounded up to whole blocks.
+// Returns the number of work offsets in one epoch: position_count, with each stripe rounded up to
+// whole blocks.
 uint64_t get_epoch_length(const pb::UnitLayout& layout, uint64_t position_count);
 
-// The input of each unit, a pure function of the job. The units' ranges tile
-// [0, position_count) once for each epoch.
-class UnitLocator {
+// Maps work offsets to input positions.
+class WorkOrder {
  public:
-  // Requires position_count > 0 and clock_count > layout.ramp_end_offsets_size().
-  UnitLocator(pb::UnitLayout layout, uint64_t position_count, uint32_t partition_count,
-              int64_t clock_count);
+  // Requires position_count > 0.
+  WorkOrder(const pb::UnitLayout& layout, uint64_t position_count);
 
-  // Returns the non-empty ranges of a run of unit_count partitions, in ascending order; possibly
-  // none.
-  std::vector<PositionRange> list_ranges(uint32_t partition, int64_t clock,
-                                         uint32_t unit_count = 1) const;
-
-  // Returns the first clock of the window that contains clock, and the clock after its last.
-  std::pair<int64_t, int64_t> get_window(int64_t clock) const;
+  // Appends the non-empty ranges of positions that work covers.
+  void append_ranges(PositionRange work, std::vector<PositionRange>& ranges) const;
 
  private:
-  PositionRange get_work_range(uint32_t partition, int64_t clock) const;
-  void append_block_ranges(PositionRange work, std::vector<PositionRange>& ranges) const;
-  void append_stratum_ranges(PositionRange work, std::vector<PositionRange>& ranges) const;
-  uint64_t get_clock_offset(int64_t clock) const;
+  // Returns the positions of a block, which are fewer than block_size_ at the end of a stripe.
+  PositionRange locate_block(uint64_t block_number) const;
 
-  pb::UnitLayout layout_;
   uint64_t position_count_;
-  uint32_t partition_count_;
-  int64_t clock_count_;
-  uint64_t epoch_length_;
   uint64_t block_size_;
-  uint64_t block_count_;
+  uint64_t split_count_;
+  uint64_t blocks_per_split_;
+  uint64_t blocks_per_stripe_;
   uint64_t block_stride_;
+  std::vector<uint64_t> listed_begins_;
+  std::vector<uint64_t> listed_offsets_;  // Of each listed range, then the end of the work.
+};
+
+class UnitLocator {
+ public:
+  // Requires position_count > 0.
+  UnitLocator(const pb::UnitLayout& layout, uint64_t position_count);
+
+  uint64_t get_unit_count() const { return section_units_.back(); }
+
+  // Returns the non-empty ranges of units, in the order of the work; possibly none. Requires
+  // units.end <= get_unit_count().
+  std::vector<PositionRange> list_ranges(UnitRange units) const;
+
+ private:
+  uint64_t get_work_offset(uint64_t unit) const;
+
+  WorkOrder order_;
+  // The start of each section, then the end of the last.
+  std::vector<uint64_t> section_units_;
+  std::vector<uint64_t> section_offsets_;
 };
 
 }  // namespace spotps::models

@@ -1,31 +1,66 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
-#include "data/example_reader.h"
+#include "data/range_scan.h"
 #include "models/unit_layout.h"
 
 namespace spotps::models {
 
-class ReadAheadCache;
-
-// Passes the rows of units to a callback. If seeks in the input are slow, background threads read
-// the next clocks of the partitions that this process has read, into a bounded cache that all its
-// sources for one job share. Not thread-safe.
-class UnitSource {
+// An input, and the units of a job that read it. Immutable.
+class UnitInput {
  public:
-  // workload must have a manifest and outlive the source.
-  UnitSource(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count,
-             data::ReaderOptions options = {});
+  // The layout's first unit is first_unit of the job. manifest must outlive the object.
+  UnitInput(const pb::Manifest& manifest, const pb::UnitLayout& layout, uint64_t first_unit = 0,
+            data::ReaderOptions reader_options = {});
 
-  // Reads unit_count consecutive partitions. Fails as ExampleReader::read_range does.
-  Status read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
-                    data::BatchCallback callback);
+  const pb::Manifest& get_manifest() const { return manifest_; }
+  data::ReaderOptions get_reader_options() const { return reader_options_; }
+  UnitRange get_units() const { return {first_unit_, first_unit_ + locator_.get_unit_count()}; }
+  bool is_shuffled() const { return is_shuffled_; }
+
+  // As UnitLocator::list_ranges.
+  std::vector<PositionRange> list_ranges(UnitRange units) const {
+    return locator_.list_ranges({units.begin - first_unit_, units.end - first_unit_});
+  }
+
+  // Returns the expected number of features and rows in a unit, at least 1.
+  double get_mean_entry_count() const { return mean_entry_count_; }
 
  private:
+  const pb::Manifest& manifest_;
   UnitLocator locator_;
+  uint64_t first_unit_;
+  data::ReaderOptions reader_options_;
+  bool is_shuffled_;
+  double mean_entry_count_;
+};
+
+// The rows of consecutive units, each of which is read once. Not thread-safe.
+//
+// In time order, they are streamed. A shuffled unit has hundreds of short ranges, so those of all
+// units are read in one ascending scan, and mixed in memory.
+class UnitSource {
+ public:
+  // Blocks for the scan of shuffled units. input must outlive the source.
+  static Result<UnitSource> open(const UnitInput& input, UnitRange units,
+                                 data::RangeScanOptions options = {});
+
+  // Frees the rows of a shuffled unit. Fails as ExampleReader::read_range does.
+  Status read_unit(uint64_t unit, data::BatchCallback callback);
+
+  // Returns a source with which another thread can read other units. Requires shuffled input.
+  UnitSource share_rows() const;
+
+ private:
+  UnitSource(const UnitInput& input, UnitRange units) : input_(&input), units_(units) {}
+
+  const UnitInput* input_;
+  UnitRange units_;
+  // One of these two is set.
   std::unique_ptr<data::ExampleReader> reader_;
-  std::shared_ptr<ReadAheadCache> cache_;  // Null if seeks are fast.
+  std::shared_ptr<std::vector<std::vector<data::StoredBatch>>> batches_by_unit_;
 };
 
 }  // namespace spotps::models

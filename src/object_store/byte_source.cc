@@ -1,21 +1,9 @@
 #include "object_store/byte_source.h"
 
-#include "object_store/cached_source.h"
 #include "object_store/local_files.h"
 #include "object_store/remote_files.h"
 
 namespace spotps::object_store {
-namespace {
-
-constexpr std::chrono::seconds kShortRetryTimeout(3);
-
-thread_local int short_retry_scope_count = 0;
-
-}  // namespace
-
-ShortRetryScope::ShortRetryScope() { ++short_retry_scope_count; }
-
-ShortRetryScope::~ShortRetryScope() { --short_retry_scope_count; }
 
 bool is_url(std::string_view location) {
   return location.starts_with("http://") || location.starts_with("https://") ||
@@ -54,12 +42,6 @@ Result<std::vector<FileInfo>> list_files(const std::string& location) {
   RETURN_IF_ERROR(
       check_is_local_path(location, "a local path or an http://, https:// or s3:// URL"));
   return list_local_files(location);
-}
-
-Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file) {
-  if (!is_url(file.location)) return open_local_file(file);
-  return open_cached_source(
-      file, short_retry_scope_count == 0 ? get_outage_timeout() : kShortRetryTimeout);
 }
 
 }  // namespace spotps::object_store

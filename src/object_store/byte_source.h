@@ -14,10 +14,9 @@ namespace spotps::object_store {
 // The limit for one process.
 inline constexpr int kMaxConcurrentRequestCount = 128;
 
-struct PrefetchRange {
+struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
-  uint64_t read_ahead_limit = 0;  // If access is sequential, bytes up to here may be fetched too.
 };
 
 // Random access to one version of a local or remote file. Not thread-safe.
@@ -30,9 +29,9 @@ class ByteSource {
   // it was opened with, kNotFound, kPermissionDenied, kUnavailable after retries, and kIoError.
   virtual Status read_at(uint64_t offset, std::span<char> bytes) = 0;
 
-  // Starts to fetch ranges that will be read soon. Does not block.
+  // Announces ranges that will be read side by side, after those of earlier calls. Does not block.
   // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes ownership.
-  virtual void prefetch_ranges(std::vector<PrefetchRange> /*ranges*/) {}
+  virtual void prefetch_ranges(std::vector<ByteRange> /*ranges*/) {}
 
   // The byte count at which the fixed cost of a read is amortized.
   virtual size_t get_preferred_read_size() const = 0;
@@ -53,17 +52,5 @@ std::string redact_location(const std::string& location);
 // Delta Lake, unless location is the file itself.
 // Directories are searched recursively, without the entries whose names start with '.' or '_'.
 Result<std::vector<FileInfo>> list_files(const std::string& location);
-
-Result<std::unique_ptr<ByteSource>> open_byte_source(const FileInfo& file);
-
-// Sources that this thread opens during the scope report an outage within seconds, not minutes. For
-// workers: the coordinator retries their units, and needs the error to name the cause.
-class ShortRetryScope {
- public:
-  ShortRetryScope();
-  ~ShortRetryScope();
-  ShortRetryScope(const ShortRetryScope&) = delete;
-  ShortRetryScope& operator=(const ShortRetryScope&) = delete;
-};
 
 }  // namespace spotps::object_store

@@ -6,6 +6,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <pugixml.hpp>
 
@@ -39,10 +40,13 @@ struct Transfer {
   char error_text[CURL_ERROR_SIZE] = {};
 };
 
+std::atomic<uint64_t> transfer_event_count = 0;
+
 size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* transfer) {
   const HttpRequest& request = transfer->request;
   HttpResponse& response = transfer->attempt.response;
   base::get_curl().easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status_code);
+  transfer_event_count.fetch_add(1, std::memory_order_relaxed);
   size_t copied_size = 0;
   if (response.status_code == 206) {
     const std::span<char> free_bytes = request.destination.subspan(response.destination_size);
@@ -214,6 +218,7 @@ CURLcode perform_transfer(CURLM* multi_handle, Transfer& transfer) {
                             ? wait_for_transfer(multi_handle, transfer)
                             : CURLE_FAILED_INIT;
   base::get_curl().multi_remove_handle(multi_handle, handle);
+  transfer_event_count.fetch_add(1, std::memory_order_relaxed);
   HttpResponse& response = transfer.attempt.response;
   base::get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status_code);
   for (curl_header* header = nullptr;
@@ -321,5 +326,7 @@ std::string describe_aws_error(const HttpResponse& response) {
   return fmt::format(" ({}: {})", absl::CHexEscape(code),
                      absl::CHexEscape(response.find_element("Message")));
 }
+
+uint64_t get_transfer_event_count() { return transfer_event_count; }
 
 }  // namespace spotps::object_store

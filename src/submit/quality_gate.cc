@@ -220,8 +220,7 @@ class QualityGate {
     const size_t probe_count = std::min<size_t>(
         size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
     const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
-      return models::read_probes(manifest, {0, manifest.position_count()}, probe_count,
-                                 size.rows_per_probe, consume);
+      return models::read_probes(manifest, probe_count, size.rows_per_probe, consume);
     };
     ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
     LossAccumulator losses(workload_.model().kind());

@@ -44,7 +44,7 @@ Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name
                          const pb::Manifest& new_manifest, pb::Manifest& manifest) {
   const std::string& expected_files = spec.settings().at(option_name);
   const std::string files = describe_input(new_manifest);
-  if (files != expected_files || new_manifest.position_count() != manifest.position_count()) {
+  if (files != expected_files || new_manifest.position_hash() != manifest.position_hash()) {
     return make_error(kOtherJobUnfinished,
                       "the job's file list is lost, so --{} must name exactly its {}; it has {}",
                       option_name, expected_files, files);

@@ -80,11 +80,13 @@ def test_feature_counts_are_exact_under_faults_and_token_expiry(
             "--servers", 2, "--unit-size", 128, "--compute-time-ms", 80, "--restart-delay-ms", 100,
             *(["--format", "csv"] if is_csv else []),
             environment=make_environment(server.url, **issuer.make_instance_environment()))
-        train.wait_for_commits()
+        active_address = train.wait_for_commits()["active_coordinator"]
         server.token_expiration_times.update(dict.fromkeys(list(server.token_expiration_times), 0))
         train.signal_process("worker", 0, signal.SIGKILL)
         train.signal_process("worker", 1, signal.SIGTERM)
         train.signal_process("server", 0, signal.SIGKILL)
+        train.signal_process("coordinator", train.get_coordinators().split(",").index(
+            active_address), signal.SIGKILL)
         check_feature_counts(train, count_features(
             criteo_text, compute_csv_key if is_csv else compute_criteo_key))
 

@@ -1,12 +1,13 @@
 """Outages, bad workers and bad units on real processes."""
 
+import re
 import sys
 import threading
 
 import pytest
 
 import spotps
-from harness import read_trace_events, run_spotps
+from harness import run_spotps
 from input_files import check_feature_counts, count_features, generate_criteo_text
 from integer_job import check_job_result, make_integer_arguments
 from storage_server import StorageServer, make_environment
@@ -53,17 +54,16 @@ def make_custom_arguments(tmp_path, fault):
 
 
 def test_job_survives_a_briefly_absent_input_directory(start_train, tmp_path, criteo_text):
-    input_directory, trace_directory = tmp_path / "clicks", tmp_path / "traces"
+    input_directory = tmp_path / "clicks"
     input_directory.mkdir()
-    trace_directory.mkdir()
     lines = criteo_text.splitlines(keepends=True)
     for index in range(0, len(lines), 50):
         (input_directory / f"{index:04}.tsv").write_text("".join(lines[index:index + 50]))
-    train = start_train(*make_counting_arguments(input_directory),
-                        environment={"SPOTPS_TRACE_DIRECTORY": str(trace_directory)})
+    train = start_train(*make_counting_arguments(input_directory))
     train.wait_for_commits()
     input_directory.rename(tmp_path / "absent")
-    train.wait_until(lambda: len(read_trace_events(trace_directory, "failed")) >= 9)
+    train.wait_for_status(lambda status: re.search(r"retrying unit .* for ([4-9]|\d\d+) of",
+                                                   status["wait_reason"]))
     (tmp_path / "absent").rename(input_directory)
     check_feature_counts(train, count_features(criteo_text))
 

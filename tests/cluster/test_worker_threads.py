@@ -42,15 +42,9 @@ def test_sums_are_exact_after_a_drain_and_a_kill(start_train, start_spotps, thre
     check_job_result(train.output_directory, CLOCK_COUNT, PARTITION_COUNT)
 
 
-@pytest.mark.parametrize("job_arguments, worker_arguments", [
-    ([], ["--threads=1"]),
-    (["--compute-time-ms=1"], ["--threads=8"]),
-    ([], ["--threads=8", "--compute-time-ms=1"]),
-])
-def test_worker_stays_on_one_thread(start_train, start_spotps, job_arguments, worker_arguments):
-    train = start_train(*make_integer_arguments(64, 100_000), "--workers", 0, "--servers", 2,
-                        *job_arguments)
-    assert count_compute_threads(start_worker(train, start_spotps, *worker_arguments).pid) == 1
+def test_worker_stays_on_one_thread(start_train, start_spotps):
+    train = start_train(*make_integer_arguments(64, 100_000), "--workers", 0, "--servers", 2)
+    assert count_compute_threads(start_worker(train, start_spotps, "--threads=1").pid) == 1
 
 
 def test_train_divides_the_cores_among_its_workers(start_train):

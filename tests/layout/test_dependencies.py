@@ -19,9 +19,10 @@ DEPENDENCIES = {
     "etcd": {"net"},
     "client": {"rpc"},
     "models": {"client", "table", "data"},
+    "migration": {"models"},
     "server": {"table", "rpc"},
     "coordinator": {"etcd", "rpc"},
-    "submit": {"models"},
+    "submit": {"migration"},
     "dashboard": {"client"},
     "cli": {"dashboard", "submit", "coordinator", "server"},
 }

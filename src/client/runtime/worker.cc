@@ -6,17 +6,13 @@
 
 namespace spotps {
 
-Result<Worker> Worker::connect(WorkerOptions options) {
-  ASSIGN_OR_RETURN(auto runtime, client::WorkerRuntime::connect(std::move(options)));
-  return Worker(std::move(runtime));
-}
-
 Worker::Worker(std::shared_ptr<client::WorkerRuntime> runtime) : runtime_(std::move(runtime)) {}
 
 Worker::Worker(Worker&& other) noexcept = default;
 
 Worker& Worker::operator=(Worker&& other) noexcept {
-  const Worker previous(std::exchange(runtime_, std::move(other.runtime_)));
+  Worker previous(std::exchange(runtime_, std::move(other.runtime_)));
+  previous.input_ = std::exchange(input_, std::move(other.input_));
   return *this;
 }
 

@@ -4,7 +4,6 @@
 
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
-#include "data/input_files.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -88,20 +87,15 @@ Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, object_store::By
 
 class BinaryReader final : public FileReader {
  public:
-  BinaryReader(const pb::Manifest& manifest, const pb::InputFile& file,
-               std::unique_ptr<object_store::ByteSource> source, pb::BinaryFooter footer,
-               ReaderOptions options)
-      : manifest_(manifest),
-        file_(file),
-        source_(std::move(source)),
+  BinaryReader(OpenFile file, pb::BinaryFooter footer)
+      : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), options) {}
+        decoder_(std::max(footer_.version(), 1U), file_.options) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
-    const uint64_t stride = manifest_.positions_per_binary_row();
-    const uint64_t end_row = std::min((end + stride - 1) / stride, get_end_row(footer_.pages()));
-    for (uint64_t row = (begin + stride - 1) / stride; row < end_row; row = block_end_row_) {
+    const uint64_t end_row = get_row(end);
+    for (uint64_t row = get_row(begin); row < end_row; row = block_end_row_) {
       if (row < block_first_row_ || row >= block_end_row_)
         RETURN_IF_ERROR(load_block(row, end_row));
       RETURN_IF_ERROR(deliver_rows(row - block_first_row_,
@@ -111,20 +105,36 @@ class BinaryReader final : public FileReader {
     return {};
   }
 
-  void prefetch_range(uint64_t begin, uint64_t end) override {
-    const uint64_t stride = manifest_.positions_per_binary_row();
-    const uint64_t end_row = std::min((end + stride - 1) / stride, get_end_row(footer_.pages()));
-    for (uint64_t row = begin / stride; row < end_row; row = get_end_row(page_)) {
-      if (!load_page(row).ok()) return;
-      const pb::BinaryExtent& last_extent = page_.extents(find_extent(page_, end_row - 1));
-      source_->prefetch_ranges({{.begin = page_.extents(find_extent(page_, row)).offset(),
-                                 .end = last_extent.offset() + last_extent.byte_count()}});
+  Status prefetch_ranges(std::span<const PositionRange> ranges) override {
+    for (const PositionRange& range : ranges) {
+      const int last_index = find_extent(footer_.pages(), get_row(range.end));
+      for (int index = find_extent(footer_.pages(), get_row(range.begin)); index <= last_index;
+           ++index) {
+        prefetch_extents(footer_.pages().extents(index), footer_.pages().extents(index));
+      }
     }
+    for (const PositionRange& range : ranges) {
+      const uint64_t end_row = get_row(range.end);
+      for (uint64_t row = get_row(range.begin); row < end_row; row = get_end_row(page_)) {
+        RETURN_IF_ERROR(load_page(row));
+        prefetch_extents(page_.extents(find_extent(page_, row)),
+                         page_.extents(find_extent(page_, end_row - 1)));
+      }
+    }
+    return {};
   }
 
  private:
+  uint64_t get_row(uint64_t position) const {
+    return find_first_item(file_.position_count, position, get_end_row(footer_.pages()));
+  }
+
+  void prefetch_extents(const pb::BinaryExtent& first, const pb::BinaryExtent& last) {
+    file_.source->prefetch_ranges({{first.offset(), last.offset() + last.byte_count()}});
+  }
+
   std::string get_source_location() const {
-    return footer_.source_location().empty() ? object_store::redact_location(file_.location())
+    return footer_.source_location().empty() ? file_.get_redacted_location()
                                              : footer_.source_location();
   }
 
@@ -144,7 +154,7 @@ class BinaryReader final : public FileReader {
     bad_row_budget -= batch.bad_row_count;
     labels_.clear();
     for (const float number : batch.labels) {
-      const std::optional<float> label = convert_label(number, manifest_.label_type());
+      const std::optional<float> label = convert_label(number, file_.manifest.label_type());
       if (!label) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{}: row {} has label {}; expected 0, 1 or -1", get_source_location(),
@@ -160,24 +170,26 @@ class BinaryReader final : public FileReader {
     if (row >= page_.first_row() && row < get_end_row(page_)) return {};
     const int page_index = find_extent(footer_.pages(), row);
     const pb::BinaryExtent& extent = footer_.pages().extents(page_index);
-    ASSIGN_OR_RETURN(const auto record, read_bytes(*source_, extent.offset(), extent.byte_count()));
-    if (parse_record(record, page_) && is_valid_index(page_, file_) &&
+    ASSIGN_OR_RETURN(const auto record,
+                     read_bytes(*file_.source, extent.offset(), extent.byte_count()));
+    if (parse_record(record, page_) && is_valid_index(page_, file_.entry) &&
         page_.first_row() == get_first_row(footer_.pages(), page_index) &&
         get_end_row(page_) == extent.end_row()) {
       return {};
     }
     page_.Clear();
-    return make_corruption_error(file_, "index page", extent.offset());
+    return make_corruption_error(file_.entry, "index page", extent.offset());
   }
 
   // Also reads the following blocks of the page, as far as end_row needs them.
   Status fill_buffer(const pb::BinaryExtent& extent, uint64_t end_row) {
     const pb::BinaryExtent& last_extent = page_.extents(find_extent(page_, end_row - 1));
+    prefetch_extents(extent, last_extent);
     const uint64_t needed_size = last_extent.offset() + last_extent.byte_count() - extent.offset();
-    buffer_.resize(std::max<uint64_t>(extent.byte_count(),
-                                      std::min(needed_size, source_->get_preferred_read_size())));
+    buffer_.resize(std::max<uint64_t>(
+        extent.byte_count(), std::min(needed_size, file_.source->get_preferred_read_size())));
     buffer_offset_ = extent.offset();
-    return source_->read_at(buffer_offset_, buffer_);
+    return file_.source->read_at(buffer_offset_, buffer_);
   }
 
   Status load_block(uint64_t row, uint64_t end_row) {
@@ -197,12 +209,10 @@ class BinaryReader final : public FileReader {
         uint64_t{header.row_count} + header.bad_row_count == block_end_row_ - block_first_row_) {
       return {};
     }
-    return make_corruption_error(file_, "block", extent.offset());
+    return make_corruption_error(file_.entry, "block", extent.offset());
   }
 
-  const pb::Manifest& manifest_;
-  const pb::InputFile& file_;
-  std::unique_ptr<object_store::ByteSource> source_;
+  const OpenFile file_;
   pb::BinaryFooter footer_;
   pb::BinaryIndex page_;
   std::string buffer_;
@@ -215,26 +225,22 @@ class BinaryReader final : public FileReader {
 
 }  // namespace
 
-Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file) {
+Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file,
+                                            object_store::ByteSource& source) {
   if (file.byte_count() < kBinaryHeaderSize + kBinaryTrailerSize) {
     return make_corruption_error(file, "header", 0);
   }
-  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
-  RETURN_IF_ERROR(check_format_version(file, *source));
-  return read_footer(file, *source);
+  RETURN_IF_ERROR(check_format_version(file, source));
+  return read_footer(file, source);
 }
 
 uint64_t get_end_row(const pb::BinaryIndex& index) {
   return get_first_row(index, index.extents_size());
 }
 
-Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
-                                                       const pb::InputFile& file,
-                                                       ReaderOptions options) {
-  ASSIGN_OR_RETURN(auto source, open_input_file(file));
-  ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file, *source));
-  return std::make_unique<BinaryReader>(manifest, file, std::move(source), std::move(footer),
-                                        options);
+Result<std::unique_ptr<FileReader>> open_binary_reader(OpenFile file) {
+  ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file.entry, *file.source));
+  return std::make_unique<BinaryReader>(std::move(file), std::move(footer));
 }
 
 }  // namespace spotps::data

@@ -7,14 +7,12 @@
 
 namespace spotps::data {
 
-Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file);
+Result<pb::BinaryFooter> read_binary_footer(const pb::InputFile& file,
+                                            object_store::ByteSource& source);
 
 // Returns the index after the last row under index.
 uint64_t get_end_row(const pb::BinaryIndex& index);
 
-// manifest and file must outlive the reader.
-Result<std::unique_ptr<FileReader>> open_binary_reader(const pb::Manifest& manifest,
-                                                       const pb::InputFile& file,
-                                                       ReaderOptions options);
+Result<std::unique_ptr<FileReader>> open_binary_reader(OpenFile file);
 
 }  // namespace spotps::data

@@ -285,6 +285,25 @@ bool FeatureEncoder::has_single_keys(size_t column_index) const {
          !is_crossed_[column_index];
 }
 
+[[gnu::flatten]] void FeatureEncoder::encode_plain_texts(size_t column_index,
+                                                         std::span<const std::string_view> texts,
+                                                         uint64_t* keys) const {
+  const Column& column = columns_[column_index];
+  const uint64_t plain_seed = plain_seeds_[column_index];
+  const uint64_t field = column.type == ColumnType::kCriteoCategorical ? column.seed : 0;
+  for (const std::string_view text : texts) {
+    if (field != 0) {
+      *keys++ = text.size() == 8 && trim_blanks(text).size() == 8
+                    ? make_criteo_categorical_key(field, text)
+                    : 0;
+    } else {
+      *keys++ = plain_seed != 0 && !text.empty() && is_normal_category(text)
+                    ? make_text_key(plain_seed, text)
+                    : 0;
+    }
+  }
+}
+
 Status FeatureEncoder::encode_cell(size_t column_index, const Cell& cell,
                                    std::vector<Feature>& features) const {
   const Column& column = columns_[column_index];

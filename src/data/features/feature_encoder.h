@@ -79,6 +79,11 @@ class FeatureEncoder {
   // key and field index to the builder without add_features.
   bool has_single_keys(size_t column_index) const;
 
+  // A shorter path than encode_cell for a column with single keys. Stores the key of each text that
+  // needs no normalization or check, and 0 for the others.
+  void encode_plain_texts(size_t column_index, std::span<const std::string_view> texts,
+                          uint64_t* keys) const;
+
  private:
   struct Cross {
     std::vector<size_t> column_indexes;

@@ -50,11 +50,29 @@ class ColumnCursor {
     }
     row_ += started_count;
     if (started_count == row_count) return {};
-    return make_error(ErrorCode::kDataLoss, "a column ends after {} rows of its row group", row_);
+    return make_end_error();
+  }
+
+  // Returns the entries of the next rows, at least one and at most max_row_count. Not for lists.
+  Result<EntryBatch> read_batch(size_t max_row_count) {
+    ASSIGN_OR_RETURN(batch_, chunk_->read_entries(max_row_count));
+    entry_index_ = batch_.entry_count;
+    row_ += batch_.entry_count;
+    if (batch_.entry_count == 0) return make_end_error();
+    return batch_;
+  }
+
+  // Whether an entry of the last batch is a value.
+  bool has_value(size_t entry) const {
+    return !batch_.definition_levels || batch_.definition_levels[entry] == max_definition_level_;
   }
 
  private:
   static constexpr size_t kBatchSize = 1024;
+
+  Status make_end_error() const {
+    return make_error(ErrorCode::kDataLoss, "a column ends after {} rows of its row group", row_);
+  }
 
   template <typename Visitor>
   size_t visit_batch(size_t started_count, size_t row_count, Visitor& visit_value) {

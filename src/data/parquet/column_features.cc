@@ -20,14 +20,57 @@ Status ColumnFeatures::read_rows(ColumnCursor& cursor, size_t row_count, RowErro
 }
 
 Status ColumnFeatures::read_keys(ColumnCursor& cursor, size_t row_count, RowErrors& errors) {
-  keys_.assign(row_count, kNoKey);
-  return cursor.read_rows(row_count, [&](size_t row, size_t index) {
-    keys_[row] = find_key(cursor, index);
-    if (keys_[row] != kNoKey) return;
-    features_.clear();
-    encode_value(cursor, row, index, errors);
-    if (!features_.empty()) keys_[row] = features_.front().key;
-  });
+  keys_.resize(row_count);
+  for (size_t first_row = 0; first_row < row_count;) {
+    ASSIGN_OR_RETURN(const EntryBatch batch, cursor.read_batch(row_count - first_row));
+    uint64_t* const keys = &keys_[first_row];
+    const bool has_all_keys = find_plain_keys(cursor.get_chunk(), batch, {keys, batch.value_count});
+    // Moves each value's key to its row, from the last.
+    size_t value = batch.value_count;
+    for (size_t row = batch.entry_count; row > (has_all_keys ? value : 0);) {
+      const bool has_value = cursor.has_value(--row);
+      value -= has_value;
+      keys[row] = keys[value] & -uint64_t{has_value};
+      if (has_all_keys || !has_value || keys[row] != kNoKey) continue;
+      const size_t index = batch.dictionary_indexes ? batch.dictionary_indexes[value] : value;
+      keys[row] = find_key(cursor, index);
+      if (keys[row] != kNoKey) continue;
+      features_.clear();
+      encode_value(cursor, first_row + row, index, errors);
+      if (!features_.empty()) keys[row] = features_.front().key;
+    }
+    first_row += batch.entry_count;
+  }
+  return {};
+}
+
+// Stores kNoKey for each value that needs encode_value, and returns whether there is none.
+bool ColumnFeatures::find_plain_keys(ColumnChunk& chunk, const EntryBatch& batch,
+                                     std::span<uint64_t> keys) {
+  if (batch.dictionary_indexes == nullptr) {
+    encode_plain_texts(chunk, keys);
+    return std::ranges::count(keys, kNoKey) == 0;
+  }
+  if (dictionary_.size() != batch.dictionary_size) {
+    dictionary_.resize(batch.dictionary_size);
+    encode_plain_texts(chunk, dictionary_);
+    texts_ = std::vector<std::string_view>();
+  }
+  const uint64_t* const dictionary = dictionary_.data();
+  const int32_t* const indexes = batch.dictionary_indexes;
+  bool lacks_key = false;
+  for (size_t value = 0; value < keys.size(); ++value) {
+    keys[value] = dictionary[indexes[value]];
+    lacks_key |= keys[value] == kNoKey;
+  }
+  return !lacks_key;
+}
+
+void ColumnFeatures::encode_plain_texts(ColumnChunk& chunk, std::span<uint64_t> keys) {
+  texts_.resize(keys.size());
+  if (chunk.get_texts(texts_))
+    return encoder_.encode_plain_texts(column_index_, texts_, keys.data());
+  std::ranges::fill(keys, kNoKey);
 }
 
 void ColumnFeatures::encode_value(ColumnCursor& cursor, size_t row, size_t index,

@@ -12,8 +12,7 @@ namespace spotps::data {
 // The first error of each malformed row.
 using RowErrors = std::map<size_t, Status>;
 
-// The features of one column in some consecutive rows. Each value of a dictionary is encoded once,
-// when a row first has it.
+// The features of one column in some consecutive rows. Each value of a dictionary is encoded once.
 class ColumnFeatures {
  public:
   // No column has this key.
@@ -33,11 +32,9 @@ class ColumnFeatures {
 
   Status read_rows(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
 
-  // As FeatureEncoder::has_single_keys. It selects get_key rather than get_features.
-  bool has_single_keys() const { return has_single_keys_; }
-
-  // Returns kNoKey if the row has no feature.
-  uint64_t get_key(size_t row) const { return keys_[row]; }
+  // If FeatureEncoder::has_single_keys, returns each row's key or kNoKey. Otherwise returns null,
+  // and get_features applies.
+  const uint64_t* get_single_keys() const { return has_single_keys_ ? keys_.data() : nullptr; }
 
   std::span<const Feature> get_features(size_t row) const {
     return std::span(features_).subspan(offsets_[row], offsets_[row + 1] - offsets_[row]);
@@ -50,6 +47,8 @@ class ColumnFeatures {
   }
 
   Status read_keys(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
+  bool find_plain_keys(ColumnChunk& chunk, const EntryBatch& batch, std::span<uint64_t> keys);
+  void encode_plain_texts(ColumnChunk& chunk, std::span<uint64_t> keys);
   void encode_value(ColumnCursor& cursor, size_t row, size_t index, RowErrors& errors);
 
   const FeatureEncoder& encoder_;
@@ -59,6 +58,7 @@ class ColumnFeatures {
   // The key of each value that was found to have one feature of value 1, else kNoKey.
   std::vector<uint64_t> dictionary_;
   std::vector<uint64_t> keys_;
+  std::vector<std::string_view> texts_;
   std::vector<Feature> features_;
   std::vector<size_t> offsets_;
 };

@@ -30,7 +30,6 @@ struct ParquetColumn {
 struct ByteRange {
   uint64_t begin = 0;
   uint64_t end = 0;
-  uint64_t read_ahead_limit = 0;  // The bytes from end to here belong to the same column.
 };
 
 // Consecutive entries of a column. An entry is a value, a null or an empty list.
@@ -43,6 +42,7 @@ struct EntryBatch {
   // For each value, its index in the dictionary. Null if the page has no dictionary.
   const int32_t* dictionary_indexes = nullptr;
   size_t dictionary_size = 0;
+  size_t value_count = 0;
 };
 
 // One column of one row group. Rows count from the group's first.
@@ -51,7 +51,7 @@ class ColumnChunk {
   virtual ~ColumnChunk() = default;
 
   // Returns the bytes that seeking to begin_row and reading to end_row needs. They are an estimate
-  // unless the file has a page index.
+  // unless the file has a page index. Must precede every other call.
   virtual std::vector<ByteRange> list_byte_ranges(uint64_t begin_row, uint64_t end_row) const = 0;
 
   // Moves from current_row to target_row or, for a list, to an earlier row that starts a page.
@@ -64,6 +64,10 @@ class ColumnChunk {
   // Returns a value of the dictionary, if the last batch has one, else of that batch. Text is valid
   // until the next call.
   virtual Cell get_value(size_t index, uint32_t reading_version) = 0;
+
+  // Stores what get_value returns for the first texts.size() indexes, valid as long as the batch.
+  // Returns false, without any effect, unless the column stores text.
+  virtual bool get_texts(std::span<std::string_view> texts) = 0;
 };
 
 class ParquetFile {
@@ -72,6 +76,8 @@ class ParquetFile {
 
   virtual std::vector<ParquetColumn> list_columns() const = 0;
   virtual std::vector<uint64_t> list_row_group_sizes() const = 0;
+
+  virtual Result<ByteRange> get_chunk_bytes(int group_index, int column_index) = 0;
 
   // The file must outlive the chunk.
   virtual Result<std::unique_ptr<ColumnChunk>> open_chunk(int group_index, int column_index) = 0;
@@ -84,6 +90,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_2";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_3";
 
 }  // namespace spotps::data

@@ -32,6 +32,34 @@ std::string choose_column_name(const ParquetColumn& column, const NameSet& named
   return column.is_unnamed_index ? "" : column.name;
 }
 
+void estimate_costs(const ParquetTable& table, uint64_t file_size, ParquetHeader& header) {
+  // Of a column chunk's metadata, in the file and in memory.
+  constexpr double kStoredMetadataSize = 128;
+  constexpr double kParsedMetadataSize = 1024;
+  constexpr double kMaxFooterFraction = 1.0 / 16;
+  constexpr double kMinSegmentSize = 4 << 20;
+  // A cursor has a decompressor, and a dictionary and a page of up to 1 MiB each.
+  constexpr double kMinCursorSize = 192 << 10;
+  constexpr double kMaxCursorSize = 2 << 20;
+  constexpr double kCompressionRatio = 3;
+  const std::vector<uint64_t>& offsets = table.get_group_offsets();
+  double group_row_count = 0;
+  for (size_t index = 1; index < offsets.size(); ++index) {
+    group_row_count = std::max<double>(group_row_count, offsets[index] - offsets[index - 1]);
+  }
+  const double column_count = table.get_columns().size();
+  const double chunk_count = column_count * (offsets.size() - 1);
+  const double row_size = file_size / std::max<double>(table.get_row_count(), 1);
+  header.segment_row_count = std::max(
+      group_row_count,
+      std::max(kMinSegmentSize, chunk_count * kStoredMetadataSize / kMaxFooterFraction) / row_size);
+  header.footer_byte_count = chunk_count * kParsedMetadataSize;
+  header.reader_byte_count =
+      header.footer_byte_count +
+      std::min(column_count * kMinCursorSize + kCompressionRatio * group_row_count * row_size,
+               column_count * kMaxCursorSize);
+}
+
 Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
                    std::span<ColumnSample* const> samples) {
   while (begin_row < end_row) {
@@ -53,10 +81,13 @@ Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
 // The magic number is followed by a Thrift field header, which text does not contain.
 bool has_parquet_signature(std::string_view prefix) { return prefix.starts_with("PAR1\x15"); }
 
-Result<ParquetHeader> read_parquet_header(const pb::InputFile& file, const pb::InputSchema& schema,
+Result<ParquetHeader> read_parquet_header(const pb::InputFile& file,
+                                          object_store::ByteSource& source,
+                                          const pb::InputSchema& schema,
                                           std::span<const HivePartition> selecting_partitions) {
-  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file));
+  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file, source));
   ParquetHeader header = {{}, table->get_row_count()};
+  estimate_costs(*table, file.byte_count(), header);
   pb::TextLayout& layout = header.layout;
   NameSet names;
   const NameSet named_columns = get_named_columns(schema);
@@ -82,7 +113,8 @@ Result<ParquetHeader> read_parquet_header(const pb::InputFile& file, const pb::I
 
 Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::TextLayout& layout,
                                          const InputOptions& options, uint64_t sample_size) {
-  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file));
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+  ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file, *source));
   const std::vector<ParquetColumn>& columns = table->get_columns();
   NameSet ignored_names(options.schema.ignored_columns());
   ignored_names.insert_all(options.schema.unused_columns());
@@ -111,11 +143,15 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
       std::min(total_count, sample_size / kBytesPerCell / (indexes.size() + 1) + 1);
   const uint64_t window_count =
       row_count == total_count ? 1 : std::max<uint64_t>(sample_size / kWindowSize, 1);
+  std::vector<PositionRange> windows;
   for (uint64_t window = 0; window < window_count; ++window) {
     const uint64_t begin_row =
         (total_count - row_count / window_count) / std::max<uint64_t>(window_count - 1, 1) * window;
-    RETURN_IF_ERROR(table->explain_error(
-        sample_rows(*table, begin_row, begin_row + row_count / window_count, samples)));
+    windows.push_back({begin_row, begin_row + row_count / window_count});
+  }
+  RETURN_IF_ERROR(table->explain_error(table->prefetch_rows(windows)));
+  for (const auto [begin_row, end_row] : windows) {
+    RETURN_IF_ERROR(table->explain_error(sample_rows(*table, begin_row, end_row, samples)));
   }
   return sample;
 }

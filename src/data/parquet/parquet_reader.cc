@@ -8,25 +8,19 @@
 namespace spotps::data {
 namespace {
 
-// The features of this many rows stay in the L2 cache until they are transposed.
-constexpr uint64_t kRowsPerStep = 256;
-
 // As many as the longest text row can have.
 constexpr size_t kMaxRowFeatureCount = 8 << 20;
 
 class ParquetReader final : public FileReader {
  public:
-  ParquetReader(const pb::Manifest& manifest, const pb::InputFile& file,
-                std::unique_ptr<ParquetTable> table, ReaderOptions options)
-      : file_(file),
-        positions_per_row_(manifest.positions_per_binary_row()),
-        table_(std::move(table)),
-        encoder_(manifest.schema(),
-                 make_columns(manifest.schema(), manifest.layouts(file.layout_index())),
-                 manifest.label_type()),
-        builder_(options) {}
+  explicit ParquetReader(OpenFile file)
+      : file_(std::move(file)),
+        encoder_(file_.manifest.schema(), make_columns(file_.manifest.schema(), file_.layout),
+                 file_.manifest.label_type()),
+        builder_(file_.options) {}
 
-  Status select_columns() {
+  Status open_table() {
+    ASSIGN_OR_RETURN(table_, ParquetTable::open(file_.entry, *file_.source));
     const std::vector<ParquetColumn>& stored_columns = table_->get_columns();
     std::vector<int> indexes;
     for (size_t index = 0; index < encoder_.get_columns().size(); ++index) {
@@ -38,8 +32,8 @@ class ParquetReader final : public FileReader {
       }
       const ParquetColumn& stored = stored_columns[index];
       if (stored.is_map || (stored.is_list && !column.is_feature())) {
-        return make_error(ErrorCode::kInvalidArgument, "{}: column {} is a {}", get_location(),
-                          quote_text(column.name),
+        return make_error(ErrorCode::kInvalidArgument, "{}: column {} is a {}",
+                          file_.get_redacted_location(), quote_text(column.name),
                           stored.is_map ? "map, which is not supported; name it in --ignore-columns"
                                         : "list; expected one number in each row");
       }
@@ -52,20 +46,19 @@ class ParquetReader final : public FileReader {
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
-    for (uint64_t row = get_row(begin), group_end_row = row; row < get_row(end);) {
-      if (row == group_end_row) {
-        ASSIGN_OR_RETURN(const uint64_t group_row_count, seek_rows(row, get_row(end)));
-        group_end_row += group_row_count;
-      }
-      const uint64_t row_count = std::min(kRowsPerStep, group_end_row - row);
-      RETURN_IF_ERROR(read_rows(row, row_count, bad_row_budget, callback));
-      row += row_count;
+    const uint64_t end_row = get_row(end);
+    for (uint64_t row = get_row(begin); row < end_row; row = step_.end) {
+      if (row < step_.begin || row >= step_.end)
+        RETURN_IF_ERROR(table_->explain_error(decode_step(row)));
+      RETURN_IF_ERROR(add_rows({row, std::min(end_row, step_.end)}, bad_row_budget, callback));
     }
     return builder_.flush(callback);
   }
 
-  void prefetch_range(uint64_t begin, uint64_t end) override {
-    table_->announce_rows(get_row(begin), get_row(end));
+  Status prefetch_ranges(std::span<const PositionRange> ranges) override {
+    std::vector<PositionRange> rows;
+    for (const auto [begin, end] : ranges) rows.push_back({get_row(begin), get_row(end)});
+    return table_->explain_error(table_->prefetch_rows(rows));
   }
 
  private:
@@ -74,47 +67,60 @@ class ParquetReader final : public FileReader {
     std::vector<Feature> features;
   };
 
+  // See InputFile.segment_count.
   uint64_t get_row(uint64_t position) const {
-    return std::min((position + positions_per_row_ - 1) / positions_per_row_,
-                    table_->get_row_count());
+    if (position == file_.position_count) return table_->get_row_count();
+    const uint64_t count = std::max(file_.entry.segment_count(), 1U);
+    const uint64_t index = find_part_index(file_.position_count, position, count);
+    const uint64_t begin = get_part_offset(file_.position_count, index, count);
+    const uint64_t end = get_part_offset(file_.position_count, index + 1, count);
+    const uint64_t first_row = find_segment_row(index, count);
+    return first_row + find_first_item(end - begin, position - begin,
+                                       find_segment_row(index + 1, count) - first_row);
   }
 
-  std::string get_location() const { return object_store::redact_location(file_.location()); }
+  uint64_t find_segment_row(uint64_t index, uint64_t segment_count) const {
+    const uint64_t row = get_part_offset(table_->get_row_count(), index, segment_count);
+    const auto group = std::ranges::lower_bound(table_->get_group_offsets(), row);
+    return *group == row || *group - row <= row - group[-1] ? *group : group[-1];
+  }
 
   Status add_partition_column(size_t index) {
     const std::string value =
-        find_partition_value(file_.location(), encoder_.get_columns()[index].name);
+        find_partition_value(file_.entry.location(), encoder_.get_columns()[index].name);
     partition_columns_.push_back({index, {}});
     const Status status = encoder_.encode_cell(index, value, partition_columns_.back().features);
     return status.ok() ? status
-                       : make_error(status.code(), "{}: {}", get_location(), status.message());
+                       : make_error(status.code(), "{}: {}", file_.get_redacted_location(),
+                                    status.message());
   }
 
-  Result<uint64_t> seek_rows(uint64_t begin_row, uint64_t end_row) {
+  Status decode_step(uint64_t first_row) {
     const int previous_group_index = table_->get_group_index();
-    const Result<uint64_t> row_count = table_->seek_rows(begin_row, end_row);
-    if (!row_count.ok()) return table_->explain_error(row_count.status());
-    if (table_->get_group_index() != previous_group_index) {
-      for (ColumnFeatures& column : columns_) column.clear_dictionary();
+    ASSIGN_OR_RETURN(
+        const uint64_t row_count,
+        table_->seek_rows(first_row, std::min(first_row + kRowsPerStep, table_->get_row_count())));
+    step_ = {first_row, first_row + row_count};
+    errors_.clear();
+    single_keys_.clear();
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      if (table_->get_group_index() != previous_group_index) columns_[index].clear_dictionary();
+      RETURN_IF_ERROR(columns_[index].read_rows(table_->get_cursors()[index], row_count, errors_));
+      single_keys_.push_back(columns_[index].get_single_keys());
     }
-    return *row_count;
+    single_keys_.push_back(nullptr);
+    return {};
   }
 
-  Status read_rows(uint64_t first_row, uint64_t row_count, uint64_t& bad_row_budget,
-                   BatchCallback callback) {
-    RowErrors errors;
-    for (size_t index = 0; index < columns_.size(); ++index) {
-      RETURN_IF_ERROR(table_->explain_error(
-          columns_[index].read_rows(table_->get_cursors()[index], row_count, errors)));
-    }
-    for (size_t row = 0; row < row_count; ++row) {
+  Status add_rows(PositionRange rows, uint64_t& bad_row_budget, BatchCallback callback) {
+    for (size_t row = rows.begin - step_.begin; row < rows.end - step_.begin; ++row) {
       if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
-      const Status status = errors.contains(row) ? errors[row] : add_row(row);
+      const Status status = errors_.contains(row) ? errors_[row] : add_row(row);
       if (status.ok()) continue;
       if (bad_row_budget == 0) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{}: row {}: {} (raise --max-bad-rows to skip malformed rows)",
-                          get_location(), first_row + row + 1, status.message());
+                          file_.get_redacted_location(), step_.begin + row + 1, status.message());
       }
       --bad_row_budget;
       builder_.discard_row();
@@ -126,15 +132,18 @@ class ParquetReader final : public FileReader {
   Status add_row(size_t row) {
     const size_t first_key_index = builder_.get_key_count();
     encoder_.start_row();
-    for (const ColumnFeatures& column : columns_) {
-      if (!column.has_single_keys()) {
+    for (size_t index = 0; index < columns_.size();) {
+      const ColumnFeatures& column = columns_[index];
+      if (single_keys_[index] == nullptr) {
         encoder_.add_features(column.get_column_index(), column.get_features(row), builder_);
-        continue;
+        ++index;
+      } else if (builder_.includes_fields()) {
+        if (const uint64_t key = single_keys_[index++][row]; key != ColumnFeatures::kNoKey)
+          builder_.add_feature(key);
+        builder_.assign_field(encoder_.get_columns()[column.get_column_index()].field_index);
+      } else {
+        index = add_single_keys(index, row);
       }
-      // Without a branch, because nulls are unpredictable.
-      const uint64_t key = *builder_.reserve_keys(1) = column.get_key(row);
-      builder_.commit_keys(key != ColumnFeatures::kNoKey);
-      builder_.assign_field(encoder_.get_columns()[column.get_column_index()].field_index);
     }
     for (const PartitionColumn& column : partition_columns_) {
       encoder_.add_features(column.column_index, column.features, builder_);
@@ -145,23 +154,37 @@ class ParquetReader final : public FileReader {
                       feature_count, kMaxRowFeatureCount);
   }
 
-  const pb::InputFile& file_;
-  uint64_t positions_per_row_;
+  // Adds the consecutive columns with single keys from first_index, and returns the next index.
+  size_t add_single_keys(size_t first_index, size_t row) {
+    uint64_t* next_key = builder_.reserve_keys(columns_.size());
+    const uint64_t* const* column = &single_keys_[first_index];
+    for (; *column != nullptr; ++column) {
+      // Without a branch, because nulls are unpredictable.
+      const uint64_t key = *next_key = (*column)[row];
+      next_key += key != ColumnFeatures::kNoKey;
+    }
+    builder_.commit_keys_through(next_key);
+    return column - single_keys_.data();
+  }
+
+  const OpenFile file_;
   std::unique_ptr<ParquetTable> table_;
   FeatureEncoder encoder_;
   BatchBuilder builder_;
   std::vector<ColumnFeatures> columns_;  // Parallel to the table's cursors.
   std::vector<PartitionColumn> partition_columns_;
+
+  // The rows that columns_ hold.
+  PositionRange step_;
+  RowErrors errors_;
+  std::vector<const uint64_t*> single_keys_;  // Of each column, then null.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<FileReader>> open_parquet_reader(const pb::Manifest& manifest,
-                                                        const pb::InputFile& file,
-                                                        ReaderOptions options) {
-  ASSIGN_OR_RETURN(auto table, ParquetTable::open(file));
-  auto reader = std::make_unique<ParquetReader>(manifest, file, std::move(table), options);
-  RETURN_IF_ERROR(reader->select_columns());
+Result<std::unique_ptr<FileReader>> open_parquet_reader(OpenFile file) {
+  auto reader = std::make_unique<ParquetReader>(std::move(file));
+  RETURN_IF_ERROR(reader->open_table());
   return reader;
 }
 

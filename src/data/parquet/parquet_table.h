@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,15 +10,21 @@
 
 namespace spotps::data {
 
+// A reader decodes this many rows at a time, whose features stay in the L2 cache.
+inline constexpr uint64_t kRowsPerStep = 1000;
+
 // An open Parquet file, with cursors on some of its columns. The cursors, and with them a row
 // group's dictionaries and current pages, are kept from one range to the next. Not thread-safe.
 class ParquetTable {
  public:
-  // file must outlive the table.
-  static Result<std::unique_ptr<ParquetTable>> open(const pb::InputFile& file);
+  // file and source must outlive the table.
+  static Result<std::unique_ptr<ParquetTable>> open(const pb::InputFile& file,
+                                                    object_store::ByteSource& source);
 
   const std::vector<ParquetColumn>& get_columns() const { return columns_; }
   uint64_t get_row_count() const { return group_offsets_.back(); }
+  // Returns each row group's first row, then the row count.
+  const std::vector<uint64_t>& get_group_offsets() const { return group_offsets_; }
 
   // Must precede seek_rows. The other columns are never fetched.
   void select_columns(std::vector<int> indexes) { selected_indexes_ = std::move(indexes); }
@@ -28,10 +33,9 @@ class ParquetTable {
   // in the row group of begin_row. Requires begin_row < end_row <= get_row_count().
   Result<uint64_t> seek_rows(uint64_t begin_row, uint64_t end_row);
 
-  // Calls must ascend. seek_rows then fetches all announced rows of its row group, and no others.
-  void announce_rows(uint64_t begin_row, uint64_t end_row) {
-    announced_rows_.push_back({begin_row, end_row});
-  }
+  // Starts to fetch the pages of ranges of rows, which are sorted by their starts. For a row group
+  // without such rows, seek_rows fetches all pages.
+  Status prefetch_rows(std::span<const PositionRange> ranges);
 
   // One for each selected column.
   std::span<ColumnCursor> get_cursors() { return cursors_; }
@@ -42,22 +46,21 @@ class ParquetTable {
   Status explain_error(const Status& status) const;
 
  private:
-  ParquetTable(const pb::InputFile& file, std::unique_ptr<object_store::ByteSource> source)
-      : file_(file), source_(std::move(source)) {}
+  ParquetTable(const pb::InputFile& file, object_store::ByteSource& source)
+      : file_(file), source_(source) {}
 
   Status open_row_group(int group_index);
-  void prefetch_rows(uint64_t begin_row, uint64_t end_row);
+  Status append_byte_ranges(int group_index, std::span<const PositionRange> rows,
+                            std::vector<object_store::ByteRange>& ranges);
 
   const pb::InputFile& file_;
-  std::unique_ptr<object_store::ByteSource> source_;
+  object_store::ByteSource& source_;
   Status io_status_;
   std::unique_ptr<ParquetFile> parquet_file_;
   std::vector<ParquetColumn> columns_;
-  std::vector<uint64_t> group_offsets_ = {0};  // Each group's first row, then the row count.
+  std::vector<uint64_t> group_offsets_ = {0};
   std::vector<int> selected_indexes_;
-
-  std::deque<PositionRange> announced_rows_;
-  PositionRange prefetched_rows_;
+  std::vector<bool> is_prefetched_;  // By row group.
 
   int group_index_ = -1;
   std::vector<ColumnCursor> cursors_;

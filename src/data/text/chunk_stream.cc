@@ -8,9 +8,10 @@ constexpr size_t kChunkSize = 1 << 20;
 }  // namespace
 
 Result<std::unique_ptr<ChunkStream>> ChunkStream::open(const pb::InputFile& file,
+                                                       object_store::ByteSource& source,
                                                        uint64_t data_offset,
                                                        RowDelimiter delimiter) {
-  ASSIGN_OR_RETURN(auto bytes, ByteStream::open(file));
+  ASSIGN_OR_RETURN(auto bytes, ByteStream::open(file, source));
   std::string header;
   RETURN_IF_ERROR(bytes->append_to(header, data_offset).status());
   std::unique_ptr<ChunkStream> stream(new ChunkStream(file, std::move(bytes), delimiter));

@@ -27,12 +27,16 @@ struct TextChunk {
 // Cuts a possibly compressed text file into chunks at row boundaries.
 class ChunkStream {
  public:
-  // Skips data_offset bytes of text. file must outlive the stream.
-  static Result<std::unique_ptr<ChunkStream>> open(const pb::InputFile& file, uint64_t data_offset,
-                                                   RowDelimiter delimiter);
+  // Skips data_offset bytes of text. file and source must outlive the stream.
+  static Result<std::unique_ptr<ChunkStream>> open(const pb::InputFile& file,
+                                                   object_store::ByteSource& source,
+                                                   uint64_t data_offset, RowDelimiter delimiter);
 
   // Returns a chunk without text at the end of the file.
   Result<TextChunk> read_chunk();
+
+  uint64_t get_line_count() const { return line_number_ - 1; }
+  uint64_t get_stored_offset() const { return stream_->get_stored_offset(); }
 
  private:
   ChunkStream(const pb::InputFile& file, std::unique_ptr<ByteStream> stream, RowDelimiter delimiter)

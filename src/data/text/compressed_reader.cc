@@ -1,5 +1,7 @@
 #include "data/text/compressed_reader.h"
 
+#include <optional>
+
 #include "data/stored_batch.h"
 #include "data/text/chunk_stream.h"
 #include "data/text/text_header.h"
@@ -7,95 +9,159 @@
 namespace spotps::data {
 namespace {
 
-constexpr uint64_t kMaxTextSize = uint64_t{2} << 30;
+constexpr uint64_t kEndOfFile = UINT64_MAX;  // As a row index.
+// Part of the manifest's format; see InputFile.estimated_row_count.
+constexpr uint64_t kTailDivisor = 20;
 
+RowDelimiter make_file_delimiter(const OpenFile& file) {
+  return make_row_delimiter(
+      file.manifest.schema(),
+      {.has_multiline_rows = file.entry.has_multiline_rows(), .layout = file.layout});
+}
+
+// Row indexes count the bad rows too.
 class CompressedReader final : public FileReader {
  public:
-  CompressedReader(const pb::Manifest& manifest, const pb::InputFile& file, ReaderOptions options)
-      : manifest_(manifest), file_(file), options_(options) {}
-
-  Status load_rows() {
-    return decode_file(UINT64_MAX, [&](const ExampleBatch& batch) {
-      batches_.emplace_back(batch);
-      first_rows_.push_back(first_rows_.back() + batch.get_row_count() + batch.bad_row_count);
-      return Status();
-    });
-  }
+  explicit CompressedReader(OpenFile file)
+      : file_(std::move(file)),
+        delimiter_(make_file_delimiter(file_)),
+        decoder_(file_.manifest.schema(), file_.layout, file_.manifest.label_type(), delimiter_,
+                 file_.options) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
-    const uint64_t initial_budget = bad_row_budget;
-    return visit_rows(begin, end, [&](const ExampleBatch& batch) {
-      if (batch.bad_row_count > bad_row_budget) return describe_bad_row(begin, initial_budget);
+    ASSIGN_OR_RETURN(uint64_t row, find_row(begin));
+    ASSIGN_OR_RETURN(const uint64_t end_row, find_row(end));
+    while (row < end_row) {
+      ASSIGN_OR_RETURN(const DecodedBatch* decoded, find_batch(row));
+      if (decoded == nullptr) break;
+      const uint64_t next_row = std::min(end_row, decoded->rows.end);
+      const ExampleBatch batch = decoded->batch.get_rows(
+          row - decoded->rows.begin, next_row - decoded->rows.begin, row_offsets_);
+      if (batch.bad_row_count > bad_row_budget) {
+        return describe_bad_row(decoded->earlier_bad_row_count + bad_row_budget);
+      }
       bad_row_budget -= batch.bad_row_count;
-      return callback(batch);
-    });
-  }
-
- private:
-  Status visit_rows(uint64_t begin, uint64_t end, BatchCallback callback) {
-    const uint64_t end_row = end * first_rows_.back() / file_.byte_count();
-    for (uint64_t row = begin * first_rows_.back() / file_.byte_count(); row < end_row;) {
-      const size_t index = std::ranges::upper_bound(first_rows_, row) - first_rows_.begin() - 1;
-      const uint64_t next_row = std::min(end_row, first_rows_[index + 1]);
-      RETURN_IF_ERROR(callback(batches_[index].get_rows(
-          row - first_rows_[index], next_row - first_rows_[index], row_offsets_)));
+      RETURN_IF_ERROR(callback(batch));
       row = next_row;
     }
     return {};
   }
 
-  // Decodes the file again, as far as the first bad row from begin that exceeds bad_row_budget.
-  Status describe_bad_row(uint64_t begin, uint64_t bad_row_budget) {
-    RETURN_IF_ERROR(visit_rows(0, begin, [&](const ExampleBatch& batch) {
-      bad_row_budget += batch.bad_row_count;
-      return Status();
-    }));
-    Status status = decode_file(bad_row_budget, [](const ExampleBatch&) { return Status(); });
-    SPOTPS_CHECK(!status.ok());
-    return status;
+  Status prefetch_ranges(std::span<const PositionRange> ranges) override {
+    const uint64_t size = file_.entry.byte_count();
+    prefetch_size_ = file_.entry.estimated_row_count() == 0
+                         ? size
+                         : get_part_offset(size, ranges.back().end, file_.position_count);
+    prefetch_size_ += prefetch_size_ / kTailDivisor;
+    file_.source->prefetch_ranges({{0, prefetch_size_}});
+    return {};
   }
 
-  Status decode_file(uint64_t bad_row_budget, BatchCallback callback) const {
-    TextHeader header;
-    header.layout = manifest_.layouts(file_.layout_index());
-    header.has_multiline_rows = file_.has_multiline_rows();
-    const RowDelimiter delimiter = make_row_delimiter(manifest_.schema(), header);
-    TextDecoder decoder(manifest_.schema(), header.layout, manifest_.label_type(), delimiter,
-                        options_);
-    const std::string location = object_store::redact_location(file_.location());
-    prefetch_input_bytes(file_, 0, file_.byte_count());
-    ASSIGN_OR_RETURN(const auto stream, ChunkStream::open(file_, file_.data_offset(), delimiter));
-    for (uint64_t text_size = 0; text_size <= kMaxTextSize;) {
-      ASSIGN_OR_RETURN(const TextChunk chunk, stream->read_chunk());
-      const std::string_view text = chunk.get_text();
-      if (text.empty()) return {};
-      RETURN_IF_ERROR(decoder.decode_rows(
-          text, bad_row_budget, [&](size_t index) { return chunk.locate_row(location, index); },
-          callback));
-      text_size += text.size();
+ private:
+  struct DecodedBatch {
+    StoredBatch batch;
+    PositionRange rows;
+    uint64_t earlier_bad_row_count;
+  };
+
+  // One pass over the file.
+  struct Pass {
+    std::unique_ptr<ChunkStream> stream;
+    bool is_finished = false;
+    uint64_t row_count = 0;
+    uint64_t bad_row_count = 0;
+    uint64_t byte_count = 0;            // Of all decoded batches.
+    std::vector<DecodedBatch> batches;  // The latest ones.
+  };
+
+  Result<uint64_t> find_row(uint64_t position) {
+    const uint64_t position_count = file_.position_count;
+    if (position == 0) return 0;
+    if (position == position_count) return kEndOfFile;
+    if (const uint64_t estimate = file_.entry.estimated_row_count(); estimate > 0) {
+      const uint64_t tail_length = position_count / kTailDivisor;
+      const uint64_t distance = position_count - position;
+      __uint128_t offset = position;
+      if (distance < tail_length) {
+        offset =
+            position_count - 2 * tail_length + __uint128_t{tail_length} * tail_length / distance;
+      }
+      return static_cast<uint64_t>(
+          std::min<__uint128_t>(offset * estimate / position_count, kEndOfFile - 1));
     }
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} expands to more than {} bytes; run `spotps convert` on a local copy",
-                      location, kMaxTextSize);
+    if (!row_count_) {
+      if (!pass_.stream) RETURN_IF_ERROR(start_pass());
+      while (!pass_.is_finished) RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
+      row_count_ = pass_.row_count;
+    }
+    return get_part_offset(*row_count_, position, position_count);
   }
 
-  const pb::Manifest& manifest_;
-  const pb::InputFile& file_;
-  ReaderOptions options_;
-  std::vector<StoredBatch> batches_;
-  std::vector<uint64_t> first_rows_ = {0};  // Of each batch, then the row count. Bad rows count.
+  // Returns null if the file ends before row.
+  Result<const DecodedBatch*> find_batch(uint64_t row) {
+    const uint64_t first_row =
+        pass_.batches.empty() ? pass_.row_count : pass_.batches[0].rows.begin;
+    if (!pass_.stream || row < first_row) RETURN_IF_ERROR(start_pass());
+    while (row >= pass_.row_count) {
+      if (pass_.is_finished) return static_cast<const DecodedBatch*>(nullptr);
+      RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
+    }
+    return &*std::ranges::partition_point(
+        pass_.batches, [&](const DecodedBatch& decoded) { return decoded.rows.end <= row; });
+  }
+
+  // Decodes the file again, as far as the bad row that follows skipped_count others.
+  Status describe_bad_row(uint64_t skipped_count) {
+    RETURN_IF_ERROR(start_pass());
+    while (true) {
+      SPOTPS_CHECK(!pass_.is_finished);
+      RETURN_IF_ERROR(decode_chunk(skipped_count - pass_.bad_row_count));
+    }
+  }
+
+  Status start_pass() {
+    pass_ = {};
+    file_.source->prefetch_ranges({{0, prefetch_size_}});
+    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
+                                                     file_.entry.data_offset(), delimiter_));
+    return {};
+  }
+
+  Status decode_chunk(uint64_t bad_row_budget) {
+    if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
+      pass_.batches.clear();
+    }
+    ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
+    pass_.is_finished = chunk.get_text().empty();
+    const auto store_batch = [&](const ExampleBatch& batch) {
+      const uint64_t first_row = pass_.row_count;
+      pass_.row_count += batch.get_row_count() + batch.bad_row_count;
+      pass_.batches.push_back(
+          {StoredBatch(batch), {first_row, pass_.row_count}, pass_.bad_row_count});
+      pass_.bad_row_count += batch.bad_row_count;
+      pass_.byte_count += pass_.batches.back().batch.get_byte_count();
+      return Status();
+    };
+    return decoder_.decode_rows(
+        chunk.get_text(), bad_row_budget,
+        [&](size_t index) { return chunk.locate_row(file_.get_redacted_location(), index); },
+        store_batch);
+  }
+
+  const OpenFile file_;
+  const RowDelimiter delimiter_;
+  TextDecoder decoder_;
+  uint64_t prefetch_size_ = UINT64_MAX;
+  Pass pass_;
+  std::optional<uint64_t> row_count_;
   std::vector<uint32_t> row_offsets_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<FileReader>> open_compressed_reader(const pb::Manifest& manifest,
-                                                           const pb::InputFile& file,
-                                                           ReaderOptions options) {
-  auto reader = std::make_unique<CompressedReader>(manifest, file, options);
-  RETURN_IF_ERROR(reader->load_rows());
-  return reader;
+std::unique_ptr<FileReader> make_compressed_reader(OpenFile file) {
+  return std::make_unique<CompressedReader>(std::move(file));
 }
 
 }  // namespace spotps::data

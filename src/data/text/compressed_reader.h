@@ -3,17 +3,19 @@
 #include <memory>
 
 #include "data/file_reader.h"
-#include "data/manifest.pb.h"
 
 namespace spotps::data {
 
-// A larger compressed file is converted when the manifest is made.
-inline constexpr uint64_t kMaxDirectCompressedSize = 32 << 20;
+// The rows of a compressed file up to this size are counted by its reader, and those of a larger
+// one are estimated by the planner. See InputFile.estimated_row_count.
+inline constexpr uint64_t kMaxCountedFileSize = 4 << 20;
 
-// Reads a compressed text file, whose rows are spread evenly over one position per compressed byte.
-// The reader holds all rows in memory. manifest and file must outlive it.
-Result<std::unique_ptr<FileReader>> open_compressed_reader(const pb::Manifest& manifest,
-                                                           const pb::InputFile& file,
-                                                           ReaderOptions options);
+// The decoded rows that a reader keeps while it counts them. If a file has more, it is decoded
+// twice.
+inline constexpr uint64_t kMaxRetainedRowBytes = 32 << 20;
+
+// Streams a text file that is compressed or has multiline rows. A range before the previous one
+// restarts the stream.
+std::unique_ptr<FileReader> make_compressed_reader(OpenFile file);
 
 }  // namespace spotps::data

@@ -256,9 +256,9 @@ Status parse_header(const TextPrefix& prefix, pb::LabelType label_type, pb::Inpu
 
 }  // namespace
 
-Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType label_type,
-                                    pb::InputSchema& schema) {
-  ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file));
+Result<TextHeader> read_text_header(const pb::InputFile& file, object_store::ByteSource& source,
+                                    pb::LabelType label_type, pb::InputSchema& schema) {
+  ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file, source));
   ASSIGN_OR_RETURN(TextPrefix prefix, TextPrefix::read(*stream, schema));
   TextHeader header;
   header.is_empty = trim_blanks(prefix.get_row()).empty() && prefix.get_size() <= kMaxRowBytes;

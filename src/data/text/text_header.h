@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "data/manifest.pb.h"
+#include "object_store/byte_source.h"
 
 namespace spotps::data {
 
@@ -22,7 +23,7 @@ struct TextHeader {
 };
 
 // Reads the first rows of file, and sets schema's format if it is to be detected.
-Result<TextHeader> read_text_header(const pb::InputFile& file, pb::LabelType label_type,
-                                    pb::InputSchema& schema);
+Result<TextHeader> read_text_header(const pb::InputFile& file, object_store::ByteSource& source,
+                                    pb::LabelType label_type, pb::InputSchema& schema);
 
 }  // namespace spotps::data

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "data/input_files.h"
 #include "data/text/text_decoder.h"
 
 namespace spotps::data {
@@ -12,25 +11,29 @@ namespace {
 // Read beyond a range's end, so that its last row rarely needs another read.
 constexpr size_t kLookaheadSize = 2048;
 
+// Announced ranges with a shorter gap share a request.
+constexpr uint64_t kMaxPrefetchedGap = 256 << 10;
+
 // A line number costs a read of the whole prefix. Beyond these offsets an error gives the offset.
 constexpr uint64_t kMaxLocalLineCountOffset = uint64_t{16} << 30;
 constexpr uint64_t kMaxRemoteLineCountOffset = uint64_t{512} << 20;
 
 class TextReader final : public FileReader {
  public:
-  TextReader(const pb::Manifest& manifest, const pb::InputFile& file,
-             std::unique_ptr<object_store::ByteSource> source, ReaderOptions options)
-      : file_(file),
-        source_(std::move(source)),
-        decoder_(manifest.schema(), manifest.layouts(file.layout_index()), manifest.label_type(),
-                 RowDelimiter(), options) {}
+  explicit TextReader(OpenFile file)
+      : file_(std::move(file)),
+        decoder_(file_.manifest.schema(), file_.layout, file_.manifest.label_type(), RowDelimiter(),
+                 file_.options) {}
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
-    const uint64_t end_offset = file_.data_offset() + end;
+    const uint64_t end_offset = get_offset(end);
     window_ = {};
-    window_offset_ = file_.data_offset() + begin;
-    if (begin > 0) RETURN_IF_ERROR(skip_to_row_start(end_offset));
+    window_offset_ = get_offset(begin);
+    if (end_offset - window_offset_ > file_.source->get_preferred_read_size()) {
+      prefetch_rows(window_offset_, end_offset);
+    }
+    if (window_offset_ > file_.entry.data_offset()) RETURN_IF_ERROR(skip_to_row_start(end_offset));
     while (window_offset_ < end_offset) {
       const size_t size = get_decodable_size(end_offset);
       if (size == 0) {
@@ -46,7 +49,31 @@ class TextReader final : public FileReader {
     return {};
   }
 
+  Status prefetch_ranges(std::span<const PositionRange> ranges) override {
+    for (size_t index = 0; index < ranges.size();) {
+      const uint64_t begin_offset = get_offset(ranges[index].begin);
+      uint64_t end_offset = begin_offset;
+      while (index < ranges.size() &&
+             get_offset(ranges[index].begin) <= end_offset + kMaxPrefetchedGap) {
+        end_offset = get_offset(ranges[index++].end);
+      }
+      prefetch_rows(begin_offset, end_offset);
+    }
+    return {};
+  }
+
  private:
+  uint64_t get_offset(uint64_t position) const {
+    const uint64_t data_offset = file_.entry.data_offset();
+    return data_offset +
+           find_first_item(file_.position_count, position, file_.entry.byte_count() - data_offset);
+  }
+
+  void prefetch_rows(uint64_t begin_offset, uint64_t end_offset) {
+    file_.source->prefetch_ranges(
+        {{begin_offset - (begin_offset > 0), end_offset + kLookaheadSize}});
+  }
+
   // A row starts after a newline, so the search begins one byte before the range.
   Status skip_to_row_start(uint64_t end_offset) {
     --window_offset_;
@@ -64,7 +91,7 @@ class TextReader final : public FileReader {
   size_t get_decodable_size(uint64_t end_offset) const {
     const size_t last_row_end = window_.find('\n', end_offset - window_offset_ - 1);
     if (last_row_end != std::string_view::npos) return last_row_end + 1;
-    if (window_offset_ + window_.size() == file_.byte_count()) return window_.size();
+    if (window_offset_ + window_.size() == file_.entry.byte_count()) return window_.size();
     return window_.rfind('\n') + 1;
   }
 
@@ -78,41 +105,38 @@ class TextReader final : public FileReader {
     const size_t kept_size = window_.size();
     const uint64_t read_offset = window_offset_ + kept_size;
     const uint64_t range_remainder = end_offset - std::min(end_offset, read_offset);
-    uint64_t read_size = std::min(range_remainder, source_->get_preferred_read_size());
+    uint64_t read_size = std::min(range_remainder, file_.source->get_preferred_read_size());
     read_size = std::max(read_size + kLookaheadSize, kept_size);
-    read_size = std::min(read_size, file_.byte_count() - read_offset);
+    read_size = std::min(read_size, file_.entry.byte_count() - read_offset);
     if (kept_size > 0) std::memmove(buffer_.data(), window_.data(), kept_size);
     buffer_.resize(std::max(buffer_.size(), kept_size + read_size + kTextPadding));
     window_ = {buffer_.data(), kept_size + read_size};
-    return source_->read_at(read_offset, {buffer_.data() + kept_size, read_size});
+    return file_.source->read_at(read_offset, {buffer_.data() + kept_size, read_size});
   }
 
   std::string locate_row(uint64_t row_offset) {
     const Result<uint64_t> newline_count = count_newlines(row_offset);
     if (newline_count.ok())
-      return fmt::format("{}:{}", object_store::redact_location(file_.location()),
-                         *newline_count + 1);
-    return fmt::format("{}, line at byte offset {}",
-                       object_store::redact_location(file_.location()), row_offset);
+      return fmt::format("{}:{}", file_.get_redacted_location(), *newline_count + 1);
+    return fmt::format("{}, line at byte offset {}", file_.get_redacted_location(), row_offset);
   }
 
   Result<uint64_t> count_newlines(uint64_t end_offset) {
-    const bool is_remote = object_store::is_url(file_.location());
+    const bool is_remote = object_store::is_url(file_.entry.location());
     if (end_offset > (is_remote ? kMaxRemoteLineCountOffset : kMaxLocalLineCountOffset)) {
       return make_error(ErrorCode::kAborted, "offset {} is too large to count lines", end_offset);
     }
     uint64_t count = 0;
     std::string text;
     for (uint64_t offset = 0; offset < end_offset; offset += text.size()) {
-      text.resize(std::min(end_offset - offset, source_->get_preferred_read_size()));
-      RETURN_IF_ERROR(source_->read_at(offset, text));
+      text.resize(std::min(end_offset - offset, file_.source->get_preferred_read_size()));
+      RETURN_IF_ERROR(file_.source->read_at(offset, text));
       count += count_lines(text);
     }
     return count;
   }
 
-  const pb::InputFile& file_;
-  std::unique_ptr<object_store::ByteSource> source_;
+  const OpenFile file_;
   TextDecoder decoder_;
   std::vector<char> buffer_;
   std::string_view window_;     // The bytes of buffer_ that are read and not yet decoded.
@@ -121,11 +145,8 @@ class TextReader final : public FileReader {
 
 }  // namespace
 
-Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file,
-                                                     ReaderOptions options) {
-  ASSIGN_OR_RETURN(auto source, open_input_file(file));
-  return std::make_unique<TextReader>(manifest, file, std::move(source), options);
+std::unique_ptr<FileReader> make_text_reader(OpenFile file) {
+  return std::make_unique<TextReader>(std::move(file));
 }
 
 }  // namespace spotps::data

@@ -3,13 +3,10 @@
 #include <memory>
 
 #include "data/file_reader.h"
-#include "data/manifest.pb.h"
 
 namespace spotps::data {
 
-// Reads an uncompressed file with one row per line. manifest and file must outlive the reader.
-Result<std::unique_ptr<FileReader>> open_text_reader(const pb::Manifest& manifest,
-                                                     const pb::InputFile& file,
-                                                     ReaderOptions options);
+// Reads an uncompressed file with one row per line.
+std::unique_ptr<FileReader> make_text_reader(OpenFile file);
 
 }  // namespace spotps::data

@@ -12,25 +12,31 @@ constexpr size_t kNotFound = std::string_view::npos;
 constexpr uint64_t kMaxWindowCount = 8;
 
 // Returns runs of whole lines.
-Result<std::vector<std::string>> read_windows(const pb::InputFile& file, const TextHeader& header,
-                                              uint64_t sample_size) {
+Result<std::vector<std::string>> read_windows(const pb::InputFile& file,
+                                              object_store::ByteSource& source,
+                                              const TextHeader& header, uint64_t sample_size) {
   if (header.is_compressed) {
-    ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file));
+    ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file, source));
     std::string text;
     RETURN_IF_ERROR(stream->append_to(text, header.data_offset + sample_size).status());
     text.erase(0, header.data_offset);
     if (text.size() == sample_size) text.resize(text.rfind('\n') + 1);
     return std::vector{std::move(text)};
   }
-  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   const uint64_t data_size = file.byte_count() - header.data_offset;
   const bool is_whole_file = data_size <= sample_size;
   std::vector<std::string> windows(is_whole_file ? data_size > 0 : kMaxWindowCount);
+  std::vector<object_store::ByteRange> ranges;
+  for (uint64_t index = 0; index < windows.size(); ++index) {
+    const uint64_t size = std::min(data_size, sample_size / windows.size());
+    const uint64_t offset = header.data_offset + (data_size - size) / (kMaxWindowCount - 1) * index;
+    ranges.push_back({offset, offset + size});
+  }
+  source.prefetch_ranges(ranges);
   for (uint64_t index = 0; index < windows.size(); ++index) {
     std::string& text = windows[index];
-    text.resize(std::min(data_size, sample_size / windows.size()));
-    const uint64_t offset = (data_size - text.size()) / (kMaxWindowCount - 1) * index;
-    RETURN_IF_ERROR(source->read_at(header.data_offset + offset, text));
+    text.resize(ranges[index].end - ranges[index].begin);
+    RETURN_IF_ERROR(source.read_at(ranges[index].begin, text));
     if (!is_whole_file) text.resize(text.rfind('\n') + 1);
     if (index > 0) text.erase(0, text.find('\n') + 1);
   }
@@ -61,13 +67,15 @@ void TextReservoir::add_chunk(std::string_view text) {
   chunks_per_window_ *= 2;
 }
 
-Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
-                                   const pb::InputSchema& schema, uint64_t sample_size) {
+Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
+                                   const TextHeader& header, const pb::InputSchema& schema,
+                                   uint64_t sample_size) {
   if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return false;
   if (schema.multiline_rows()) return true;
   RowSplitter splitter(schema, header.layout);
   if (header.is_compressed && !splitter.accepts_unclosed_quotes()) return true;
-  ASSIGN_OR_RETURN(const std::vector<std::string> windows, read_windows(file, header, sample_size));
+  ASSIGN_OR_RETURN(const std::vector<std::string> windows,
+                   read_windows(file, source, header, sample_size));
   const char separator = header.layout.separator().front();
   bool has_stray_quote = false;
   for (std::string_view text : windows) {
@@ -90,7 +98,9 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& 
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
                                       const pb::InputSchema& schema, uint64_t sample_size,
                                       const TextReservoir& reservoir) {
-  ASSIGN_OR_RETURN(std::vector<std::string> windows, read_windows(file, header, sample_size));
+  ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+  ASSIGN_OR_RETURN(std::vector<std::string> windows,
+                   read_windows(file, *source, header, sample_size));
   std::ranges::copy(reservoir.get_windows(), std::back_inserter(windows));
   const NameList& names = header.layout.column_names();
   TableSample sample;

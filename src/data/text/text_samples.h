@@ -27,8 +27,9 @@ class TextReservoir {
 
 // Whether a quoted cell may continue on the next line. An uncompressed file must show such a cell;
 // a compressed file, which is read sequentially anyway, must only lack stray quotes.
-Result<bool> detect_multiline_rows(const pb::InputFile& file, const TextHeader& header,
-                                   const pb::InputSchema& schema, uint64_t sample_size);
+Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
+                                   const TextHeader& header, const pb::InputSchema& schema,
+                                   uint64_t sample_size);
 
 // Also samples the windows of reservoir.
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,

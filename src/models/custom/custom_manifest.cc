@@ -15,7 +15,7 @@ Result<bool> has_real_labels(const pb::Manifest& manifest) {
     real_label_count += std::ranges::count_if(
         batch.labels, [](float label) { return label != 0 && label != 1 && label != -1; });
   };
-  RETURN_IF_ERROR(read_probes(manifest, {0, manifest.position_count()}, /*probe_count=*/32,
+  RETURN_IF_ERROR(read_probes(manifest, /*probe_count=*/32,
                               /*rows_per_probe=*/128, count_labels));
   return real_label_count > std::max<size_t>(row_count / 100, 1);
 }

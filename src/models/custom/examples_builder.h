@@ -1,31 +1,31 @@
 #pragma once
 
-#include <span>
-
-#include "data/example_reader.h"
+#include "models/run_builder.h"
 #include "models/training/key_indexer.h"
-#include "models/unit_layout.h"
 #include "spotps/examples.h"
 
 namespace spotps::models {
 
-// Reads ranges of an input as the public Examples. Not thread-safe.
-class ExamplesBuilder {
+struct CustomRun {
+  Examples examples;
+  uint64_t bad_row_count = 0;
+};
+
+// The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.
+class ExamplesBuilder final : public RunBuilder {
  public:
-  // manifest must have fields, and outlive the builder.
-  ExamplesBuilder(const pb::Manifest& manifest, uint32_t field_count);
+  explicit ExamplesBuilder(uint32_t field_count) : field_count_(field_count) {}
 
-  // Adds the number of skipped rows to bad_row_count. Fails as ExampleReader does, or with
-  // kInvalidArgument if the ranges have too many features.
-  Result<Examples> read_ranges(std::span<const PositionRange> ranges, uint64_t& bad_row_count);
+  void start_run() override { run_ = {{.field_count = field_count_}}; }
+  void append_batch(const data::ExampleBatch& batch) override;
+  Result<PreparedRun> finish_run(UnitRange units) override;
 
-  // As read_ranges, for the batches that read_batches passes to its callback.
-  Result<Examples> collect_examples(absl::FunctionRef<Status(data::BatchCallback)> read_batches,
-                                    uint64_t& bad_row_count);
+  // As finish_run, for rows outside a job.
+  Examples finish_examples();
 
  private:
-  std::unique_ptr<data::ExampleReader> reader_;
   uint32_t field_count_;
+  CustomRun run_;
   KeyIndexer indexer_;
 };
 

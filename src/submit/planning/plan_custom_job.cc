@@ -7,13 +7,13 @@
 #include <cmath>
 
 #include "data/input_files.h"
+#include "data/input_segments.h"
 #include "models/custom/custom_manifest.h"
-#include "models/input_sample.h"
-#include "models/read_locality.h"
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
 #include "submit/planning/plan_predictive_job.h"
+#include "submit/planning/plan_splits.h"
 #include "submit/planning/sampled_rows.h"
 
 namespace spotps::submit {
@@ -24,6 +24,8 @@ constexpr double kMaxRoundCount = 3000;
 // Below this size, a unit's fixed cost in a framework exceeds that of its rows.
 constexpr double kMinUnitRowCount = 512;
 constexpr double kMaxUnitFeatureCount = 1 << 18;
+// Units grow beyond the minimum once this many can be in flight.
+constexpr double kPlannedPartitionCount = 1024;
 // Summed gradients oscillate under early delay, which inflates their accumulators for good.
 constexpr double kMaxRampFraction = 1.0 / 32;
 constexpr double kRowLearningRate = 2.3;
@@ -102,7 +104,7 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
         std::max(kMaxUnitFeatureCount / std::max(manifest.mean_feature_count(), 1.0), 1.0));
     const double min_row_count = options.unit_size.value_or(kMinUnitRowCount);
     const double useful_count =
-        std::min<double>(std::floor(clock_row_count / min_row_count), spec.partition_count());
+        std::min<double>(std::floor(clock_row_count / min_row_count), kPlannedPartitionCount);
     spec.set_partition_count(
         std::max({useful_count, std::round(clock_row_count / max_row_count), 1.0}));
   }
@@ -136,7 +138,7 @@ Status choose_order(const JobOptions& options, const std::string& scratch_direct
     ASSIGN_OR_RETURN(is_shuffled, needs_shuffle(options, scratch_directory, workload, spec));
   }
   if (!is_shuffled) return {};
-  workload.mutable_layout()->set_shuffle_block_size(models::estimate_position_count(
+  workload.mutable_layout()->set_shuffle_block_size(data::estimate_position_count(
       manifest, spec.estimated_example_count() / kBlocksPerClock /
                     choose_round_count(spec.estimated_example_count())));
   return {};
@@ -153,7 +155,7 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
   RETURN_IF_ERROR(add_tables(options, workload, spec));
   if (workload.has_manifest()) {
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
-    models::plan_read_locality(options.worker_count, workload, spec);
+    plan_splits(workload, spec);
   }
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
   if (options.disables_in_flight_limit) return {};

@@ -3,19 +3,17 @@
 #include <algorithm>
 #include <cmath>
 
-#include "models/input_sample.h"
+#include "data/input_segments.h"
 #include "models/model.h"
-#include "models/read_locality.h"
-#include "models/training/unit_examples.h"
 #include "models/unit_reader.h"
 #include "submit/planning/plan_delay.h"
+#include "submit/planning/plan_splits.h"
 
 namespace spotps::submit {
 namespace {
 
 // These balance a unit's fixed costs against a worker's memory; the model hardly depends on them.
 constexpr uint32_t kPartitionsPerWorker = 2;
-constexpr uint32_t kAffinityPartitionFactor = 2;  // Whole partitions then balance the load.
 constexpr uint32_t kMinPartitionCount = 8;
 constexpr uint32_t kMaxPlannedPartitionCount = 20'000;  // Enough for any fleet.
 constexpr double kMinIntegerRowCount = 256;
@@ -23,6 +21,13 @@ constexpr double kMinPlannedRowCount = 4096;
 constexpr double kMaxPlannedRowCount = 16384;
 constexpr double kMaxPlannedFeatureCount = 1 << 20;
 constexpr double kMaxPlannedValueCount = 1 << 23;  // Features times the dimension.
+
+// A worker ends a run early if it exceeds the limits of models/unit_reader.h.
+constexpr double kMaxRunRowCount = 1 << 19;
+// A unit cannot end early, so it leaves a margin for rows that are longer than the sampled ones.
+constexpr double kMaxUnitRowCount = 1 << 20;
+constexpr double kMaxUnitFeatureCount = models::kMaxRunEntryCount / 8.0;
+constexpr double kMaxUnitValueCount = 1 << 24;
 
 constexpr double kShuffledBlocksPerUnit = 256;
 
@@ -34,19 +39,17 @@ double get_max_row_count(const pb::Workload& workload) {
       kMaxPlannedRowCount);
 }
 
-// Leaves a margin for rows that are longer than the sampled ones.
-double get_max_run_row_count(const pb::Workload& workload) {
+double get_max_unit_row_count(const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
   const double dimension = 1 + workload.model().factor_count();
-  return std::min(models::kMaxUnitRowCount / 2.0, std::min(models::kMaxUnitFeatureCount / 2.0,
-                                                           models::kMaxUnitValueCount / dimension) /
-                                                      feature_count);
+  return std::min(kMaxUnitRowCount,
+                  std::min(kMaxUnitFeatureCount, kMaxUnitValueCount / dimension) / feature_count);
 }
 
 Status check_unit_size(const JobOptions& options, const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
-  const auto max_unit_size = static_cast<uint32_t>(
-      std::min(models::kMaxUnitRowCount / 2.0, models::kMaxUnitFeatureCount / 2.0 / feature_count));
+  const auto max_unit_size =
+      static_cast<uint32_t>(std::min(kMaxUnitRowCount, kMaxUnitFeatureCount / feature_count));
   if (options.unit_size.value_or(0) <= std::max(max_unit_size, 1U)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "--unit-size is {}; expected at most {} for rows of {:.0f} features",
@@ -60,14 +63,13 @@ uint32_t get_fleet_partition_count(const JobOptions& options) {
 }
 
 void plan_formula_runs(const JobOptions& options, uint32_t keys_per_unit, pb::JobSpec& spec) {
-  if (options.compute_time_ms > 0) return;
   spec.mutable_scheduling()->set_max_run_length(
       std::min(spec.partition_count() / get_fleet_partition_count(options),
                static_cast<uint32_t>(kMaxPlannedFeatureCount / keys_per_unit)));
 }
 
-// A clock has as many rows as may be in flight. Units are small, and the scheduler merges them into
-// runs that suit the fleet, unless an option fixes what one attempt does.
+// Units are small, and the scheduler merges them into runs, unless an option fixes what one attempt
+// does.
 Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder order,
                   pb::Workload& workload, pb::JobSpec& spec) {
   RETURN_IF_ERROR(check_unit_size(options, workload));
@@ -77,46 +79,42 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   spec.set_estimated_example_count(static_cast<uint64_t>(total_row_count));
 
   const double clock_row_count = total_row_count * get_clock_fraction(workload);
-  // A run goes to any worker, so it could not be read ahead.
-  const bool reads_ahead = models::get_seek_cost(manifest) != models::SeekCost::kNone;
-  const bool has_runs = !reads_ahead && !options.unit_size && !options.partition_count &&
-                        options.compute_time_ms == 0 && options.policy == pb::POLICY_REASSIGN;
-  const uint32_t fleet_partition_count =
-      has_runs ? kMaxPlannedPartitionCount
-               : options.partition_count.value_or((reads_ahead ? kAffinityPartitionFactor : 1) *
-                                                  get_fleet_partition_count(options));
+  const bool has_runs =
+      !options.unit_size && !options.partition_count && options.policy == pb::POLICY_REASSIGN;
+  const uint32_t max_partition_count = options.partition_count.value_or(kMaxPlannedPartitionCount);
   const double min_row_count = model.is_predictive() ? kMinPlannedRowCount : kMinIntegerRowCount;
-  double unit_row_count = options.unit_size.value_or(
-      std::min(std::max(clock_row_count / fleet_partition_count, min_row_count),
-               get_max_row_count(workload)));
+  double unit_row_count = options.unit_size.value_or(std::min(
+      std::max(clock_row_count / max_partition_count, min_row_count), get_max_row_count(workload)));
   // Integer sums do not depend on the delay, so even a small input can use the whole fleet.
   const double max_clock_row_count = model.is_predictive() ? clock_row_count : total_row_count / 4;
   spec.set_partition_count(options.partition_count.value_or(std::clamp<double>(
-      std::floor(max_clock_row_count / unit_row_count), 1, fleet_partition_count)));
+      std::floor(max_clock_row_count / unit_row_count), 1, max_partition_count)));
   const double block_row_count = unit_row_count / kShuffledBlocksPerUnit;
   // Rows are mixed only within a unit. The long steps of a small job would follow each block's
   // similar rows, and it has no use for small units.
   if (has_runs && model.is_predictive() && order == RowOrder::kShuffle &&
       spec.partition_count() == 1) {
-    unit_row_count = std::max(unit_row_count, std::min<double>(get_max_run_row_count(workload),
+    unit_row_count = std::max(unit_row_count, std::min<double>(get_max_unit_row_count(workload),
                                                                manifest.estimated_row_count()));
   }
   if (has_runs) {
-    spec.mutable_scheduling()->set_max_run_length(
-        static_cast<uint32_t>(get_max_run_row_count(workload) / unit_row_count));
+    spec.mutable_scheduling()->set_max_run_length(std::max(
+        std::min(kMaxRunRowCount, models::kMaxRunEntryCount / (manifest.mean_feature_count() + 1)) /
+            unit_row_count,
+        1.0));
   }
 
   pb::UnitLayout& layout = *workload.mutable_layout();
   layout.set_epoch_count(epoch_count);
   if (order == RowOrder::kShuffle) {
-    layout.set_shuffle_block_size(models::estimate_position_count(manifest, block_row_count));
+    layout.set_shuffle_block_size(data::estimate_position_count(manifest, block_row_count));
   }
   const uint64_t work_length =
       models::get_epoch_length(layout, manifest.position_count()) * epoch_count;
   const uint64_t clock_length =
-      models::estimate_position_count(manifest, unit_row_count * spec.partition_count());
+      data::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
-  models::plan_read_locality(options.worker_count, workload, spec);
+  plan_splits(workload, spec);
   plan_delay(options, workload, spec);
   return {};
 }

@@ -37,7 +37,7 @@ void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
 
 Status append_probes(const pb::Manifest& manifest, double row_count, double user_fraction,
                      models::ExampleCollector& collector, models::UnitExamples& examples) {
-  return models::read_probes(manifest, {0, manifest.position_count()}, kProbeCount,
+  return models::read_probes(manifest, kProbeCount,
                              std::max<size_t>(row_count / user_fraction / kProbeCount, 2),
                              [&](const data::ExampleBatch& probe) {
                                append_rows_of_users(probe, user_fraction, collector, examples);

@@ -7,6 +7,11 @@
 namespace spotps::models {
 namespace {
 
+void add_section(uint64_t unit_count, uint64_t length, pb::UnitLayout& layout) {
+  layout.add_section_unit_counts(unit_count);
+  layout.add_section_lengths(length);
+}
+
 TEST(UnitLayoutTest, UnitsCoverEachPositionOncePerEpoch) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 2000; ++trial) {
@@ -15,69 +20,70 @@ TEST(UnitLayoutTest, UnitsCoverEachPositionOncePerEpoch) {
     pb::UnitLayout layout;
     layout.set_epoch_count(1 + random() % 3);
     if (trial % 2 == 0) layout.set_shuffle_block_size(1 + random() % 40);
-    if (trial % 3 == 0) layout.set_window_clock_count(random() % 16);
-    if (trial % 5 == 0) {
-      layout.set_shuffle_block_size(1);
-      layout.set_stratum_count(1 + random() % 40);
+    if (trial % 4 == 0) {
+      layout.set_shuffled_split_count(1 + random() % 7);
+      layout.set_stripe_count(1 + random() % 5);
     }
-    for (uint64_t offset = 1 + random() % 50; offset < position_count / 2; offset *= 2) {
-      layout.add_ramp_end_offsets(offset);
+    uint64_t remaining_length = get_epoch_length(layout, position_count) * layout.epoch_count();
+    while (remaining_length > 0) {
+      const uint64_t length = random() % (remaining_length + 1);
+      add_section(1 + random() % 40, length, layout);
+      remaining_length -= length;
     }
-    const uint32_t partition_count = 1 + random() % 12;
-    const int64_t clock_count = layout.ramp_end_offsets_size() + 1 + random() % 12;
-    const UnitLocator locator(layout, position_count, partition_count, clock_count);
+    const UnitLocator locator(layout, position_count);
     std::vector<uint32_t> visit_counts(position_count);
-    for (int64_t clock = 0; clock < clock_count; ++clock) {
-      for (uint32_t partition = 0; partition < partition_count; ++partition) {
-        for (const auto [begin, end] : locator.list_ranges(partition, clock)) {
-          for (uint64_t position = begin; position < end; ++position) ++visit_counts.at(position);
-        }
+    for (UnitRange run; run.end < locator.get_unit_count();) {
+      run = {run.end, std::min<uint64_t>(run.end + 1 + random() % 3, locator.get_unit_count())};
+      for (const auto [begin, end] : locator.list_ranges(run)) {
+        for (uint64_t position = begin; position < end; ++position) ++visit_counts.at(position);
       }
     }
     ASSERT_THAT(visit_counts, testing::Each(layout.epoch_count()));
   }
 }
 
-TEST(UnitLayoutTest, WindowsKeepPartitionsContiguousAndRecentRowsLast) {
-  constexpr int64_t kClockCount = 100;
-  constexpr uint64_t kClockLength = 800;
-  pb::UnitLayout layout;
-  layout.set_epoch_count(1);
-  layout.set_window_clock_count(24);
-  const UnitLocator locator(layout, kClockCount * kClockLength, 8, kClockCount);
-  for (uint32_t partition = 0; partition < 8; ++partition) {
-    int seek_count = 0;
-    uint64_t previous_end = 0;
-    for (int64_t clock = 0; clock < kClockCount; ++clock) {
-      const PositionRange range = locator.list_ranges(partition, clock).at(0);
-      seek_count += range.begin != std::exchange(previous_end, range.end);
-      const int64_t input_distance = kClockCount - range.begin / kClockLength;
-      EXPECT_LT(input_distance, 2 * (kClockCount - clock));
-      EXPECT_LT(kClockCount - clock, 2 * input_distance);
-    }
-    EXPECT_LE(seek_count, 9);
-  }
-}
-
 TEST(UnitLayoutTest, OrderedLayoutIsClockMajorOnLargeInput) {
+  constexpr uint64_t kUnitLength = uint64_t{1} << 40;
   pb::UnitLayout layout;
   layout.set_epoch_count(1);
-  constexpr uint64_t kUnitLength = uint64_t{1} << 40;
-  const UnitLocator locator(layout, 2'000'000 * kUnitLength, 2000, 1000);
-  EXPECT_THAT(locator.list_ranges(3, 900), testing::ElementsAre(PositionRange{
-                                               1'800'003 * kUnitLength, 1'800'004 * kUnitLength}));
+  add_section(2'000'000, 2'000'000 * kUnitLength, layout);
+  EXPECT_THAT(
+      UnitLocator(layout, 2'000'000 * kUnitLength).list_ranges({1'800'003, 1'800'004}),
+      testing::ElementsAre(PositionRange{1'800'003 * kUnitLength, 1'800'004 * kUnitLength}));
 }
 
-TEST(UnitLayoutTest, ShuffledUnitsSampleTheEndOfTheInputEvenly) {
+pb::UnitLayout make_shuffled_layout(uint32_t split_count, uint32_t stripe_count) {
   pb::UnitLayout layout;
   layout.set_epoch_count(1);
   layout.set_shuffle_block_size(10);
-  const UnitLocator locator(layout, 1'000'000, 10, 50);  // 200 blocks in each unit.
-  for (int64_t clock = 0; clock < 50; ++clock) {
-    const auto block_count = std::ranges::count_if(
-        locator.list_ranges(3, clock), [](PositionRange range) { return range.begin >= 950'000; });
-    EXPECT_NEAR(block_count, 10, 2);
+  layout.set_shuffled_split_count(split_count);
+  layout.set_stripe_count(stripe_count);
+  add_section(500, 1'000'000, layout);  // 200 blocks in each unit.
+  return layout;
+}
+
+TEST(UnitLayoutTest, ShuffledUnitsSampleTheEndOfTheInputEvenly) {
+  for (const pb::UnitLayout& layout : {make_shuffled_layout(1, 1), make_shuffled_layout(5, 100)}) {
+    const UnitLocator locator(layout, 1'000'000);
+    for (uint64_t unit = 3; unit < 500; unit += 10) {
+      const auto block_count =
+          std::ranges::count_if(locator.list_ranges({unit, unit + 1}),
+                                [](PositionRange range) { return range.begin >= 950'000; });
+      EXPECT_NEAR(block_count, 10, 2);
+    }
   }
+}
+
+TEST(UnitLayoutTest, AShuffledSplitConsistsOfFewLongRanges) {
+  std::vector<PositionRange> ranges =
+      UnitLocator(make_shuffled_layout(5, 100), 1'000'000).list_ranges({200, 300});
+  std::ranges::sort(ranges, {}, &PositionRange::begin);
+  int gap_count = 0;
+  for (size_t index = 1; index < ranges.size(); ++index) {
+    gap_count += ranges[index].begin != ranges[index - 1].end;
+  }
+  EXPECT_EQ(ranges.size(), 20'000);
+  EXPECT_LT(gap_count, 100);
 }
 
 }  // namespace

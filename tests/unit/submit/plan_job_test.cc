@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "models/predictor.h"
-#include "models/training/unit_examples.h"
+#include "models/unit_reader.h"
 #include "protocol/row_layout.h"
 
 namespace spotps::submit {
@@ -37,7 +37,7 @@ TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
   EXPECT_EQ(plan.spec.partition_count(), 30'000'000 / 4096);
-  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * 4096, 120'000, 15'000);
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * 4096, 520'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);

@@ -1,0 +1,63 @@
+#include "data/range_scan.h"
+
+#include <algorithm>
+
+#include "base/ordered_tasks.h"
+#include "data/input_segments.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr uint64_t kSampleReaderMemory = 768 << 20;  // For all threads.
+// A remote task starts with a round trip, so each thread gets only one.
+constexpr size_t kLocalTasksPerThread = 8;
+
+// Returns the index of each task's first range, and then the number of ranges.
+std::vector<size_t> divide_ranges(const pb::Manifest& manifest,
+                                  std::span<const PositionRange> ranges, size_t task_count) {
+  std::vector<size_t> offsets = {0};
+  const size_t min_length = (ranges.size() + task_count - 1) / task_count;
+  while (offsets.back() < ranges.size()) {
+    size_t end = std::min(offsets.back() + min_length, ranges.size());
+    const uint64_t segment_end = find_segment(manifest, ranges[end - 1].begin).end;
+    while (end < ranges.size() && ranges[end].begin < segment_end) ++end;
+    offsets.push_back(end);
+  }
+  return offsets;
+}
+
+}  // namespace
+
+Status scan_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
+                          const RangeScanOptions& options,
+                          absl::FunctionRef<Status(size_t, StoredBatch)> consume) {
+  const int thread_count =
+      options.thread_count > 0
+          ? options.thread_count
+          : count_sampling_threads(manifest.reader_byte_count(), base::kIoThreadCount);
+  const std::vector<size_t> offsets = divide_ranges(
+      manifest, ranges, thread_count * (has_remote_files(manifest) ? 1 : kLocalTasksPerThread));
+  const auto run_task = [&](uint64_t task, int /*thread_index*/) -> Result<base::Completion> {
+    const auto reader = make_example_reader(manifest, options.reader, options.buffer);
+    reader->prefetch_ranges(ranges.subspan(offsets[task], offsets[task + 1] - offsets[task]));
+    std::vector<std::pair<size_t, StoredBatch>> batches;
+    for (size_t index = offsets[task]; index < offsets[task + 1]; ++index) {
+      const auto store_batch = [&](const ExampleBatch& batch) {
+        batches.emplace_back(index, batch);
+        return options.check_progress ? options.check_progress() : Status();
+      };
+      RETURN_IF_ERROR(reader->read_range(ranges[index].begin, ranges[index].end, store_batch));
+    }
+    return base::Completion([consume, batches = std::move(batches)]() mutable -> Status {
+      for (auto& [index, batch] : batches) RETURN_IF_ERROR(consume(index, std::move(batch)));
+      return {};
+    });
+  };
+  return base::run_ordered_tasks(offsets.size() - 1, thread_count, run_task);
+}
+
+int count_sampling_threads(uint64_t reader_byte_count, int max_thread_count) {
+  return std::clamp<uint64_t>(kSampleReaderMemory / (reader_byte_count + 1), 1, max_thread_count);
+}
+
+}  // namespace spotps::data

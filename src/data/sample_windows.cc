@@ -1,0 +1,44 @@
+#include "data/sample_windows.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "data/input_segments.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr double kTotalWindowSize = 64 << 20;  // In stored bytes.
+constexpr double kMinWindowCount = 8;
+constexpr double kMaxWindowCount = 128;
+
+}  // namespace
+
+std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest) {
+  const uint64_t position_count = manifest.position_count();
+  const double segment_length = get_mean_segment_length(manifest);
+  const double bytes_per_position = get_bytes_per_position(manifest);
+  if (segment_length < 2 || position_count * bytes_per_position <= kTotalWindowSize ||
+      manifest.is_grouped_by_label()) {
+    return {{0, position_count}};
+  }
+  const double total_length = kTotalWindowSize / bytes_per_position;
+  const uint64_t count = std::bit_floor<uint64_t>(
+      std::clamp(total_length / segment_length, kMinWindowCount, kMaxWindowCount));
+  std::vector<PositionRange> windows;
+  for (uint64_t index = 0; index < count; ++index) {
+    const uint64_t position = get_part_offset(position_count - 1, index, count - 1);
+    PositionRange segment = find_segment(manifest, position);
+    const bool is_compressed = manifest.files(find_file_index(manifest, position)).is_compressed();
+    if (segment.get_length() == 1) segment = {0, position_count};
+    if (!windows.empty()) segment.begin = std::max(segment.begin, windows.back().end);
+    if (segment.begin >= segment.end) continue;
+    const uint64_t length = std::clamp<uint64_t>(total_length / count, 1, segment.get_length());
+    const uint64_t begin =
+        is_compressed ? segment.begin : std::clamp(position, segment.begin, segment.end - length);
+    windows.push_back({begin, begin + length});
+  }
+  return windows;
+}
+
+}  // namespace spotps::data

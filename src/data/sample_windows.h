@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "data/manifest.pb.h"
+#include "data/position_range.h"
+
+namespace spotps::data {
+
+// Returns the ascending, disjoint ranges from which every sample of manifest takes equal shares.
+//
+// That is the whole input, unless it has long segments and is large. A few rows of a segment can
+// cost half of its bytes, so the windows are then parts of 8 to 128 evenly spaced segments. Input
+// that is grouped by label is always sampled everywhere, because few windows would misjudge it.
+std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest);
+
+}  // namespace spotps::data

@@ -1,0 +1,1 @@
+spotps_add_library(migration spotps_models)

@@ -1,0 +1,479 @@
+#include "models/input_pipeline.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/background_threads.h"
+#include "base/free_memory.h"
+#include "data/input_segments.h"
+#include "models/memory_reservation.h"
+#include "object_store/http_client.h"
+#include "object_store/read_buffer.h"
+
+namespace spotps::models {
+namespace {
+
+// The memory of one entry: in a builder, which keeps it; in a prepared run, at most; and in a
+// shuffled source.
+constexpr uint64_t kBuilderEntrySize = 24;
+constexpr uint64_t kPreparedEntrySize = 8;
+constexpr uint64_t kShuffledEntrySize = 10;
+constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
+// A unit cannot be divided, so it may exceed the budget.
+constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
+
+// The coordinator retries a split, and needs the error within seconds to name the cause.
+constexpr std::chrono::seconds kRetryTimeout(3);
+// Gives an attempt three quarters of a core that it shares with a preparing thread.
+constexpr int kNicenessIncrement = 5;
+
+// A worker with fewer threads than cores probably shares its machine with other workers.
+uint64_t choose_default_budget(uint32_t thread_count) {
+  constexpr uint64_t kMinSharedBudget = 2ULL << 30;  // Holds a shuffled split.
+  const uint64_t byte_count = base::measure_free_memory() / 2;
+  return std::min(byte_count,
+                  std::max(byte_count * thread_count / base::get_cpu_count(), kMinSharedBudget));
+}
+
+bool ranges_overlap(UnitRange first, UnitRange second) {
+  return std::max(first.begin, second.begin) < std::min(first.end, second.end);
+}
+
+// What the pipeline needs to know of an input.
+struct InputTraits {
+  explicit InputTraits(const UnitInput& input)
+      : input(input),
+        is_remote(data::has_remote_files(input.get_manifest())),
+        has_free_seeks(data::has_free_seeks(input.get_manifest())),
+        is_sequential(!input.is_shuffled() && data::has_compressed_files(input.get_manifest())),
+        stored_entry_size(data::get_bytes_per_position(input.get_manifest()) *
+                          input.get_manifest().position_count() /
+                          (input.get_manifest().estimated_row_count() + 1) /
+                          (input.get_manifest().mean_feature_count() + 1)) {}
+
+  uint64_t estimate_entry_count(UnitRange units) const {
+    return input.get_mean_entry_count() * units.get_length();
+  }
+
+  // Returns the memory of an open source.
+  uint64_t estimate_source_size(UnitRange units) const {
+    return input.is_shuffled() ? estimate_entry_count(units) * kShuffledEntrySize
+                               : input.get_manifest().reader_byte_count();
+  }
+
+  const UnitInput& input;
+  const bool is_remote;
+  const bool has_free_seeks;
+  const bool is_sequential;
+  const double stored_entry_size;
+};
+
+// The fetched bytes that the streams of a split share.
+struct SplitBuffer {
+  std::shared_ptr<object_store::ReadBuffer> buffer;
+  MemoryReservation memory;
+};
+
+// Consecutive units that one thread at a time reads. A split starts as one stream.
+struct Stream {
+  const InputTraits& traits;
+  UnitRange units;  // Those that no task has taken.
+  uint64_t run_length;
+  MemoryReservation memory;  // Of source.
+  std::shared_ptr<SplitBuffer> buffer = nullptr;
+  std::optional<UnitSource> source = std::nullopt;
+  bool is_busy = false;  // A task reads the units that end at units.begin.
+};
+
+struct PooledBuilder {
+  std::unique_ptr<RunBuilder> builder;
+  MemoryReservation memory;
+};
+
+// The preparation of one run.
+struct RunTask {
+  RunTask(UnitRange units, std::atomic<uint64_t>& used_size, std::shared_ptr<Stream> stream)
+      : units(units), memory(used_size), stream(std::move(stream)) {}
+
+  UnitRange units;
+  MemoryReservation memory;
+  std::shared_ptr<Stream> stream;  // Null once the rows are read.
+  std::unique_ptr<PooledBuilder> builder = nullptr;
+  UnitRange source_units = {};  // Empty if the stream has a source.
+  data::RangeScanOptions source_options = {};
+  std::atomic<bool> is_cancelled = false;
+};
+
+}  // namespace
+
+class InputPipeline::State : public std::enable_shared_from_this<State> {
+ public:
+  explicit State(PipelineOptions options)
+      : options_(std::move(options)),
+        inputs_(options_.inputs.begin(), options_.inputs.end()),
+        budget_(options_.memory_byte_count > 0 ? options_.memory_byte_count
+                                               : choose_default_budget(options_.thread_count)),
+        max_entry_count_(std::clamp<uint64_t>(
+            budget_ / 3 / (kBuilderEntrySize + kPreparedEntrySize), 1, kMaxRunEntryCount)),
+        // Half of the tasks may be waiting for remote bytes.
+        max_task_count_(options_.thread_count * (inputs_.front().is_remote ? 2 : 1)),
+        entry_limit_(max_entry_count_) {}
+
+  void add_split(UnitRange units, uint64_t run_length) {
+    const std::lock_guard lock(mutex_);
+    add_streams(units, run_length);
+    start_tasks();
+  }
+
+  void remove_units(UnitRange units) {
+    const std::lock_guard lock(mutex_);
+    for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
+      if (!ranges_overlap(stream->units, units)) continue;
+      if (units.end < stream->units.end) divide_stream(*stream, units.end);
+      stream->units.end = std::max(stream->units.begin, units.begin);
+    }
+    for (RunTask& task : tasks_) {
+      if (!ranges_overlap(task.units, units) || task.is_cancelled.exchange(true)) continue;
+      add_streams({task.units.begin, units.begin}, task.units.get_length());
+      add_streams({units.end, task.units.end}, task.units.get_length());
+    }
+    for (const RunTask& task : tasks_) {
+      if (task.is_cancelled && task.stream && task.stream->buffer &&
+          !is_needed(*task.stream->buffer)) {
+        task.stream->buffer->buffer->cancel_reads();
+      }
+    }
+    start_tasks();
+  }
+
+  void shut_down() {
+    remove_units({0, UINT64_MAX});
+    threads_.shut_down();
+    const std::lock_guard lock(mutex_);
+    tasks_.clear();
+    streams_.clear();
+    idle_builders_.clear();
+  }
+
+  uint64_t get_progress_count() const {
+    return progress_count_ + object_store::get_transfer_event_count();
+  }
+
+  bool is_waiting_for_memory() {
+    const std::lock_guard lock(mutex_);
+    return tasks_.empty() && !streams_.empty();
+  }
+
+ private:
+  // The functions up to run_task require mutex_.
+
+  void add_streams(UnitRange units, uint64_t run_length) {
+    for (const InputTraits& traits : inputs_) {
+      const auto [begin, end] = traits.input.get_units();
+      if (!ranges_overlap(units, {begin, end})) continue;
+      streams_.emplace_back(new Stream{traits,
+                                       {std::max(units.begin, begin), std::min(units.end, end)},
+                                       run_length,
+                                       MemoryReservation(used_size_)});
+    }
+  }
+
+  // Moves the units from first_unit to a new stream, which shares what stream has read.
+  void divide_stream(Stream& stream, uint64_t first_unit) {
+    add_streams({first_unit, std::exchange(stream.units.end, first_unit)}, stream.run_length);
+    Stream& tail = *streams_.back();
+    if (!stream.traits.input.is_shuffled()) {
+      tail.buffer = stream.buffer;
+    } else if (stream.source) {
+      tail.source = stream.source->share_rows();
+      tail.memory.set_size(stream.traits.estimate_source_size(tail.units));
+      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
+    }
+  }
+
+  bool is_needed(const SplitBuffer& buffer) const {
+    return std::ranges::any_of(streams_,
+                               [&](const auto& stream) {
+                                 return stream->buffer.get() == &buffer &&
+                                        stream->units.get_length() > 0;
+                               }) ||
+           std::ranges::any_of(tasks_, [&](const RunTask& task) {
+             return !task.is_cancelled && task.stream && task.stream->buffer.get() == &buffer;
+           });
+  }
+
+  void start_tasks() {
+    // Freeing a stream can take long, and the caller may be the network thread.
+    for (std::shared_ptr<Stream>& stream : streams_) {
+      if (stream->is_busy || stream->units.get_length() > 0) continue;
+      threads_.submit([this, stream = std::move(stream)]() mutable {
+        stream.reset();
+        const std::lock_guard lock(mutex_);
+        start_tasks();
+      });
+    }
+    std::erase(streams_, nullptr);
+    while (tasks_.size() < max_task_count_) {
+      std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
+      const auto stream = std::ranges::find(streams_, false, &Stream::is_busy);
+      if (stream == streams_.end() ? !divide_oldest_stream() : !try_start_task(*stream)) return;
+    }
+  }
+
+  // While few runs are ready, idle threads share a split, at the cost of one more reader each.
+  bool divide_oldest_stream() {
+    if (tasks_.size() + ready_units_.size() / 2 >= options_.thread_count) return false;
+    for (const std::shared_ptr<Stream>& entry : streams_) {
+      Stream& stream = *entry;
+      const bool is_shuffled = stream.traits.input.is_shuffled();
+      if (stream.units.get_length() == 0 || stream.traits.is_sequential ||
+          (is_shuffled && !stream.source))
+        continue;
+      if (!is_shuffled && used_size_ > budget_ / 2) return false;
+      const uint64_t run_count = (stream.units.get_length() - 1) / stream.run_length + 1;
+      divide_stream(stream, stream.units.begin + run_count / 2 * stream.run_length);
+      return true;
+    }
+    return false;
+  }
+
+  UnitRange get_next_run(const Stream& stream) const {
+    const uint64_t begin = stream.units.begin;
+    const auto max_length =
+        static_cast<uint64_t>(entry_limit_ / stream.traits.input.get_mean_entry_count());
+    return {begin, begin + std::min({stream.units.get_length(), stream.run_length,
+                                     std::max<uint64_t>(max_length, 1),
+                                     options_.partition_count - begin % options_.partition_count})};
+  }
+
+  // Shuffled units are read as many at a time as the budget holds, unless seeks are free.
+  UnitRange choose_source_units(const Stream& stream, UnitRange run) const {
+    if (!stream.traits.input.is_shuffled()) return stream.units;
+    if (stream.traits.has_free_seeks) return run;
+    const uint64_t run_count = budget_ * 2 / 3 / (stream.traits.estimate_source_size(run) + 1);
+    return {run.begin,
+            std::clamp(run.begin + run_count * run.get_length(), run.end, stream.units.end)};
+  }
+
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): streams_ may grow during the call.
+  bool try_start_task(std::shared_ptr<Stream> stream) {
+    const InputTraits& traits = stream->traits;
+    const UnitRange run = get_next_run(*stream);
+    const UnitRange source_units = stream->source ? UnitRange() : choose_source_units(*stream, run);
+    const uint64_t reader_size = traits.input.get_manifest().reader_byte_count();
+    const uint64_t scan_thread_count =
+        stream->source || !traits.input.is_shuffled()
+            ? 0
+            : std::clamp<uint64_t>(budget_ / 8 / (reader_size + 1), 1,
+                                   traits.has_free_seeks ? 1 : max_task_count_);
+    const uint64_t buffer_capacity = std::min(budget_ / 4, kMaxBufferCapacity);
+    const bool needs_buffer = traits.is_remote && !stream->source && !stream->buffer;
+
+    const uint64_t task_size =
+        traits.estimate_entry_count(run) * kPreparedEntrySize + scan_thread_count * reader_size;
+    const uint64_t kept_builder_size =
+        idle_builders_.empty() ? 0 : idle_builders_.back()->memory.get_size();
+    const uint64_t builder_size =
+        std::max(traits.estimate_entry_count(run) * kBuilderEntrySize, kept_builder_size);
+    const uint64_t source_size = stream->source ? 0 : traits.estimate_source_size(source_units);
+    const uint64_t buffer_size =
+        std::min<uint64_t>(needs_buffer ? buffer_capacity : 0,
+                           traits.estimate_entry_count(source_units) * traits.stored_entry_size);
+    if (!make_room(run, task_size + builder_size - kept_builder_size + source_size + buffer_size))
+      return false;
+
+    if (!stream->source) {
+      if (source_units.end < stream->units.end) divide_stream(*stream, source_units.end);
+      stream->memory.set_size(source_size);
+    }
+    if (needs_buffer) {
+      stream->buffer.reset(new SplitBuffer{
+          std::make_shared<object_store::ReadBuffer>(buffer_capacity, kRetryTimeout),
+          MemoryReservation(used_size_)});
+      stream->buffer->memory.set_size(buffer_size);
+    }
+    stream->is_busy = true;
+    stream->units.begin = run.end;
+    const auto task = tasks_.emplace(tasks_.end(), run, used_size_, stream);
+    task->memory.set_size(task_size);
+    task->builder = take_builder();
+    task->builder->memory.set_size(builder_size);
+    task->source_units = source_units;
+    task->source_options = {.buffer = stream->buffer ? stream->buffer->buffer : nullptr,
+                            .thread_count = static_cast<int>(scan_thread_count),
+                            .check_progress = [this, task] { return check_progress(*task); }};
+    threads_.submit([this, task] {
+      options_.on_activity(true);
+      run_task(*task);
+      options_.on_activity(false);
+      const std::lock_guard lock(mutex_);
+      idle_builders_.push_back(std::move(task->builder));
+      tasks_.erase(task);
+      start_tasks();
+    });
+    return true;
+  }
+
+  // Returns whether run may take byte_count more bytes. One run is prepared while another trains.
+  bool make_room(UnitRange run, uint64_t byte_count) {
+    while (used_size_ + byte_count > budget_ && idle_builders_.size() > 1) {
+      idle_builders_.erase(idle_builders_.begin());
+    }
+    if (used_size_ + byte_count <= budget_) return true;
+    return std::ranges::none_of(
+               tasks_, [&](const RunTask& task) { return task.units.begin < run.begin; }) &&
+           (ready_units_.size() < 2 || *std::next(ready_units_.begin()) > run.begin);
+  }
+
+  std::unique_ptr<PooledBuilder> take_builder() {
+    if (idle_builders_.empty()) {
+      idle_builders_.emplace_back(new PooledBuilder{nullptr, MemoryReservation(used_size_)});
+    }
+    std::unique_ptr<PooledBuilder> builder = std::move(idle_builders_.back());
+    idle_builders_.pop_back();
+    return builder;
+  }
+
+  void run_task(RunTask& task) {
+    pthread_setname_np(pthread_self(), "spotps-input");
+    setpriority(PRIO_PROCESS, gettid(), niceness_);
+    if (!task.builder->builder) task.builder->builder = options_.make_builder();
+    uint64_t end_unit = task.units.begin;
+    const Result<uint64_t> entry_count = read_rows(task, end_unit);
+    release_stream(task, end_unit, entry_count.ok());
+    Result<PreparedRun> run =
+        entry_count.ok() ? task.builder->builder->finish_run(task.units) : entry_count.status();
+
+    std::unique_lock lock(mutex_);
+    const UnitRange units = std::exchange(task.units, {task.units.begin, task.units.begin});
+    if (task.is_cancelled) return;
+    if (!run.ok()) {
+      lock.unlock();
+      return options_.on_failure(entry_count.ok() ? units.begin : end_unit, run.status());
+    }
+    if (run->has_too_many_keys && units.get_length() > 1) {
+      entry_limit_ = std::min(entry_limit_.load(), *entry_count / 2);
+      return add_streams(units, units.get_length() / 2);
+    }
+    entry_limit_ = std::min(entry_limit_ + entry_limit_ / 16, max_entry_count_);
+    task.memory.set_size(0);
+    std::shared_ptr<void> examples = track_run(units, *std::move(run));
+    lock.unlock();
+    options_.on_ready(units, std::move(examples));
+  }
+
+  // Advances end_unit past each unit that it has read. Returns the number of entries.
+  Result<uint64_t> read_rows(RunTask& task, uint64_t& end_unit) {
+    Stream& stream = *task.stream;
+    if (task.source_units.get_length() > 0) {
+      ASSIGN_OR_RETURN(UnitSource source, UnitSource::open(stream.traits.input, task.source_units,
+                                                           std::move(task.source_options)));
+      std::shared_ptr<SplitBuffer> finished_buffer;
+      const std::lock_guard lock(mutex_);
+      stream.source = std::move(source);
+      if (stream.traits.input.is_shuffled()) finished_buffer = std::move(stream.buffer);
+      start_tasks();
+    }
+    RunBuilder& builder = *task.builder->builder;
+    builder.start_run();
+    uint64_t entry_count = 0;
+    uint64_t unit_entry_count = 0;
+    const auto append_batch = [&](const data::ExampleBatch& batch) {
+      unit_entry_count += batch.get_row_count() + batch.keys.size();
+      if (unit_entry_count > kMaxUnitEntryCount) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "a unit has more than {} rows and features, where the input's sample "
+            "predicted {:.0f}; cancel the job, and train on the output of `spotps convert`",
+            kMaxUnitEntryCount, stream.traits.input.get_mean_entry_count());
+      }
+      builder.append_batch(batch);
+      return check_progress(task);
+    };
+    // The next unit is expected to be like the previous one.
+    for (; end_unit < task.units.end && entry_count + unit_entry_count <= entry_limit_ * 9 / 8;
+         ++end_unit) {
+      unit_entry_count = 0;
+      RETURN_IF_ERROR(stream.source->read_unit(end_unit, append_batch));
+      entry_count += unit_entry_count;
+    }
+    return entry_count;
+  }
+
+  Status check_progress(const RunTask& task) {
+    progress_count_.fetch_add(1, std::memory_order_relaxed);
+    return task.is_cancelled ? Status(ErrorCode::kAborted, "interrupted") : Status();
+  }
+
+  // Lets another thread read on, while this one finishes the run.
+  void release_stream(RunTask& task, uint64_t end_unit, bool has_succeeded) {
+    const std::lock_guard lock(mutex_);
+    Stream& stream = *std::exchange(task.stream, nullptr);
+    stream.is_busy = false;
+    if (!task.is_cancelled && has_succeeded) {
+      stream.units.begin = task.units.end = end_unit;
+    } else if (!task.is_cancelled) {
+      stream.units.end = stream.units.begin;
+    }
+    stream.memory.set_size(stream.source ? stream.traits.estimate_source_size(stream.units) : 0);
+    start_tasks();
+  }
+
+  // Requires mutex_.
+  std::shared_ptr<void> track_run(UnitRange units, PreparedRun run) {
+    used_size_ += run.byte_count;
+    void* const examples = run.examples.get();
+    return {examples, [weak_self = weak_from_this(), entry = ready_units_.insert(units.begin),
+                       run = std::move(run)](void*) mutable {
+              run.examples.reset();
+              const std::shared_ptr<State> self = weak_self.lock();
+              if (!self) return;
+              const std::lock_guard lock(self->mutex_);
+              self->used_size_ -= run.byte_count;
+              self->ready_units_.erase(entry);
+              self->start_tasks();
+            }};
+  }
+
+  const PipelineOptions options_;
+  const std::vector<InputTraits> inputs_;
+  const uint64_t budget_;
+  const uint64_t max_entry_count_;
+  const size_t max_task_count_;
+  const int niceness_ = getpriority(PRIO_PROCESS, getpid()) + kNicenessIncrement;
+  std::atomic<uint64_t> used_size_ = 0;
+  // Of one run. It drops after a run with too many keys, and then recovers.
+  std::atomic<uint64_t> entry_limit_;
+  std::atomic<uint64_t> progress_count_ = 0;
+
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Stream>> streams_;
+  std::list<RunTask> tasks_;
+  std::vector<std::unique_ptr<PooledBuilder>> idle_builders_;
+  std::multiset<uint64_t> ready_units_;  // The first of each prepared run.
+  base::BackgroundThreads threads_;
+};
+
+InputPipeline::InputPipeline(PipelineOptions options)
+    : state_(std::make_shared<State>(std::move(options))) {}
+
+InputPipeline::~InputPipeline() { state_->shut_down(); }
+
+void InputPipeline::add_split(UnitRange units, uint64_t run_length) {
+  state_->add_split(units, run_length);
+}
+
+void InputPipeline::remove_units(UnitRange units) { state_->remove_units(units); }
+
+uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
+
+bool InputPipeline::is_waiting_for_memory() const { return state_->is_waiting_for_memory(); }
+
+}  // namespace spotps::models

@@ -1,0 +1,106 @@
+#include "models/worker_input.h"
+
+#include "models/custom/examples_builder.h"
+#include "models/input_pipeline.h"
+#include "models/unit_reader.h"
+#include "models/workload.h"
+
+namespace spotps::models {
+namespace {
+
+// Load units have negative indexes, and no input.
+UnitRange convert_range(protocol::UnitRange units) {
+  return {static_cast<uint64_t>(std::max<protocol::UnitIndex>(units.begin, 0)),
+          static_cast<uint64_t>(std::max<protocol::UnitIndex>(units.end, 0))};
+}
+
+std::vector<UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workload) {
+  const data::ReaderOptions options = {.includes_fields =
+                                           workload.model().kind() == pb::MODEL_CUSTOM};
+  std::vector<UnitInput> inputs;
+  inputs.emplace_back(workload.manifest(), workload.layout(), 0, options);
+  if (job.validation_clock_count == 0) return inputs;
+  pb::UnitLayout layout;
+  layout.set_epoch_count(1);
+  layout.add_section_unit_counts(job.validation_clock_count * job.partition_count);
+  layout.add_section_lengths(workload.validation_manifest().position_count());
+  const uint64_t first_unit = inputs.back().get_units().end;
+  inputs.emplace_back(workload.validation_manifest(), layout, first_unit, options);
+  return inputs;
+}
+
+// Connects an InputPipeline to the runtime.
+class WorkerInput {
+ public:
+  WorkerInput(std::shared_ptr<client::WorkerRuntime> runtime, const WorkerOptions& options,
+              pb::Workload workload)
+      : runtime_(std::move(runtime)),
+        workload_(std::move(workload)),
+        pipeline_(make_pipeline_options(options)) {
+    runtime_->start_input(
+        {// One split is downloaded while each thread decodes another.
+         .read_depth = options.core_count + 1,
+         .on_assigned =
+             [this](const client::Assignment& assignment) {
+               pipeline_.add_split(convert_range(assignment.units), assignment.run_length);
+             },
+         .on_revoked =
+             [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
+         .get_progress =
+             [this] {
+               return client::InputProgress{pipeline_.get_progress_count(),
+                                            pipeline_.is_waiting_for_memory()};
+             }});
+  }
+
+  WorkerInput(const WorkerInput&) = delete;
+  WorkerInput& operator=(const WorkerInput&) = delete;
+  ~WorkerInput() { runtime_->stop_input(); }
+
+ private:
+  PipelineOptions make_pipeline_options(const WorkerOptions& worker_options) {
+    const JobInfo& job = runtime_->get_layout().info;
+    PipelineOptions options = {.inputs = list_inputs(job, workload_),
+                               .partition_count = job.partition_count,
+                               .thread_count = std::max(worker_options.core_count, 1U),
+                               .memory_byte_count = worker_options.input_memory_bytes};
+    options.make_builder = [this]() -> std::unique_ptr<RunBuilder> {
+      if (workload_.model().kind() != pb::MODEL_CUSTOM) return make_builtin_run_builder(workload_);
+      return std::make_unique<ExamplesBuilder>(workload_.model().field_count());
+    };
+    options.on_ready = [this](UnitRange units, std::shared_ptr<void> examples) {
+      runtime_->add_ready_run({static_cast<protocol::UnitIndex>(units.begin),
+                               static_cast<protocol::UnitIndex>(units.end)},
+                              std::move(examples));
+    };
+    options.on_failure = [this](uint64_t unit, const Status& error) {
+      runtime_->fail_read(static_cast<protocol::UnitIndex>(unit), error);
+    };
+    options.on_activity = [this](bool is_active) {
+      client::ActivityMeter& meter = runtime_->get_activity_meter();
+      is_active ? meter.set_activity(client::Activity::kInput) : meter.remove_thread();
+    };
+    return options;
+  }
+
+  const std::shared_ptr<client::WorkerRuntime> runtime_;
+  const pb::Workload workload_;
+  InputPipeline pipeline_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<void>> start_worker_input(std::shared_ptr<client::WorkerRuntime> runtime,
+                                                 const WorkerOptions& options) {
+  if (options.is_loader) return std::shared_ptr<void>();
+  ASSIGN_OR_RETURN(pb::Workload workload, parse_workload(runtime->get_layout().info.workload));
+  if (!workload.has_manifest()) return std::shared_ptr<void>();
+  if (workload.layout().section_lengths().empty()) {
+    return Status(ErrorCode::kFailedPrecondition,
+                  "the job was planned by an older release; repeat its command to convert it");
+  }
+  return std::shared_ptr<void>(
+      std::make_shared<WorkerInput>(std::move(runtime), options, std::move(workload)));
+}
+
+}  // namespace spotps::models

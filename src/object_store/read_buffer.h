@@ -1,0 +1,75 @@
+#pragma once
+
+#include <chrono>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "object_store/byte_source.h"
+
+namespace spotps::object_store {
+
+class RangeRequest;
+
+// The fetched bytes of a group of readers, such as those of one split. It requests prefetched
+// ranges in order, up to half its capacity ahead of the readers, and keeps the bytes that they have
+// read until it needs the space. Thread-safe.
+class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
+ public:
+  ReadBuffer(uint64_t capacity, std::chrono::milliseconds retry_timeout)
+      : capacity_(capacity), retry_timeout_(retry_timeout) {}
+
+  // Returns the buffer of all readers that have none of their own. It is freed with its last
+  // reference, so a caller that reads the same bytes in several steps holds it meanwhile.
+  static std::shared_ptr<ReadBuffer> get_shared_buffer();
+
+  // The source holds a reference to the buffer. A local file is read directly.
+  Result<std::unique_ptr<ByteSource>> open_source(const FileInfo& file);
+
+  // Makes current and later reads of remote files fail with kAborted.
+  void cancel_reads();
+
+ private:
+  class Source;
+  using Key = std::pair<uint64_t, uint64_t>;  // The file's hash and the block's end offset.
+
+  struct BlockList {
+    std::list<Key> keys;  // Oldest first.
+    uint64_t byte_count = 0;
+  };
+
+  // The range of one request. Blocks are disjoint.
+  struct Block {
+    ByteRange range;
+    const Source* source;                   // Valid unless the block is in read_blocks_.
+    std::shared_ptr<RangeRequest> request;  // Null in queued_blocks_.
+    BlockList* list;
+    std::list<Key>::iterator list_position;
+  };
+
+  void queue_ranges(const Source& source, std::vector<ByteRange> ranges);
+  Result<std::vector<std::shared_ptr<RangeRequest>>> acquire_requests(const Source& source,
+                                                                      ByteRange range);
+  void close_source(const Source& source);
+
+  // The functions below require mutex_.
+  std::vector<Block*> cover_range(const Source& source, ByteRange range);
+  void start_request(Block& block, const Source& source);
+  void start_queued_requests();
+  void mark_blocks_read(const Source& source);
+  static void move_block(Block& block, BlockList& list);
+  void remove_block(Block& block);
+
+  const uint64_t capacity_;
+  const std::chrono::milliseconds retry_timeout_;
+
+  std::mutex mutex_;
+  std::map<Key, Block> blocks_;
+  BlockList queued_blocks_;
+  BlockList unread_blocks_;
+  BlockList read_blocks_;  // Only these are evicted.
+  bool is_cancelled_ = false;
+};
+
+}  // namespace spotps::object_store

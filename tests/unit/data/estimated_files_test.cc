@@ -1,0 +1,97 @@
+// Files whose positions the planner has only estimated.
+
+#include "data/input_files.h"
+#include "data/inspection_sample.h"
+#include "unit/data/input_fixture.h"
+
+namespace spotps::data {
+namespace {
+
+using testing::HasSubstr;
+
+std::string make_csv_text(int row_count) {
+  std::string text = "label,site,user\n";
+  for (int row = 0; row < row_count; ++row)
+    text += fmt::format("{},s{},u{}\n", row % 2, row % 7, row);
+  return text;
+}
+
+class EstimatedFilesTest : public InputTest {
+ protected:
+  // Returns the manifest of a CSV input whose one file, which was not inspected, holds bytes.
+  pb::Manifest make_estimated_manifest(const std::string& bytes, uint64_t position_count,
+                                       uint64_t estimated_row_count = 0) {
+    pb::Manifest manifest = get_manifest({write_file("sample", make_csv_text(10))});
+    pb::InputFile& file = *manifest.mutable_files(0);
+    file = list_input_files(write_file("other", bytes))->front();
+    file.set_is_uninspected(true);
+    file.set_end_position(position_count);
+    file.set_estimated_row_count(estimated_row_count);
+    manifest.set_position_count(position_count);
+    return manifest;
+  }
+};
+
+TEST_F(EstimatedFilesTest, EveryRowIsReadOnceWhateverTheEstimate) {
+  const std::string text = make_csv_text(700) + "1,\"two\nlines\",u\n";
+  for (const std::string& bytes :
+       {make_csv_text(700), text, compress_with_gzip(text), compress_with_zstd(text)}) {
+    const Contents expected = read_location(write_file("expected", bytes));
+    for (const uint64_t position_count : {1, 19, 400, 100'000}) {
+      for (const uint64_t estimated_row_count : {0, 1, 300, 700, 5000}) {
+        const Result<Contents> contents =
+            read_contents(make_estimated_manifest(bytes, position_count, estimated_row_count),
+                          position_count / 97 + 1);
+        EXPECT_TRUE(contents.ok() && *contents == expected)
+            << position_count << " " << estimated_row_count;
+      }
+    }
+  }
+}
+
+TEST_F(EstimatedFilesTest, RowsBeyondTheEstimateAreSpreadOverManyPositions) {
+  const pb::Manifest manifest =
+      make_estimated_manifest(compress_with_zstd(make_csv_text(110'000)), 10'000, 100'000);
+  const auto reader = make_example_reader(manifest);
+  // Descending ranges restart the stream.
+  for (uint64_t end = 10'000; end > 9'400; end -= 20) {
+    size_t row_count = 0;
+    ASSERT_TRUE(reader
+                    ->read_range(end - 20, end,
+                                 [&](const ExampleBatch& batch) {
+                                   row_count += batch.get_row_count();
+                                   return Status();
+                                 })
+                    .ok());
+    EXPECT_LE(row_count, 3200) << end;
+  }
+}
+
+TEST_F(EstimatedFilesTest, AFileIsCheckedAgainstTheSchemaWhenItIsOpened) {
+  const auto read_file = [&](const std::string& text) {
+    return read_contents(make_estimated_manifest(text, 5));
+  };
+  EXPECT_EQ(read_file("user;extra;site;label\r\nu;x;s;1\r\n")->rows.at(0).keys,
+            (std::vector{get_csv_key("user", "u"), get_csv_key("site", "s")}));
+  EXPECT_TRUE(read_file("\n\n")->rows.empty());
+  EXPECT_THAT(read_file("label,site\n1,s\n").status().message(),
+              HasSubstr("other:1: the feature column \"user\" is missing"));
+  EXPECT_THAT(read_file("site,user\ns,u\n").status().message(),
+              HasSubstr("the label column \"label\" is missing"));
+}
+
+TEST(InspectionSampleTest, IsBoundedAndCoversEveryDirectory) {
+  std::vector<pb::InputFile> files(20'000);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index].set_location(
+        fmt::format("s3://bucket/hour={}/{}", std::min<size_t>(index / 3, 23), index));
+    files[index].set_byte_count(1000);
+  }
+  mark_uninspected_files(files);
+  EXPECT_LE(std::ranges::count(files, false, &pb::InputFile::is_uninspected), 64 + 24);
+  for (size_t hour = 0; hour < 24; ++hour) EXPECT_FALSE(files[3 * hour].is_uninspected());
+  EXPECT_FALSE(files.back().is_uninspected());
+}
+
+}  // namespace
+}  // namespace spotps::data
