@@ -16,3 +16,4 @@ target_link_libraries(server_stages PRIVATE spotps_server)
 
 add_executable(worker_stages worker_stages.cc)
 target_link_libraries(worker_stages PRIVATE spotps_submit)
+target_include_directories(worker_stages PRIVATE ${PROJECT_SOURCE_DIR}/tests)

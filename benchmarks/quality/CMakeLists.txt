@@ -1,2 +1,3 @@
 add_executable(simulate_delay simulate_delay.cc)
 target_link_libraries(simulate_delay PRIVATE spotps_cli)
+target_include_directories(simulate_delay PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -2,14 +2,11 @@
 // delays, and prints the held-out loss and the costs as JSON. It is a quick way to
 // tune the update rule; published figures come from real clusters.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/bfloat16.h"
 #include "base/executor.h"
 #include "cli/command.h"
 #include "cli/job_options.h"
@@ -19,7 +16,7 @@
 #include "models/training/local_pass.h"
 #include "models/unit_reader.h"
 #include "protocol/in_flight_limit.h"
-#include "table/row_kernel.h"
+#include "reference/map_table.h"
 
 namespace spotps {
 namespace {
@@ -29,76 +26,6 @@ struct Options {
   std::string initial_data;
   std::string test_data;
   uint32_t runs_per_split = 1;
-};
-
-class Table {
- public:
-  // Keeps the rows.
-  void configure(const pb::JobSpec& spec) {
-    kernel_ = table::make_row_kernel(spec.tables(0), spec.seed(), 0);
-  }
-
-  std::vector<std::byte*> find_or_create_rows(std::span<const uint64_t> keys) {
-    std::vector<std::byte*> rows(keys.size());
-    for (size_t index = 0; index < keys.size(); ++index) {
-      rows_.prefetch(keys[std::min(index + 16, keys.size() - 1)]);
-      std::byte*& row = rows_[keys[index]];
-      if (row == nullptr) row = create_row(keys[index]);
-      __builtin_prefetch(row);
-      rows[index] = row;
-    }
-    return rows;
-  }
-
-  void pull(std::span<const uint64_t> keys, std::span<std::byte* const> rows,
-            std::vector<float>& values) const {
-    const protocol::RowLayout& layout = kernel_->get_layout();
-    values.resize(rows.size() * layout.pull_dimension);
-    if (layout.wire_value_bytes == sizeof(float)) {
-      return kernel_->read_rows(keys, rows, reinterpret_cast<std::byte*>(values.data()));
-    }
-    std::vector<uint16_t> wire_values(values.size());
-    kernel_->read_rows(keys, rows, reinterpret_cast<std::byte*>(wire_values.data()));
-    std::ranges::transform(wire_values, values.begin(), base::decode_bfloat16);
-  }
-
-  std::string encode_updates(std::span<const float> updates) const {
-    std::string bytes(updates.size() * kernel_->get_layout().wire_value_bytes, 0);
-    if (kernel_->get_layout().wire_value_bytes == sizeof(float)) {
-      std::ranges::copy(updates, reinterpret_cast<float*>(bytes.data()));
-    } else {
-      std::ranges::transform(updates, reinterpret_cast<uint16_t*>(bytes.data()),
-                             base::encode_bfloat16);
-    }
-    return bytes;
-  }
-
-  void look_up_rows(std::span<const uint64_t> keys, std::span<float> values) const {
-    const size_t dimension = kernel_->get_layout().dimension;
-    std::ranges::fill(values, 0);
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if (const auto entry = rows_.find(keys[index]); entry != rows_.end()) {
-        std::memcpy(&values[index * dimension], entry->second, dimension * sizeof(float));
-      }
-    }
-  }
-
-  const table::RowKernel& get_kernel() const { return *kernel_; }
-
- private:
-  std::byte* create_row(uint64_t key) {
-    constexpr size_t kRowsPerBlock = 65536;
-    const size_t row_bytes = kernel_->get_layout().row_bytes;
-    const size_t block_row = (rows_.size() - 1) % kRowsPerBlock;
-    if (block_row == 0) blocks_.emplace_back(kRowsPerBlock * row_bytes);
-    std::byte* const row = blocks_.back().data() + block_row * row_bytes;
-    kernel_->initialize_row(key, row);
-    return row;
-  }
-
-  std::unique_ptr<table::RowKernel> kernel_;
-  absl::flat_hash_map<uint64_t, std::byte*> rows_;
-  std::vector<std::vector<std::byte>> blocks_;
 };
 
 // Workers take splits in order, and each trains one run at a time. The oldest ready run is granted
@@ -127,8 +54,7 @@ class Simulation {
   struct Event {
     uint64_t first_index;
     uint64_t unit_count = 0;
-    std::vector<std::byte*> rows;
-    std::string wire_values;
+    std::vector<base::Buffer> slices;
     uint64_t example_count = 0;
     uint64_t read_progress = 0;
   };
@@ -151,7 +77,6 @@ class Simulation {
     submit::adapt_to_warm_start(progress_, spec_);
     table_.configure(spec_);
     RETURN_IF_ERROR(run_units());
-    const protocol::RowLayout& layout = table_.get_kernel().get_layout();
     const auto& groups = spec_.tables(0).column_groups();
     result_.update(
         {{"learning_rate", groups.begin()->learning_rate()},
@@ -166,13 +91,13 @@ class Simulation {
          {"in_flight_fraction", 1.0 * spec_.scheduling().max_units_in_flight() / get_unit_count()},
          {"rounds", std::lround(round_count_)},
          {"time_steps", std::lround(time_)},
-         {"value_bytes", key_count_ * (layout.pull_bytes + layout.push_bytes) / progress_},
+         {"push_bytes", push_byte_count_ / progress_},
          {"compute_ns", compute_duration_.count() / progress_}});
     return {};
   }
 
   Status run_units() {
-    models::UnitReader reader(workload_, spec_.partition_count(), spec_.clock_count());
+    models::UnitReader reader(spec_, workload_);
     models::LocalPass rule(spec_, workload_);
     assigned_unit_count_ = committed_unit_count_ = 0;
     time_ = round_count_ = 0;
@@ -233,17 +158,15 @@ class Simulation {
 
   Status start_attempt(models::LocalPass& rule, Event commit) {
     if (examples_.get_row_count() > 0) {
-      commit.rows = table_.find_or_create_rows(examples_.keys);
-      table_.pull(examples_.keys, commit.rows, values_);
+      const std::vector<base::Buffer> replies = table_.answer_pull(examples_.key_slices);
       const base::TimePoint start_time = std::chrono::steady_clock::now();
-      RETURN_IF_ERROR(
-          rule.compute_updates(examples_, values_, updates_, in_flight_unit_count_).status());
+      ASSIGN_OR_RETURN(models::RunUpdate update, rule.compute_update(examples_, replies, in_flight_unit_count_));
       compute_duration_ += std::chrono::steady_clock::now() - start_time;
-      commit.wire_values = table_.encode_updates(updates_);
+      commit.slices = std::move(update.slices);
     }
     commit.example_count = examples_.get_row_count();
     commit.read_progress = progress_;
-    key_count_ += commit.rows.size();
+    for (const base::Buffer& slice : commit.slices) push_byte_count_ += slice.size();
     round_count_ += 1.0 * commit.unit_count / get_in_flight_limit();
     const double max_delay = std::bernoulli_distribution(0.01)(random_) ? 8 : 2;
     events_.emplace(time_ + std::uniform_real_distribution(1.0, max_delay)(random_),
@@ -263,9 +186,16 @@ class Simulation {
     if (event.example_count == 0) return;
     const uint64_t missed_count = progress_ - event.read_progress;
     progress_ += event.example_count;
-    table_.get_kernel().apply_updates(event.rows,
-                                      reinterpret_cast<const std::byte*>(event.wire_values.data()),
-                                      static_cast<float>(missed_count) / progress_);
+    table_.apply_push(event.slices, static_cast<float>(missed_count) / progress_);
+  }
+
+  void look_up_rows(std::span<const uint64_t> keys, std::span<float> values) const {
+    const size_t dimension = table_.get_layout().dimension;
+    std::ranges::fill(values, 0);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const float* const row = table_.find_row(keys[index]);
+      if (row != nullptr) std::copy_n(row, dimension, &values[index * dimension]);
+    }
   }
 
   // Records the log-loss or RMSE, and the mean prediction.
@@ -283,7 +213,7 @@ class Simulation {
     const auto score_batch = [&](const data::ExampleBatch& batch) {
       std::vector<float> predictions;
       predictor.predict(
-          batch, [&](auto keys, auto values) { table_.look_up_rows(keys, values); }, predictions);
+          batch, [&](auto keys, auto values) { look_up_rows(keys, values); }, predictions);
       for (size_t row = 0; row < predictions.size(); ++row, ++row_count) {
         loss_sum += model.compute_loss(predictions[row], batch.labels[row]);
         prediction_sum += predictions[row];
@@ -301,10 +231,8 @@ class Simulation {
   const Options& options_;
   pb::JobSpec spec_;
   pb::Workload workload_;
-  Table table_;
-  models::UnitExamples examples_;
-  std::vector<float> values_;
-  std::vector<float> updates_;
+  MapTable table_;
+  models::EncodedRun examples_;
   std::mt19937_64 random_;
   uint32_t worker_count_ = 1;
   std::map<uint64_t, Split> splits_;     // By the index of the first uncommitted unit.
@@ -315,7 +243,7 @@ class Simulation {
   uint64_t in_flight_unit_count_ = 0;
   uint64_t committed_unit_count_ = 0;
   uint64_t progress_ = 0;
-  uint64_t key_count_ = 0;
+  uint64_t push_byte_count_ = 0;
   base::Duration compute_duration_{};
   nlohmann::json result_;
 };

@@ -7,3 +7,15 @@
 #else
 #define SPOTPS_VECTORIZED
 #endif
+
+namespace spotps::base {
+
+inline bool has_avx512() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("avx512f");
+#else
+  return false;
+#endif
+}
+
+}  // namespace spotps::base

@@ -74,7 +74,7 @@ std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> 
                                                    RowWriter write_rows) const {
   std::vector<protocol::BlockHeader> headers(read_blocks_.begin(), read_blocks_.end());
   for (size_t index = 0; index < headers.size();) {
-    for (const BlockFormat& format : formats) {
+    for (const BlockFormat& format : formats.first(list_count_)) {
       protocol::BlockHeader& header = headers[index++];
       header.operation = format.operation;
       header.row_bytes = format.row_bytes;

@@ -47,7 +47,7 @@ class KeySlices {
   using RowWriter = absl::FunctionRef<void(RowRange<std::byte>)>;
 
   KeySlices() = default;
-  // Requires one of read_formats for each list, and at least one.
+  // Requires at least one list. List i has read_formats[i].
   KeySlices(uint32_t table, std::span<const KeyList> lists,
             std::span<const BlockFormat> read_formats);
 
@@ -60,7 +60,7 @@ class KeySlices {
   // Calls read_rows for each block, in order. replies starts with those of get_reads().
   void decode_replies(std::span<const base::Buffer> replies, RowReader read_rows) const;
 
-  // Returns a checksummed slice for each shard. Requires one of formats for each list.
+  // Returns a checksummed slice for each shard. List i has formats[i].
   std::vector<base::Buffer> encode_writes(std::span<const BlockFormat> formats,
                                           RowWriter write_rows) const;
 

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <numeric>
 #include <utility>
 
 #include "base/background_threads.h"
@@ -13,17 +12,16 @@
 namespace spotps::models {
 namespace {
 
-Status compute_and_push(UnitTrainer& trainer, const UnitExamples& examples, Unit& unit) {
+Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit) {
   const Result<double> loss_sum = trainer.update_unit(examples, unit);
   // The model has diverged, which no retry changes.
   if (loss_sum.status().code() == ErrorCode::kFailedPrecondition) {
     unit.fail(loss_sum.status().message(), /*is_permanent=*/true);
   }
   RETURN_IF_ERROR(loss_sum.status());
-  const std::vector<float>& labels = examples.labels;
-  RETURN_IF_ERROR(unit.set_metrics({.example_count = labels.size(),
+  RETURN_IF_ERROR(unit.set_metrics({.example_count = examples.get_row_count(),
                                     .loss_sum = *loss_sum,
-                                    .label_sum = std::reduce(labels.begin(), labels.end(), 0.0),
+                                    .label_sum = examples.label_sum,
                                     .bad_row_count = examples.bad_row_count}));
   return unit.start_push().status();
 }
@@ -48,10 +46,10 @@ class AttemptThreads {
   Status run_attempts() {
     ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
                      get_model(workload_.model().kind()).make_trainer(spec_, workload_));
-    const UnitExamples no_examples;
+    const EncodedRun no_examples;
     bool is_first_wait = true;
     while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
-      const auto examples = std::static_pointer_cast<const UnitExamples>(unit->get_prepared_run());
+      const auto examples = std::static_pointer_cast<const EncodedRun>(unit->get_prepared_run());
       end_failed_attempt(compute_and_push(*trainer, examples ? *examples : no_examples, *unit),
                          *unit);
     }

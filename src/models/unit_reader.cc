@@ -1,5 +1,7 @@
 #include "models/unit_reader.h"
 
+#include <mutex>
+
 #include "models/model.h"
 
 namespace spotps::models {
@@ -9,12 +11,36 @@ namespace {
 constexpr size_t kMaxRunValueCount = 40 << 20;
 constexpr size_t kValuesPerKey = 5;  // Without factors.
 
+// Keeps the memory of a finished run for the next one, because the first touch of a page is slow.
+class RunPool : public std::enable_shared_from_this<RunPool> {
+ public:
+  std::shared_ptr<EncodedRun> take_run() {
+    std::unique_ptr<EncodedRun> run = exchange_spare_run(nullptr);
+    if (!run) run = std::make_unique<EncodedRun>();
+    return {run.release(), [weak_pool = weak_from_this()](EncodedRun* finished) {
+              std::unique_ptr<EncodedRun> spare_run(finished);
+              if (const auto pool = weak_pool.lock())
+                pool->exchange_spare_run(std::move(spare_run));
+            }};
+  }
+
+ private:
+  std::unique_ptr<EncodedRun> exchange_spare_run(std::unique_ptr<EncodedRun> run) {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(spare_run_, std::move(run));
+  }
+
+  std::mutex mutex_;
+  std::unique_ptr<EncodedRun> spare_run_;
+};
+
 class BuiltinRunBuilder final : public RunBuilder {
  public:
-  explicit BuiltinRunBuilder(const pb::Workload& workload) : model_(workload.model()) {}
+  BuiltinRunBuilder(const pb::JobSpec& spec, const pb::Workload& workload)
+      : model_(workload.model()), collector_(spec, workload) {}
 
   void start_run() override {
-    examples_ = std::make_shared<UnitExamples>();
+    examples_ = pool_->take_run();
     collector_.start_examples(*examples_);
   }
 
@@ -23,36 +49,38 @@ class BuiltinRunBuilder final : public RunBuilder {
   }
 
   Result<PreparedRun> finish_run(UnitRange units) override {
-    const std::shared_ptr<UnitExamples> examples = std::move(examples_);
+    const std::shared_ptr<EncodedRun> examples = std::move(examples_);
     examples->first_unit_index = units.begin;
     examples->unit_count = units.get_length();
-    RETURN_IF_ERROR(
-        collector_.finish_examples(get_model(model_.kind()).is_predictive(), *examples));
-    const size_t value_count = examples->keys.size() * (kValuesPerKey + model_.factor_count());
+    RETURN_IF_ERROR(collector_.finish_examples(*examples));
+    const size_t value_count =
+        examples->key_slices.get_key_count() * (kValuesPerKey + model_.factor_count());
     return PreparedRun{examples, examples->get_byte_count(), value_count > kMaxRunValueCount};
   }
 
  private:
   const pb::ModelSettings& model_;
-  ExampleCollector collector_;
-  std::shared_ptr<UnitExamples> examples_;
+  RunCollector collector_;
+  const std::shared_ptr<RunPool> pool_ = std::make_shared<RunPool>();
+  std::shared_ptr<EncodedRun> examples_;
 };
 
 }  // namespace
 
-std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::Workload& workload) {
-  return std::make_unique<BuiltinRunBuilder>(workload);
+std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,
+                                                     const pb::Workload& workload) {
+  return std::make_unique<BuiltinRunBuilder>(spec, workload);
 }
 
-UnitReader::UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count)
-    : partition_count_(partition_count),
+UnitReader::UnitReader(const pb::JobSpec& spec, const pb::Workload& workload)
+    : partition_count_(spec.partition_count()),
       input_(workload.manifest(), workload.layout()),
-      builder_(make_builtin_run_builder(workload)) {
-  SPOTPS_CHECK(input_.get_units().end == uint64_t{partition_count} * clock_count);
+      builder_(make_builtin_run_builder(spec, workload)) {
+  SPOTPS_CHECK(input_.get_units().end == uint64_t{partition_count_} * spec.clock_count());
 }
 
 Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
-                              UnitExamples& examples) {
+                              EncodedRun& examples) {
   const uint64_t first_unit = clock * partition_count_ + first_partition;
   const UnitRange units = {first_unit, first_unit + unit_count};
   ASSIGN_OR_RETURN(UnitSource source, UnitSource::open(input_, units, {.thread_count = 1}));
@@ -64,7 +92,7 @@ Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int
     }));
   }
   ASSIGN_OR_RETURN(const PreparedRun run, builder_->finish_run(units));
-  examples = std::move(*static_cast<UnitExamples*>(run.examples.get()));
+  examples = std::move(*static_cast<EncodedRun*>(run.examples.get()));
   return {};
 }
 

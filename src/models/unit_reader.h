@@ -3,30 +3,31 @@
 #include <cstdint>
 
 #include "models/run_builder.h"
-#include "models/training/unit_examples.h"
+#include "models/training/encoded_run.h"
 #include "models/unit_source.h"
 
 namespace spotps::models {
 
-// Returns the builder of a built-in model, whose prepared runs are UnitExamples. workload must
+// Returns the builder of a built-in model, whose prepared runs are EncodedRuns. workload must
 // outlive it.
-std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::Workload& workload);
+std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,
+                                                     const pb::Workload& workload);
 
 // Reads and prepares runs on the calling thread, outside a job. Not thread-safe.
 class UnitReader {
  public:
   // workload must have a manifest and outlive the reader.
-  UnitReader(const pb::Workload& workload, uint32_t partition_count, int64_t clock_count);
+  UnitReader(const pb::JobSpec& spec, const pb::Workload& workload);
 
   // Replaces examples. Fails as ExampleReader does, or with kInvalidArgument if a feature has the
   // intercept's key.
-  Status read_unit(uint32_t partition, int64_t clock, UnitExamples& examples) {
+  Status read_unit(uint32_t partition, int64_t clock, EncodedRun& examples) {
     return read_units(partition, 1, clock, examples);
   }
 
   // As read_unit, for the units of unit_count consecutive partitions together.
   Status read_units(uint32_t first_partition, uint32_t unit_count, int64_t clock,
-                    UnitExamples& examples);
+                    EncodedRun& examples);
 
  private:
   uint32_t partition_count_;

@@ -65,8 +65,12 @@ class WorkerInput {
                                .thread_count = std::max(worker_options.core_count, 1U),
                                .memory_byte_count = worker_options.input_memory_bytes};
     options.make_builder = [this]() -> std::unique_ptr<RunBuilder> {
-      if (workload_.model().kind() != pb::MODEL_CUSTOM) return make_builtin_run_builder(workload_);
-      return std::make_unique<ExamplesBuilder>(workload_.model().field_count());
+      if (workload_.model().kind() == pb::MODEL_CUSTOM) {
+        return std::make_unique<ExamplesBuilder>(workload_.model().field_count());
+      }
+      pb::JobSpec spec;
+      SPOTPS_CHECK(spec.ParseFromString(runtime_->get_layout().info.serialized_spec));
+      return make_builtin_run_builder(spec, workload_);
     };
     options.on_ready = [this](UnitRange units, std::shared_ptr<void> examples) {
       runtime_->add_ready_run({static_cast<protocol::UnitIndex>(units.begin),

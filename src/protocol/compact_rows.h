@@ -23,7 +23,8 @@
 //   kStep        g            vector
 //
 // The weight's fields have the block's precision, except that kFloat8 keeps bfloat16 for w, H and
-// u. A vector is a bfloat16 scale and K signed bytes that multiply it. Rows are not aligned.
+// u. A vector is a bfloat16 scale and K signed integers that multiply it, of 16 bits with kFloat32 and
+// else of 8. Rows are not aligned.
 
 namespace spotps::protocol {
 
@@ -67,23 +68,24 @@ struct Float8 {
 
 template <typename ValueFormat, typename GradientFormat = ValueFormat,
           typename SquareSumFormat = ValueFormat, typename ContractionFormat = ValueFormat>
-struct WeightFormats {
+struct RowFormats {
   using Value = ValueFormat;  // Of w, H and u.
   using Gradient = GradientFormat;
   using SquareSum = SquareSumFormat;
   using Contraction = ContractionFormat;
+  using Level = std::conditional_t<std::is_same_v<Value, Float32>, int16_t, int8_t>;  // Of a vector.
 };
 
 // |g| is below 3.75, and q below 983,040.
 using Float8Formats =
-    WeightFormats<Bfloat16, Float8<true, 3, -14>, Float8<false, 3, -12>, Float8<false, 4, -15>>;
+    RowFormats<Bfloat16, Float8<true, 3, -14>, Float8<false, 3, -12>, Float8<false, 4, -15>>;
 
-// Returns visit(formats), with the WeightFormats of precision.
+// Returns visit(formats), with the RowFormats of precision.
 template <typename Visitor>
 auto visit_formats(Precision precision, Visitor visit) {
   if (precision == Precision::kFloat8) return visit(Float8Formats());
-  if (precision == Precision::kBfloat16) return visit(WeightFormats<Bfloat16>());
-  return visit(WeightFormats<Float32>());
+  if (precision == Precision::kBfloat16) return visit(RowFormats<Bfloat16>());
+  return visit(RowFormats<Float32>());
 }
 
 // Returns visit(factor_count), with a compile-time constant for the usual counts.
@@ -94,7 +96,7 @@ auto visit_factor_count(size_t factor_count, Visitor visit) {
   return visit(factor_count);
 }
 
-constexpr size_t kMaxCompactFactorCount = 1024;
+constexpr size_t kMaxCompactFactorCount = 256;
 
 // The parameters of a kStep block, for values in the table's units.
 struct StepParameters {
@@ -119,7 +121,7 @@ constexpr size_t get_compact_row_bytes(Operation operation, size_t factor_count,
                                        bool has_admission = false) {
   constexpr size_t kValueBytes = sizeof(typename Formats::Value::Code);
   const auto get_factor_bytes = [&](size_t field_count) {
-    return factor_count == 0 ? 0 : factor_count + sizeof(Bfloat16::Code) * (1 + field_count);
+    return factor_count == 0 ? 0 : factor_count * sizeof(typename Formats::Level) + sizeof(Bfloat16::Code) * (1 + field_count);
   };
   switch (operation) {
     case Operation::kReadState:
@@ -160,23 +162,8 @@ class FieldReader {
     return Format::decode(read_code<typename Format::Code>());
   }
 
-  // Returns the bytes of a vector, which follow its scale.
-  const int8_t* read_levels(size_t count) {
-    bytes_ += count;
-    return reinterpret_cast<const int8_t*>(bytes_ - count);
-  }
-
-  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count; }
-
-  // Stores the vector's values times multiplier.
-  void read_vector(size_t count, float* __restrict values, float multiplier = 1) {
-    const float scale = read_number<Bfloat16>() * multiplier;
-    const int8_t* const __restrict levels = read_levels(count);
-#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
-    for (size_t index = 0; index < count; ++index) {
-      values[index] = static_cast<float>(levels[index]) * scale;
-    }
-  }
+  template <typename Level>
+  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level); }
 
  private:
   const std::byte* bytes_;
@@ -198,28 +185,8 @@ class FieldWriter {
     write_code(Format::encode(value, random));
   }
 
-  // Rounds to nearest. Returns the bits of the largest magnitude, which show a value that is not
-  // finite.
-  uint32_t write_vector(size_t count, const float* __restrict values) {
-    constexpr float kMinScale = 1e-30F;
-    constexpr float kRoundingOffset = 0x1.8p23F;  // A sum with it has an integer in its low bits.
-    int32_t max_bits = 0;
-#pragma GCC unroll 1
-    for (size_t index = 0; index < count; ++index) {
-      max_bits = std::max(max_bits, std::bit_cast<int32_t>(values[index]) & INT32_MAX);
-    }
-    const float min_scale = std::bit_cast<float>(max_bits) * (1.0F / INT8_MAX) + kMinScale;
-    const auto scale = static_cast<uint16_t>((std::bit_cast<uint32_t>(min_scale) + 0xffff) >> 16);
-    write_code(scale);
-    const float inverse_scale = 1 / Bfloat16::decode(scale);
-    auto* const __restrict levels = reinterpret_cast<uint8_t*>(bytes_);
-#pragma GCC unroll 1
-    for (size_t index = 0; index < count; ++index) {
-      levels[index] = std::bit_cast<uint32_t>(values[index] * inverse_scale + kRoundingOffset);
-    }
-    bytes_ += count;
-    return max_bits;
-  }
+  template <typename Level>
+  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level); }
 
  private:
   std::byte* bytes_;

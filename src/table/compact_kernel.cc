@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/vectorize.h"
-#include "protocol/compact_rows.h"
+#include "protocol/vector_batch.h"
 
 namespace spotps::table {
 namespace {
@@ -14,6 +14,9 @@ using protocol::FieldWriter;
 using protocol::kMaxCompactFactorCount;
 using protocol::Operation;
 using protocol::StepParameters;
+using protocol::for_each_vector_batch;
+using protocol::get_compact_row_bytes;
+using protocol::VectorBatch;
 using Settings = CompactKernel::Settings;
 
 // The values, FTRL's state and the metadata.
@@ -23,13 +26,16 @@ template <typename Formats, bool kHasState, typename Count>
 SPOTPS_VECTORIZED [[gnu::flatten]] void write_replies(const Settings& table, Count factor_count,
                                                       const uint64_t* hashes,
                                                       std::span<const std::byte* const> rows,
-                                                      FieldWriter writer) {
+                                                      std::byte* output) {
+  using Level = typename Formats::Level;
+  constexpr Operation kOperation = kHasState ? Operation::kReadState : Operation::kReadValues;
   const Settings settings = table;  // Unlike table, it cannot alias the output.
+  const size_t row_bytes = get_compact_row_bytes<Formats>(kOperation, factor_count);
   const bool has_accumulators = settings.layout.state_count > 0;
   const bool has_constant_initial_rows = factor_count == 0 && settings.weight.initial_stddev == 0;
   const float constant_rows[2][2] = {{0, 0}, {settings.intercept_value, 0}};
   std::array<float, kMaxRowFloatCount> initial_row;
-  for (size_t index = 0; index < rows.size(); ++index) {
+  const auto get_row = [&](size_t index) {
     auto address = std::bit_cast<uintptr_t>(rows[index]);
     if (has_constant_initial_rows) {
       // A branch on absent rows would be unpredictable.
@@ -37,20 +43,29 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_replies(const Settings& table, Cou
       address |= std::bit_cast<uintptr_t>(constant_row) & -uintptr_t{address == 0};
     } else if (address == 0) {
       address = std::bit_cast<uintptr_t>(initial_row.data());
-      settings.kernel->initialize_row(protocol::restore_key(hashes[index]),
-                                      std::bit_cast<std::byte*>(address));
+      settings.kernel->initialize_row(protocol::restore_key(hashes[index]), std::bit_cast<std::byte*>(address));
     }
-    const auto* const row = std::bit_cast<const float*>(address);
-    writer.write_number<typename Formats::Value>(row[0]);
-    if constexpr (kHasState) {
-      writer.write_number<typename Formats::Value>(has_accumulators ? row[1 + factor_count] : 0);
+    return std::bit_cast<const float*>(address);
+  };
+  VectorBatch<Level, Count> vectors(factor_count);
+  FieldWriter writer(output);
+  for_each_vector_batch(rows.size(), factor_count, [&](size_t first_index, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      const float* const row = get_row(first_index + index);
+      writer.write_number<typename Formats::Value>(row[0]);
+      if constexpr (kHasState) {
+        writer.write_number<typename Formats::Value>(has_accumulators ? row[1 + factor_count] : 0);
+      }
+      if (factor_count == 0) continue;
+      std::memcpy(vectors.get_values(index), row + 1, factor_count * sizeof(float));
+      writer.skip_vector<Level>(factor_count);
+      if constexpr (kHasState) {
+        writer.write_number<Bfloat16>(has_accumulators ? row[settings.factors.state_offset] : 0);
+      }
     }
-    if (factor_count == 0) continue;
-    writer.write_vector(factor_count, row + 1);
-    if constexpr (kHasState) {
-      writer.write_number<Bfloat16>(has_accumulators ? row[settings.factors.state_offset] : 0);
-    }
-  }
+    if (factor_count == 0) return;
+    vectors.encode(output + first_index * row_bytes + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
+  });
 }
 
 // Updates the row's metadata and returns whether its key is admitted.
@@ -69,29 +84,52 @@ protocol::ColumnBlock view_group(const protocol::ColumnGroupParameters& group, s
   return {values + group.first_column, state, state + 1, column_count};
 }
 
+// Calls apply_update(row, reader of its update, the update's vector) for each admitted row.
+template <typename Formats, Operation kOperation, typename Count, typename ApplyUpdate>
+void for_each_update(const Settings& settings, Count factor_count, const std::byte* updates,
+                     std::span<std::byte* const> rows, ApplyUpdate apply_update) {
+  const size_t row_bytes = get_compact_row_bytes<Formats>(kOperation, factor_count, settings.has_admission);
+  const bool has_counts = kOperation == Operation::kBlend && settings.has_admission;
+  VectorBatch<typename Formats::Level, Count> vectors(factor_count);
+  for_each_vector_batch(rows.size(), factor_count, [&](size_t first_index, size_t count) {
+    if (factor_count > 0) vectors.decode(updates + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
+    for (size_t index = 0; index < count; ++index, updates += row_bytes) {
+      std::byte* const row = rows[first_index + index];
+      const uint16_t occurrence_count = has_counts ? FieldReader(updates + row_bytes - sizeof(uint16_t)).read_code<uint16_t>() : 1;
+      if (!record_occurrences(settings.layout, occurrence_count, row)) continue;
+      apply_update(row, FieldReader(updates), vectors.get_values(index));
+    }
+  });
+}
+
+// As protocol::blend_update, with multiplier times changes as u.
+template <typename Rule, typename Count>
+void blend_factors(const protocol::ColumnGroupParameters& group, Count factor_count, std::byte* row,
+                   const float* __restrict changes, float multiplier, float square_sum, float contraction) {
+  const struct {
+    float operator[](size_t index) const { return values[index] * scale; }
+    const float* values;
+    float scale;
+  } updates = {changes, multiplier};
+  protocol::blend_update<Rule>(group, view_group(group, factor_count, row), updates, square_sum, contraction);
+}
+
 template <typename Formats, typename Rule, typename Count>
 SPOTPS_VECTORIZED [[gnu::flatten]] void blend_rows(const Settings& table, Count factor_count,
                                                    const std::byte* updates,
                                                    std::span<std::byte* const> rows) {
   const Settings settings = table;
-  const size_t row_bytes = protocol::get_compact_row_bytes<Formats>(Operation::kBlend, factor_count,
-                                                                    settings.has_admission);
-  for (std::byte* const row : rows) {
-    FieldReader reader(updates);
-    updates += row_bytes;
-    const auto count = FieldReader(updates - sizeof(uint16_t)).read_code<uint16_t>();
-    if (!record_occurrences(settings.layout, settings.has_admission ? count : 1, row)) continue;
+  const auto blend_row = [&](std::byte* row, FieldReader reader, const float* factor_changes) {
     const std::array change = {reader.read_number<typename Formats::Value>()};
     float square_sum = reader.read_number<typename Formats::SquareSum>();
     protocol::blend_update<Rule>(settings.weight, view_group(settings.weight, 1, row), change,
                                  square_sum, reader.read_number<typename Formats::Contraction>());
-    if (factor_count == 0) continue;
-    std::array<float, kMaxCompactFactorCount> changes;
-    reader.read_vector(factor_count, changes.data());
+    if (factor_count == 0) return;
+    reader.skip_vector<typename Formats::Level>(factor_count);
     square_sum = reader.read_number<Bfloat16>();
-    protocol::blend_update<Rule>(settings.factors, view_group(settings.factors, factor_count, row),
-                                 changes.data(), square_sum, reader.read_number<Bfloat16>());
-  }
+    blend_factors<Rule>(settings.factors, factor_count, row, factor_changes, 1, square_sum, reader.read_number<Bfloat16>());
+  };
+  for_each_update<Formats, Operation::kBlend>(settings, factor_count, updates, rows, blend_row);
 }
 
 // step.damping must include the learning rate and the staleness fraction.
@@ -101,51 +139,30 @@ float compute_step_size(const StepParameters::Group& step, float accumulator, fl
                   step.damping * accumulator);
 }
 
-template <typename Rule>
-void step_factors(const protocol::ColumnGroupParameters& group, const StepParameters::Group& step,
-                  protocol::ColumnBlock block, FieldReader reader) {
-  // Marks the row as scaled even if its gradient is 0.
-  constexpr float kMinSquareSum = 1e-30F;
-  FieldReader vector_reader = reader;
-  const float scale = reader.read_number<Bfloat16>();
-  const int8_t* const levels = reader.read_levels(block.column_count);
-  int32_t level_square_sum = 0;
-#pragma GCC unroll 1
-  for (size_t index = 0; index < block.column_count; ++index) {
-    level_square_sum += int16_t{levels[index]} * int16_t{levels[index]};
-  }
-  const float mean_square =
-      static_cast<float>(level_square_sum) / static_cast<float>(block.column_count) * scale * scale;
-  const float step_size = compute_step_size(step, *block.accumulator, mean_square);
-  if (step.initial_value_scale != 1 && *block.accumulator == 0) {
-    for (float& value : std::span(block.values, block.column_count)) {
-      value *= step.initial_value_scale;
-    }
-  }
-  std::array<float, kMaxCompactFactorCount> changes;
-  vector_reader.read_vector(block.column_count, changes.data(), -step_size);
-  protocol::blend_update<Rule>(group, block, changes.data(), mean_square + kMinSquareSum,
-                               std::min(step_size * step.decay, 1.0F));
-}
-
 template <typename Formats, typename Rule, typename Count>
 SPOTPS_VECTORIZED [[gnu::flatten]] void step_rows(const Settings& table, Count factor_count,
                                                   StepParameters step, const std::byte* updates,
                                                   std::span<std::byte* const> rows) {
+  // Marks the factors as scaled even if their gradient is 0.
+  constexpr float kMinSquareSum = 1e-30F;
   const Settings settings = table;
-  for (std::byte* const row : rows) {
-    FieldReader reader(updates);
-    updates += protocol::get_compact_row_bytes<Formats>(Operation::kStep, factor_count);
-    if (!record_occurrences(settings.layout, 1, row)) continue;
+  const auto step_row = [&](std::byte* row, FieldReader reader, const float* factor_gradients) {
     const float gradient = reader.read_number<typename Formats::Gradient>();
     const protocol::ColumnBlock weight = view_group(settings.weight, 1, row);
     const std::array change = {
         -gradient * compute_step_size(step.weight, *weight.accumulator, gradient * gradient)};
     protocol::blend_update<Rule>(settings.weight, weight, change, gradient * gradient, 0);
-    if (factor_count == 0) continue;
-    step_factors<Rule>(settings.factors, step.factors,
-                       view_group(settings.factors, factor_count, row), reader);
-  }
+    if (factor_count == 0) return;
+    const protocol::ColumnBlock factors = view_group(settings.factors, factor_count, row);
+    if (step.factors.initial_value_scale != 1 && *factors.accumulator == 0) {
+      for (float& value : std::span(factors.values, factors.column_count)) value *= step.factors.initial_value_scale;
+    }
+    const float mean_square = protocol::compute_mean_square(factor_gradients, factor_count);
+    const float step_size = compute_step_size(step.factors, *factors.accumulator, mean_square);
+    blend_factors<Rule>(settings.factors, factor_count, row, factor_gradients, -step_size, mean_square + kMinSquareSum,
+                        std::min(step_size * step.factors.decay, 1.0F));
+  };
+  for_each_update<Formats, Operation::kStep>(settings, factor_count, updates, rows, step_row);
 }
 
 // Returns visit(rule), with the rule of update_rules.h that has the optimizer's state.
@@ -181,7 +198,8 @@ bool are_fields_finite(const protocol::Block& block, size_t factor_count) {
   if (!is_step) offset = check_field(typename Formats::SquareSum(), offset);
   if (!is_step) offset = check_field(typename Formats::Contraction(), offset);
   if (factor_count == 0) return is_finite;
-  offset = check_field(Bfloat16(), offset, INT8_MIN) + factor_count;
+  using Level = typename Formats::Level;
+  offset = check_field(Bfloat16(), offset, std::numeric_limits<Level>::min()) + factor_count * sizeof(Level);
   if (!is_step) check_field(Bfloat16(), check_field(Bfloat16(), offset));
   return is_finite;
 }
@@ -225,12 +243,12 @@ void CompactKernel::read_rows(const protocol::BlockHeader& header, std::span<con
       const auto write = header.operation == Operation::kReadState
                              ? write_replies<Formats, true, Count>
                              : write_replies<Formats, false, Count>;
-      write(settings_, count, hashes.data(), rows, FieldWriter(output));
+      write(settings_, count, hashes.data(), rows, output);
     };
     if (header.precision == protocol::Precision::kFloat32) {
-      return read_as(protocol::WeightFormats<protocol::Float32>());
+      return read_as(protocol::RowFormats<protocol::Float32>());
     }
-    read_as(protocol::WeightFormats<Bfloat16>());
+    read_as(protocol::RowFormats<Bfloat16>());
   });
 }
 

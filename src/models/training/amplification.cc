@@ -14,7 +14,7 @@ void set_amplifications(const LearnerSettings& settings, RowCurvatures curvature
                         double concurrent_pass_count, std::span<const float> occurrence_counts,
                         const LocalModel& model) {
   const auto get_history = [&](size_t key) {
-    return std::max(model.get_states(key)->initial_accumulator - settings.initial_accumulator,
+    return std::max(model.get_states(key)->accumulator - settings.initial_accumulator,
                     0.0F);
   };
   const float count_per_history =
@@ -31,7 +31,7 @@ void set_amplifications(const LearnerSettings& settings, RowCurvatures curvature
     const float shared_fraction =
         expected_count < occurrence_counts[key] ? expected_count / occurrence_counts[key] : 1;
     const auto set_amplification = [&](GroupState& state, float limit) {
-      state.amplification = std::clamp(limit * std::sqrt(state.initial_accumulator), 1.0F,
+      state.amplification = std::clamp(limit * std::sqrt(state.accumulator), 1.0F,
                                        1 + other_pass_count * shared_fraction);
     };
     set_amplification(model.get_states(key)[0], weight_limit);

@@ -25,8 +25,8 @@ void set_amplifications(const LearnerSettings& settings, RowCurvatures curvature
 // Returns c, the share of the concurrent changes that a push replaces. damped_rate is the group's
 // learning rate times its damping per feature.
 inline float compute_contraction(float damped_rate, const GroupState& state) {
-  const float curvature = damped_rate * state.curvature;
-  return curvature / (state.amplification * curvature + std::sqrt(state.get_accumulator()));
+  const float curvature = damped_rate * state.amplified_curvature;
+  return curvature / (state.amplification * (curvature + std::sqrt(state.accumulator)));
 }
 
 }  // namespace spotps::models

@@ -76,6 +76,7 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   run.keys.push_back(kInterceptKey);
   run.occurrence_counts.push_back(run.get_row_count());
   normalize_examples(training_, run, run.key_scales);
+  if (!run.key_scales.empty()) run.key_scales[run.intercept_list_index] = run.key_scales.back();
   for (float& value : run.singletons.values) value /= training_.value_scale();
   return {};
 }

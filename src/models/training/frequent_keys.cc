@@ -22,13 +22,11 @@ size_t classify_count(uint32_t count) {
   return 255 - ((std::bit_cast<uint32_t>(static_cast<float>(count | 1)) >> 20) - (127 << 3));
 }
 
-SPOTPS_VECTORIZED size_t look_up_keys(const uint64_t* slots, std::span<const uint64_t> keys,
+SPOTPS_VECTORIZED void look_up_keys(const uint64_t* slots, std::span<const uint64_t> keys,
                                       FrequentKeys::Id* __restrict ids,
-                                      uint32_t* __restrict id_counts,
-                                      uint64_t* __restrict absent_keys) {
+                                      uint32_t* __restrict id_counts) {
   constexpr size_t kBlockSize = 256;
-  size_t absent_count = 0;
-  for (; !keys.empty(); ids += kBlockSize) {
+  while (!keys.empty()) {
     const size_t count = std::min(kBlockSize, keys.size());
     std::array<uint64_t, kBlockSize> tags;
     std::array<uint64_t, kBlockSize> entries;
@@ -42,15 +40,10 @@ SPOTPS_VECTORIZED size_t look_up_keys(const uint64_t* slots, std::span<const uin
       ids[index] = std::min(entries[index] ^ tags[index], FrequentKeys::kMaxKeyCount + index % 16);
     }
 #pragma GCC unroll 8
-    for (size_t index = 0; index < count; ++index) {
-      const size_t id = ids[index];
-      ++id_counts[id];
-      absent_keys[absent_count] = keys[index];
-      absent_count += id / FrequentKeys::kMaxKeyCount;
-    }
+    for (size_t index = 0; index < count; ++index) ++id_counts[ids[index]];
     keys = keys.subspan(count);
+    ids += count;
   }
-  return absent_count;
 }
 
 }  // namespace
@@ -79,9 +72,8 @@ void FrequentKeys::replace_keys(std::span<const uint64_t> keys,
   }
 }
 
-size_t FrequentKeys::find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts,
-                              uint64_t* absent_keys) const {
-  return look_up_keys(slots_.data(), keys, ids, id_counts, absent_keys);
+void FrequentKeys::find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts) const {
+  look_up_keys(slots_.data(), keys, ids, id_counts);
 }
 
 }  // namespace spotps::models

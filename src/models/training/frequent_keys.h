@@ -25,10 +25,8 @@ class FrequentKeys {
   // Returns the key of each ID.
   std::span<const uint64_t> get_keys() const { return keys_; }
 
-  // Stores the ID of keys[i] in ids[i], and adds 1 to that element of id_counts. Copies the absent
-  // keys to absent_keys, which has room for all keys, and returns their number.
-  size_t find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts,
-                  uint64_t* absent_keys) const;
+  // Stores the ID of keys[i] in ids[i], and adds 1 to that element of id_counts.
+  void find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts) const;
 
  private:
   // A slot has the bits of a hash that its position does not imply, followed by the ID.

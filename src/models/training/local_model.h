@@ -2,8 +2,9 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "base/aligned_buffer.h"
+#include "base/scratch_array.h"
 #include "models/training/unit_examples.h"
 
 namespace spotps::models {
@@ -26,43 +27,57 @@ struct PassSchedule {
   double later_row_count = 0;  // Of the job, after this pass.
   // The rows in flight, this pass's included, divided by this pass's rows.
   double concurrent_pass_count = 1;
-  // For SummedGradients: divides the part of the factors' gradient that all keys share.
-  double centering_ratio = 0;
 };
 
-// The state of one key's weight, or that which its factors share.
-struct GroupState {
+// The state of one key's weight, or that which its factors share. A step adds the same terms to
+// both halves, each times the last field of its half.
+struct alignas(32) GroupState {
   float weight_change = 0;  // Apart from initial_weight, so that small steps are not rounded away.
-  float squared_gradient_sum = 0;
-  float curvature = 0;  // The sum of the loss's second derivatives times the rows' lengths.
   float initial_weight = 0;
-  float initial_accumulator = 0;
+  float squared_gradient_sum = 0;
+  float one = 1;
+
+  float amplified_weight_change = 0;
+  // The sum of the loss's second derivatives times the rows' lengths.
+  float amplified_curvature = 0;
+  float accumulator = 0;  // The initial and pulled ones, and the amplified squared_gradient_sum.
   // The number of concurrent passes that are assumed to make this pass's change, itself included.
   float amplification = 1;
+};
 
-  float get_accumulator() const {
-    return initial_accumulator + amplification * squared_gradient_sum;
-  }
+// A view of a LocalModel's memory.
+struct ModelArrays {
+  // Returns the weight's state, followed by the factors' if the model has any.
+  GroupState* get_states(size_t key_index) const { return states + key_index * group_count; }
+  // Returns factor_stride values, of which those beyond factor_count must be 0.
+  float* get_factors(size_t key_index) const { return factors + key_index * factor_stride; }
+  float* get_row_factor_sums(size_t row) const { return row_factor_sums + row * factor_stride; }
+  size_t get_factor_stride() const { return factor_stride; }
+
+  size_t group_count = 1;
+  size_t factor_stride = 0;
+  GroupState* states = nullptr;
+  float* factors = nullptr;
+  // Like factors: their change that the concurrent passes are assumed to make.
+  float* factor_displacements = nullptr;
+  // The row terms, or nullptr. They stand for the features whose keys the model lacks. Before a
+  // pass they are the score and the sum of the factors of those features alone. Training replaces
+  // them with the row's weighted residual and the sum of all its factors.
+  float* row_scalars = nullptr;
+  float* row_factor_sums = nullptr;
 };
 
 // The parameters of one UnitExamples' keys, trained by sequential AdaGrad as docs/models.md
 // describes. Workers train each unit with it, and the planner its sample. Not thread-safe.
-class LocalModel {
+class LocalModel : public ModelArrays {
  public:
   explicit LocalModel(const LearnerSettings& settings);
 
-  // Discards all keys. The caller must then set the states and factors of each.
-  void resize(size_t key_count);
+  // Discards all keys. The caller must then set the states and factors of each. Unless row_count
+  // is 0, the model has row terms, which are 0.
+  void resize(size_t key_count, size_t row_count = 0);
 
-  // Returns the weight's state, followed by the factors' if the model has any.
-  GroupState* get_states(size_t key_index) const { return states_ + key_index * group_count_; }
-  // Returns get_factor_stride() values, of which those beyond factor_count must be 0.
-  float* get_factors(size_t key_index) const { return factors_ + key_index * factor_stride_; }
-  // Returns the change of the factors that the concurrent passes are assumed to make.
-  float* get_factor_displacements(size_t key_index) const {
-    return reinterpret_cast<float*>(displacement_memory_.data()) + key_index * factor_stride_;
-  }
-  size_t get_factor_stride() const { return factor_stride_; }
+  void copy_key(size_t source_index, size_t target_index) const;
 
   // Takes one step for each of rows, in order. Returns the weighted sum of their losses, each
   // before its step. With concurrent passes it first sets the keys' amplifications, and requires
@@ -73,18 +88,18 @@ class LocalModel {
   // Returns the weighted sum of the losses of rows.
   double evaluate(const UnitExamples& examples, std::span<const uint32_t> rows) const;
 
+  // Returns the multiple of a key's factors that the last train added to their gradient in a row.
+  float get_mean_decay() const { return mean_decay_; }
+
  private:
   void amplify_keys(const UnitExamples& examples, std::span<const uint32_t> rows,
                     double concurrent_pass_count);
 
   LearnerSettings settings_;
-  size_t group_count_;
-  size_t factor_stride_;
-  base::AlignedBuffer memory_;
-  base::AlignedBuffer displacement_memory_;
+  base::ScratchArray<float> memory_;
+  base::ScratchArray<float> displacement_memory_;
   std::vector<float> occurrence_counts_;
-  GroupState* states_ = nullptr;
-  float* factors_ = nullptr;
+  float mean_decay_ = 0;
 };
 
 }  // namespace spotps::models

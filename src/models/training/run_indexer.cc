@@ -1,14 +1,17 @@
 #include "models/training/run_indexer.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "models/training/feature_compaction.h"
 
 namespace spotps::models {
 namespace {
 
 constexpr size_t kIdCount = FrequentKeys::kMaxKeyCount;
+constexpr size_t kPrefetchDistance = 32;
 
 // A run that is this long, and far longer than the source of the dictionary, does not wait for its
 // end to select a new one.
@@ -16,51 +19,39 @@ constexpr size_t kMinRestartFeatureCount = 1 << 18;
 constexpr size_t kRestartRatio = 16;
 constexpr size_t kMaxDictionaryAge = 1 << 24;
 
-// Without a branch: every feature is stored in both outputs, of which one then advances.
-template <bool kHasValues>
-SPOTPS_VECTORIZED void write_features(const FrequentKeys::Id* ids, const uint32_t* key_numbers,
-                                      UnitExamples& examples, Singletons& singletons) {
-  struct Singleton {
-    uint32_t list_index;
-    uint32_t row;
-  };
-  constexpr size_t kBlockSize = 1024;
-  std::array<Singleton, 2 * kBlockSize> block;
-  std::array<float, 2 * kBlockSize> block_values;
-  size_t block_count = 0;
-  const auto flush_block = [&] {
-    for (size_t index = 0; index < block_count; ++index) {
-      singletons.rows[block[index].list_index] = block[index].row;
-      if constexpr (kHasValues) singletons.values[block[index].list_index] = block_values[index];
-    }
-    block_count = 0;
-  };
-  uint32_t* const key_indexes = examples.key_indexes.data();
+// Removes the singletons from the rows' offsets, and lists the row of each.
+SPOTPS_VECTORIZED void shorten_rows(const uint16_t* singleton_bitmap, UnitExamples& examples,
+                                    uint32_t* singleton_rows) {
   uint32_t* const row_offsets = examples.row_offsets.data();
-  float* const values = examples.values.data();
-  size_t next_unsorted = FrequentKeys::kIdLimit;
-  size_t feature = 0;
-  size_t kept_count = 0;
-  for (uint32_t row = 0; row < examples.get_row_count(); ++row) {
+  uint32_t* const full_row_lengths = examples.full_row_lengths.data();
+  const size_t row_count = examples.get_row_count();
+  const auto load_word = [=](size_t index) {
+    uint64_t word = 0;
+    std::memcpy(&word, singleton_bitmap + 4 * index, sizeof(word));
+    return word;
+  };
+  size_t word_index = 0;
+  size_t earlier_word_count = 0;  // The set bits before word_index.
+  size_t row_begin = 0;
+  size_t listed_count = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
     const size_t row_end = row_offsets[row + 1];
-    examples.full_row_lengths[row] = row_end - feature;
-    while (feature < row_end) {
-      for (const size_t end = std::min(row_end, feature + kBlockSize); feature < end; ++feature) {
-        const size_t id = ids[feature];
-        const size_t is_unsorted = id / kIdCount;
-        const uint32_t number = key_numbers[std::max(id, next_unsorted & -is_unsorted)];
-        next_unsorted += is_unsorted;
-        key_indexes[kept_count] = number / 2;
-        block[block_count] = {number / 2, row};
-        if constexpr (kHasValues) values[kept_count] = block_values[block_count] = values[feature];
-        block_count += number % 2;
-        kept_count += 1 - number % 2;
-      }
-      if (block_count >= kBlockSize) flush_block();
-    }
-    row_offsets[row + 1] = kept_count;
+    // Most rows end in the same or the next word, which a branch would not predict.
+    do {
+      const size_t is_passed = word_index < row_end / 64;
+      earlier_word_count += std::popcount(load_word(word_index) & -is_passed);
+      word_index += is_passed;
+    } while (word_index < row_end / 64);
+    const size_t singleton_count =
+        earlier_word_count + std::popcount(load_word(word_index) & ((uint64_t{1} << row_end % 64) - 1));
+    do {
+      std::fill_n(singleton_rows + listed_count, kCompactionPadding, row);
+      listed_count += kCompactionPadding;
+    } while (listed_count < singleton_count);
+    listed_count = singleton_count;
+    full_row_lengths[row] = row_end - std::exchange(row_begin, row_end);
+    row_offsets[row + 1] = row_end - singleton_count;
   }
-  flush_block();
 }
 
 }  // namespace
@@ -77,9 +68,10 @@ void RunIndexer::start_run() {
 
 void RunIndexer::add_features(std::span<const uint64_t> keys) {
   const size_t unsorted_count = unsorted_keys_.size();
-  unsorted_keys_.resize(unsorted_count + dictionary_.find_ids(keys, ids_.extend(keys.size()),
-                                                              id_counts_.data(),
-                                                              unsorted_keys_.extend(keys.size())));
+  FrequentKeys::Id* const ids = ids_.extend(keys.size());
+  dictionary_.find_ids(keys, ids, id_counts_.data());
+  uint64_t* const absent_keys = unsorted_keys_.extend(keys.size() + kCompactionPadding);
+  unsorted_keys_.resize(unsorted_count + copy_absent_keys(keys, ids, absent_keys));
   if (ids_.size() >= std::max(kMinRestartFeatureCount, kRestartRatio * dictionary_feature_count_) &&
       dictionary_feature_count_ < kMinRestartFeatureCount) {
     restart_with_new_dictionary();
@@ -90,17 +82,7 @@ void RunIndexer::finish_run(UnitExamples& examples, Singletons& singletons) {
   number_keys();
   list_repeated_keys(examples.keys);
   examples.occurrence_counts.assign(occurrence_counts_.begin(), occurrence_counts_.end());
-
-  const bool has_values = !examples.values.empty();
-  const size_t singleton_count = lists_[kSingletonList].hashes.size();
-  singletons.rows.reset(singleton_count);
-  singletons.values.reset(has_values ? singleton_count : 0);
-  examples.key_indexes.reset(ids_.size() - singleton_count + 1);
-  examples.full_row_lengths.resize(examples.get_row_count());
-  (has_values ? write_features<true> : write_features<false>)(ids_.data(), key_numbers_.data(),
-                                                              examples, singletons);
-  examples.key_indexes.resize(examples.get_feature_count());
-  if (has_values) examples.values.resize(examples.get_feature_count());
+  write_features(examples, singletons);
 
   dictionary_age_ += ids_.size();
   if (ids_.size() > 2 * dictionary_feature_count_ || dictionary_age_ > kMaxDictionaryAge) {
@@ -140,7 +122,6 @@ void RunIndexer::number_keys() {
 // Without a branch: every key is stored in both lists, which advance at the last of equal keys.
 void RunIndexer::append_sorted_keys(protocol::ShardId shard,
                                     std::span<const client::SortedKey> keys) {
-  constexpr size_t kPrefetchDistance = 32;
   client::KeyList& repeated = lists_[kRepeatedList];
   client::KeyList& singletons = lists_[kSingletonList];
   const size_t first_repeated = repeated.hashes.size();
@@ -175,6 +156,37 @@ void RunIndexer::append_sorted_keys(protocol::ShardId shard,
   singletons.hashes.resize(singleton_count);
   repeated.shard_key_counts[shard] += repeated_count - first_repeated;
   singletons.shard_key_counts[shard] += singleton_count - first_singleton;
+}
+
+void RunIndexer::write_features(UnitExamples& examples, Singletons& singletons) {
+  const size_t singleton_count = lists_[kSingletonList].hashes.size();
+  examples.key_indexes.reset(ids_.size() - singleton_count + kCompactionPadding);
+  singleton_indexes_.reset(singleton_count + kCompactionPadding);
+  singleton_rows_.reset(singleton_count + kCompactionPadding);
+  singleton_bitmap_.reset(4 * (ids_.size() / 64 + 1));
+  split_features({ids_, key_numbers_.data(), &key_numbers_[FrequentKeys::kIdLimit]},
+                 {examples.key_indexes.data(), singleton_indexes_.data(), singleton_bitmap_.data()});
+  examples.key_indexes.resize(ids_.size() - singleton_count);
+  examples.full_row_lengths.resize(examples.get_row_count());
+  shorten_rows(singleton_bitmap_.data(), examples, singleton_rows_.data());
+  singletons.rows.reset(singleton_count);
+  for (size_t index = 0; index < singleton_count; ++index) {
+    if (index + kPrefetchDistance < singleton_count) {
+      base::prefetch_line(&singletons.rows[singleton_indexes_[index + kPrefetchDistance]]);
+    }
+    singletons.rows[singleton_indexes_[index]] = singleton_rows_[index];
+  }
+
+  singletons.values.reset(examples.values.empty() ? 0 : singleton_count);
+  size_t kept_count = 0;
+  for (size_t feature = 0; feature < examples.values.size(); ++feature) {
+    if ((singleton_bitmap_[feature / 16] >> feature % 16 & 1) != 0) {
+      singletons.values[singleton_indexes_[feature - kept_count]] = examples.values[feature];
+    } else {
+      examples.values[kept_count++] = examples.values[feature];
+    }
+  }
+  examples.values.resize(kept_count);
 }
 
 void RunIndexer::list_repeated_keys(std::vector<uint64_t>& keys) const {

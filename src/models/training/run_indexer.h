@@ -45,11 +45,12 @@ class RunIndexer {
   std::span<const client::KeyList> get_lists() const {
     return std::span(lists_).first(separates_singletons_ ? 2 : 1);
   }
-  uint32_t get_last_pinned_index() const { return key_numbers_[key_numbers_.size() - 1]; }
+  uint32_t get_last_pinned_index() const { return key_numbers_.back() / 2; }
 
  private:
   void number_keys();
   void append_sorted_keys(protocol::ShardId shard, std::span<const client::SortedKey> keys);
+  void write_features(UnitExamples& examples, Singletons& singletons);
   void list_repeated_keys(std::vector<uint64_t>& keys) const;
   void update_dictionary(std::span<const uint64_t> repeated_keys);
   void restart_with_new_dictionary();
@@ -65,10 +66,14 @@ class RunIndexer {
   std::vector<uint32_t> id_counts_;
   base::ScratchArray<uint64_t> unsorted_keys_;  // Starts with each feature that has no ID.
   std::vector<uint64_t> pinned_keys_;
-  // For each ID, and then each of unsorted_keys_: twice its index in its list, plus that list.
+  // For each ID, and then each of unsorted_keys_. See FeatureNumbers.
   base::ScratchArray<uint32_t> key_numbers_;
   std::array<client::KeyList, 2> lists_;
   base::ScratchArray<uint32_t> occurrence_counts_;  // Of the repeated list.
+  base::ScratchArray<uint16_t> singleton_bitmap_;
+  // In the order of the features.
+  base::ScratchArray<uint32_t> singleton_indexes_;
+  base::ScratchArray<uint32_t> singleton_rows_;
 };
 
 }  // namespace spotps::models

@@ -1,48 +1,36 @@
 #include "models/training/weight_trainer.h"
 
+#include "client/runtime/encoded_access.h"
 #include "models/training/local_pass.h"
-#include "models/training/summed_gradients.h"
 
 namespace spotps::models {
 namespace {
 
-template <typename UpdateRule>
 class WeightTrainer final : public UnitTrainer {
  public:
   WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
-      : rule_(spec, workload),
-        pull_dimension_(protocol::make_row_layout(spec.tables(kModelTable)).pull_dimension) {}
+ : pass_(spec, workload) {}
 
-  Result<double> update_unit(const UnitExamples& examples, Unit& unit) override {
-    if (examples.keys.empty()) return 0.0;
-    ASSIGN_OR_RETURN(const PendingPull pull, unit.start_pull(kModelTable, examples.keys));
-    normalized_examples_ = examples;
-    rows_.resize(examples.keys.size() * pull_dimension_);
-    RETURN_IF_ERROR(pull.wait(rows_));
-    ASSIGN_OR_RETURN(const double loss_sum,
-                     rule_.compute_updates(normalized_examples_, rows_, updates_,
-                                           unit.get_in_flight_unit_count()));
-    RETURN_IF_ERROR(unit.update_pulled(pull, updates_));
-    return loss_sum;
+  Result<double> update_unit(const EncodedRun& run, Unit& unit) override {
+    if (run.get_row_count() == 0) return 0.0;
+    ASSIGN_OR_RETURN(const client::PulledValues pulled, client::EncodedAccess::pull(unit, run.key_slices));
+    ASSIGN_OR_RETURN(RunUpdate update, pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count()));
+    RETURN_IF_ERROR(client::EncodedAccess::update(unit, kModelTable, std::move(update.slices)));
+    return update.loss_sum;
   }
 
  private:
-  UnitExamples normalized_examples_;
-  UpdateRule rule_;
-  size_t pull_dimension_;
-  std::vector<float> rows_;
-  std::vector<float> updates_;
+  LocalPass pass_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<UnitTrainer>> make_weight_trainer(const pb::JobSpec& spec,
                                                          const pb::Workload& workload) {
-  using Trainer = std::unique_ptr<UnitTrainer>;
-  if (spec.tables(kModelTable).blends_updates()) {
-    return Trainer(std::make_unique<WeightTrainer<LocalPass>>(spec, workload));
+  if (!spec.tables(kModelTable).blends_updates()) {
+    return make_error(ErrorCode::kFailedPrecondition, "table {} has blends_updates = false; expected true", spec.tables(kModelTable).name());
   }
-  return Trainer(std::make_unique<WeightTrainer<SummedGradients>>(spec, workload));
+  return std::unique_ptr<UnitTrainer>(std::make_unique<WeightTrainer>(spec, workload));
 }
 
 }  // namespace spotps::models

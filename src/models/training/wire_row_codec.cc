@@ -1,155 +1,245 @@
 #include "models/training/wire_row_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <limits>
 
-#include "base/bfloat16.h"
+#include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "models/model.h"
 #include "models/training/amplification.h"
+#include "protocol/row_layout.h"
+#include "protocol/vector_batch.h"
 
 namespace spotps::models {
 namespace {
 
+using base::kLaneCount;
+using base::Lanes;
+using base::view_lanes;
+using protocol::Bfloat16;
+using protocol::FieldReader;
+using protocol::FieldWriter;
+using protocol::Operation;
+using protocol::Precision;
 using Group = WireRowCodec::Group;
+using PulledRange = client::RowRange<const std::byte>;
 
-constexpr size_t kBlockSize = 64;
+static_assert(kMaxFactorCount <= protocol::kMaxCompactFactorCount);
 
-// One key's pulled row.
-struct PulledRow {
-  const float* values;
-  float key_scale;
+// Servers add many updates and squared gradients in float32.
+constexpr float kMaxUpdate = 1e36F;
+constexpr float kMaxGradient = 1e18F;
+constexpr size_t kPrefetchDistance = 16;
 
-  // Returns the normalized accumulator at the start of the pass.
-  float get_accumulator(const Group& group) const {
-    const float stored = group.accumulator_column ? values[*group.accumulator_column] : 0;
-    return group.initial_accumulator + (key_scale == 1 ? stored : stored / key_scale / key_scale);
+// Unlike magnitudes, their bits order NaN above infinity.
+uint32_t get_magnitude_bits(float value) { return std::bit_cast<uint32_t>(value) & INT32_MAX; }
+
+// Converts the blocks of one run. Count is the type of the factor count. Its functions take it by
+// value, so that the compiler knows that their output does not alias it.
+template <typename Formats, typename Count>
+struct BlockCodec {
+  using Value = typename Formats::Value;
+  using Level = typename Formats::Level;
+
+  float get_key_scale(size_t key) const { return key_scales == nullptr ? 1 : key_scales[key]; }
+  float get_singleton_value(size_t index) const {
+    return singleton_values == nullptr ? 1 : singleton_values[index];
   }
+
+  // Consecutive results are spread evenly.
+  uint32_t get_random(size_t index) const { return (seed + index) * 0x9e3779b9; }
 
   // Servers draw initial factors for values of scale 1, so a key's first pass takes them as
   // normalized, and its result replaces them.
-  bool has_unscaled_factors(const Group& group) const {
-    return key_scale != 1 && group.accumulator_column && values[*group.accumulator_column] == 0;
+  bool has_unscaled_factors(float key_scale, float accumulator) const {
+    return key_scale != 1 && settings.has_accumulators && accumulator == 0;
   }
+
+  void prefetch_row_terms(size_t index) const {
+    if (factor_count == 0 || index + kPrefetchDistance >= singleton_rows.size()) return;
+    const uint32_t row = singleton_rows[index + kPrefetchDistance];
+    base::prefetch_line(model.get_row_factor_sums(row));
+    base::prefetch_line(&model.row_scalars[row]);
+  }
+
+  // Calls convert_row(key index, reader of the pulled row, its vector) for each row of range. Unless
+  // output is nullptr, the changed vectors then become those of its rows, and the result is the bits
+  // of their largest magnitude.
+  template <Operation kRead, typename ConvertRow>
+  uint32_t convert_rows(PulledRange range, std::byte* output, ConvertRow convert_row) const {
+    constexpr Operation kWrite = kRead == Operation::kReadState ? Operation::kBlend : Operation::kStep;
+    constexpr auto get_row_bytes = protocol::get_compact_row_bytes<Formats>;
+    const size_t pulled_bytes = get_row_bytes(kRead, factor_count, false);
+    const size_t pushed_bytes = get_row_bytes(kWrite, factor_count, settings.has_admission);
+    protocol::VectorBatch<Level, Count> vectors(factor_count);
+    uint32_t max_bits = 0;
+    protocol::for_each_vector_batch(range.key_count, factor_count, [&](size_t offset, size_t count) {
+      const std::byte* const rows = range.rows + offset * pulled_bytes;
+      if (factor_count > 0) vectors.decode(rows + get_row_bytes(kRead, 0, false), pulled_bytes, count);
+      for (size_t index = 0; index < count; ++index) {
+        convert_row(range.first_key_index + offset + index, FieldReader(rows + index * pulled_bytes), vectors.get_values(index));
+      }
+      if (factor_count == 0 || output == nullptr) return;
+      std::byte* const first_vector = output + offset * pushed_bytes + get_row_bytes(kWrite, 0, false);
+      max_bits = std::max(max_bits, vectors.encode(first_vector, pushed_bytes, count));
+    });
+    return max_bits;
+  }
+
+  void load_keys(PulledRange range) const {
+    const float weight_multiplier = 1 / settings.weights.label_scale;
+    const float factor_multiplier = 1 / settings.factors.label_scale;
+    const auto load_key = [&](size_t key, FieldReader reader, float* factors) {
+      const float scale = get_key_scale(key);
+      const auto normalize_accumulator = [scale](const Group& group, float stored) {
+        return group.initial_accumulator + (scale == 1 ? stored : stored / scale / scale);
+      };
+      GroupState* const states = model.get_states(key);
+      const float weight = reader.read_number<Value>() * scale * weight_multiplier;
+      states[0] = {.initial_weight = weight,
+                   .accumulator = normalize_accumulator(settings.weights, reader.read_number<Value>())};
+      if (factor_count == 0) return;
+      reader.skip_vector<Level>(factor_count);
+      const float accumulator = reader.read_number<Bfloat16>();
+      states[1] = {.accumulator = normalize_accumulator(settings.factors, accumulator)};
+      const float multiplier = (has_unscaled_factors(scale, accumulator) ? 1 : scale) * factor_multiplier;
+      for (size_t column = 0; column < factor_count; column += kLaneCount) {
+        view_lanes(model.get_factors(key)[column]) = view_lanes(factors[column]) * multiplier;
+      }
+    };
+    convert_rows<Operation::kReadState>(range, nullptr, load_key);
+  }
+
+  void load_singletons(PulledRange range) const {
+    const float weight_multiplier = singleton_scale / settings.weights.label_scale;
+    const float factor_multiplier = singleton_scale / settings.factors.label_scale;
+    const auto load_singleton = [&](size_t index, FieldReader reader, float* factors) {
+      prefetch_row_terms(index);
+      const float value = get_singleton_value(index);
+      float score = reader.read_number<Value>() * (weight_multiplier * value);
+      if (factor_count > 0) {
+        float* const sums = model.get_row_factor_sums(singleton_rows[index]);
+        Lanes products = {};
+        for (size_t column = 0; column < factor_count; column += kLaneCount) {
+          const Lanes terms = view_lanes(factors[column]) * (factor_multiplier * value);
+          products += terms * view_lanes(sums[column]);
+          view_lanes(sums[column]) += terms;
+        }
+        score += base::sum_lanes(products);
+      }
+      model.row_scalars[singleton_rows[index]] += score;
+    };
+    convert_rows<Operation::kReadValues>(range, nullptr, load_singleton);
+  }
+
+  // The write functions return whether the values are in range.
+  bool write_blends(PulledRange range, std::byte* output) const {
+    using Contraction = typename Formats::Contraction;
+    const auto compute_group_contraction = [](const Group& group, const GroupState& state) {
+      return compute_contraction(group.learning_rate * group.damping_per_feature, state);
+    };
+    FieldWriter writer(output);
+    uint32_t max_bits = 0;
+    const auto write_blend = [&](size_t key, FieldReader reader, float* factors) {
+      const float scale = get_key_scale(key);
+      const GroupState* const states = model.get_states(key);
+      const float pulled_weight = reader.read_number<Value>();
+      const float contraction = compute_group_contraction(settings.weights, states[0]);
+      // u must contain the product with exactly the c that the server decodes.
+      const auto contraction_code = Contraction::encode(contraction, get_random(key));
+      const float change = states[0].weight_change * settings.weights.label_scale;
+      const float update = (scale == 1 ? change : change / scale) + Contraction::decode(contraction_code) * pulled_weight;
+      const float square_sum = states[0].squared_gradient_sum * scale * scale;
+      writer.write_number<Value>(update);
+      writer.write_number<typename Formats::SquareSum>(square_sum, get_random(key));
+      writer.write_code(contraction_code);
+      max_bits = std::max(max_bits, get_magnitude_bits(std::abs(update) + square_sum + contraction));
+      if (factor_count > 0) {
+        reader.read_number<Value>();
+        reader.skip_vector<Level>(factor_count);
+        const bool is_unscaled = has_unscaled_factors(scale, reader.read_number<Bfloat16>());
+        const Bfloat16::Code factor_contraction = Bfloat16::encode(is_unscaled ? 1 : compute_group_contraction(settings.factors, states[1]));
+        const float multiplier = scale == 1 ? settings.factors.label_scale : settings.factors.label_scale / scale;
+        for (size_t column = 0; column < factor_count; column += kLaneCount) {
+          view_lanes(factors[column]) = view_lanes(model.get_factors(key)[column]) * multiplier -
+              (1 - Bfloat16::decode(factor_contraction)) * view_lanes(factors[column]);
+        }
+        // The next pass must not scale them again, even if every gradient was 0.
+        const float factor_square_sum = states[1].squared_gradient_sum * scale * scale + (is_unscaled ? 1e-30F : 0);
+        max_bits = std::max(max_bits, get_magnitude_bits(factor_square_sum));
+        writer.skip_vector<Level>(factor_count);
+        writer.write_number<Bfloat16>(factor_square_sum);
+        writer.write_code(factor_contraction);
+      }
+      if (!settings.has_admission) return;
+      // The intercept is always admitted.
+      writer.write_code<uint16_t>(key == intercept_list_index ? UINT16_MAX : std::min<uint32_t>(occurrence_counts[key], UINT16_MAX));
+    };
+    const uint32_t max_vector_bits = convert_rows<Operation::kReadState>(range, output, write_blend);
+    return std::max(max_bits, max_vector_bits) < get_magnitude_bits(kMaxUpdate);
+  }
+
+  bool write_steps(PulledRange range, std::byte* output) const {
+    const float factor_multiplier = singleton_scale / settings.factors.label_scale;
+    FieldWriter writer(output);
+    uint32_t max_bits = 0;
+    const auto write_step = [&](size_t index, FieldReader /*reader*/, float* factors) {
+      prefetch_row_terms(index);
+      const float value = get_singleton_value(index);
+      const float gradient = model.row_scalars[singleton_rows[index]] * (value * singleton_scale);
+      float* const sums = model.get_row_factor_sums(singleton_rows[index]);
+      writer.write_number<typename Formats::Gradient>(gradient, get_random(index));
+      max_bits = std::max(max_bits, get_magnitude_bits(gradient));
+      if (factor_count == 0) return;
+      writer.skip_vector<Level>(factor_count);
+      for (size_t column = 0; column < factor_count; column += kLaneCount) {
+        view_lanes(factors[column]) = gradient * (view_lanes(sums[column]) - view_lanes(factors[column]) * (factor_multiplier * value));
+      }
+    };
+    const uint32_t max_vector_bits = convert_rows<Operation::kReadValues>(range, output, write_step);
+    return std::max(max_bits, max_vector_bits) < get_magnitude_bits(kMaxGradient);
+  }
+
+  WireRowCodec::Settings settings;
+  Count factor_count;
+  ModelArrays model;
+  const float* key_scales;
+  const uint32_t* occurrence_counts;
+  size_t intercept_list_index;
+  std::span<const uint32_t> singleton_rows;
+  const float* singleton_values;
+  float singleton_scale;
+  uint32_t seed;
 };
 
-struct PulledRows {
-  std::span<const float> values;
-  std::span<const float> key_scales;
-  protocol::RowLayout layout;
-
-  size_t get_key_count() const { return values.size() / layout.pull_dimension; }
-  PulledRow get_row(size_t key) const {
-    return {&values[key * layout.pull_dimension], key_scales.empty() ? 1 : key_scales[key]};
-  }
-};
-
-void load_factors(const Group& group, PulledRow row, size_t factor_count,
-                  std::span<float> factors) {
-  const float scale = (row.has_unscaled_factors(group) ? 1 : row.key_scale) / group.label_scale;
-#pragma GCC ivdep
-  for (size_t index = 0; index < factor_count; ++index)
-    factors[index] = row.values[1 + index] * scale;
-  std::ranges::fill(factors.subspan(factor_count), 0);
+template <typename Formats, typename Count>
+BlockCodec<Formats, Count> make_block_codec(Formats /*formats*/, Count factor_count,
+    const WireRowCodec::Settings& settings, const EncodedRun& run, const LocalModel& model, float singleton_scale) {
+  return {settings, factor_count, model, run.key_scales.empty() ? nullptr : run.key_scales.data(),
+          run.occurrence_counts.data(), run.intercept_list_index, run.singletons.rows,
+          run.singletons.values.empty() ? nullptr : run.singletons.values.data(), singleton_scale,
+          static_cast<uint32_t>(base::mix64(run.first_unit_index))};
 }
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void load_model(PulledRows rows, Group weights, Group factors,
-                                                   const LocalModel& model) {
-  const size_t factor_count = rows.layout.dimension - 1;
-  for (size_t key = 0; key < rows.get_key_count(); ++key) {
-    const PulledRow row = rows.get_row(key);
-    GroupState* const states = model.get_states(key);
-    states[0] = {.initial_weight = row.values[0] * row.key_scale * (1 / weights.label_scale),
-                 .initial_accumulator = row.get_accumulator(weights)};
-    if (factor_count == 0) continue;
-    states[1] = {.initial_accumulator = row.get_accumulator(factors)};
-    load_factors(factors, row, factor_count, {model.get_factors(key), model.get_factor_stride()});
-  }
+template <typename Codec>
+SPOTPS_VECTORIZED [[gnu::flatten]] void load_block(Codec codec, PulledRange range) {
+  range.list_index == kRepeatedList ? codec.load_keys(range) : codec.load_singletons(range);
 }
 
-// Rounds c as the wire would, so that u can contain its exact product.
-float compute_wire_contraction(const Group& group, const GroupState& state) {
-  return base::decode_bfloat16(base::encode_bfloat16(
-      compute_contraction(group.learning_rate * group.damping_per_feature, state)));
+template <typename Codec>
+SPOTPS_VECTORIZED [[gnu::flatten]] bool write_block(Codec codec, PulledRange range, std::byte* output) {
+  return range.list_index == kRepeatedList ? codec.write_blends(range, output) : codec.write_steps(range, output);
 }
 
-// The states of consecutive keys are `stride` apart.
-void compute_contractions(const Group& group, const GroupState* states, size_t stride,
-                          std::span<float> contractions) {
-  for (size_t index = 0; index < contractions.size(); ++index) {
-    contractions[index] = compute_wire_contraction(group, states[index * stride]);
-  }
-}
-
-// Writes q and c.
-void write_group_terms(PulledRow row, const GroupState& state, float contraction, float* terms) {
-  terms[0] = state.squared_gradient_sum * row.key_scale * row.key_scale;
-  terms[1] = contraction;
-}
-
-void write_factor_updates(const Group& group, PulledRow row, const float* factors,
-                          float contraction, std::span<float> updates) {
-  const float scale = group.label_scale / row.key_scale;
-#pragma GCC ivdep
-  for (size_t index = 0; index < updates.size(); ++index) {
-    updates[index] = factors[index] * scale - (1 - contraction) * row.values[1 + index];
-  }
-}
-
-SPOTPS_VECTORIZED [[gnu::flatten]] void write_block(PulledRows rows, Group weights, Group factors,
-                                                    const LocalModel& model, size_t first_key,
-                                                    float* updates) {
-  const size_t dimension = rows.layout.dimension;
-  const size_t key_count = std::min(kBlockSize, rows.get_key_count() - first_key);
-  const size_t group_count = dimension > 1 ? 2 : 1;
-  const GroupState* states = model.get_states(first_key);
-  float contractions[2][kBlockSize];
-  for (size_t group = 0; group < group_count; ++group) {
-    compute_contractions(group == 0 ? weights : factors, states + group, group_count,
-                         {contractions[group], key_count});
-  }
-  for (size_t index = 0; index < key_count; ++index, states += group_count) {
-    const PulledRow row = rows.get_row(first_key + index);
-    float* const update = updates + (first_key + index) * rows.layout.push_dimension;
-    const float change = states[0].weight_change * weights.label_scale;
-    update[0] = (row.key_scale == 1 ? change : change / row.key_scale) +
-                contractions[0][index] * row.values[0];
-    write_group_terms(row, states[0], contractions[0][index], update + dimension);
-    if (group_count == 1) continue;
-    const float contraction = row.has_unscaled_factors(factors) ? 1 : contractions[1][index];
-    write_factor_updates(factors, row, model.get_factors(first_key + index), contraction,
-                         {update + 1, dimension - 1});
-    write_group_terms(row, states[1], contraction, update + dimension + 2);
-    // The next pass must not scale them again, even if every gradient was 0.
-    if (row.has_unscaled_factors(factors)) update[dimension + 2] += 1e-30F;
-  }
-}
-
-// Returns whether each row is one unscaled weight and its accumulator. The next two functions then
-// replace load_model and write_block, with constant strides that let their loops vectorize.
-bool has_plain_weights(PulledRows rows) {
-  return rows.key_scales.empty() && rows.layout.dimension == 1 && rows.layout.pull_dimension == 2 &&
-         rows.layout.push_dimension == 3;
-}
-
-SPOTPS_VECTORIZED void load_plain_weights(std::span<const float> rows, Group weights,
-                                          GroupState* __restrict states) {
-  const float scale = 1 / weights.label_scale;
-  for (size_t key = 0; key < rows.size() / 2; ++key) {
-    states[key] = {.initial_weight = rows[2 * key] * scale,
-                   .initial_accumulator = weights.initial_accumulator + rows[2 * key + 1]};
-  }
-}
-
-SPOTPS_VECTORIZED [[gnu::flatten]] void write_plain_weights(std::span<const float> rows,
-                                                            Group weights, const GroupState* states,
-                                                            float* __restrict updates) {
-  for (size_t key = 0; key < rows.size() / 2; ++key) {
-    const GroupState& state = states[key];
-    const float contraction = compute_wire_contraction(weights, state);
-    updates[3 * key] = state.weight_change * weights.label_scale + contraction * rows[2 * key];
-    updates[3 * key + 1] = state.squared_gradient_sum;
-    updates[3 * key + 2] = contraction;
-  }
+// Returns the parameters under which a step in the table's units equals a normalized one.
+protocol::StepParameters::Group make_step_parameters(const Group& group, float key_scale, float curvature_ratio, float decay) {
+  return {.learning_rate = group.learning_rate * group.label_scale / key_scale,
+          .initial_accumulator = std::max(group.initial_accumulator * key_scale * key_scale, std::numeric_limits<float>::min()),
+          .damping = group.damping_per_feature * curvature_ratio / group.label_scale,
+          .decay = decay * key_scale * key_scale / group.label_scale,
+          .initial_value_scale = 1 / key_scale};
 }
 
 }  // namespace
@@ -158,44 +248,70 @@ float get_label_scale(const pb::TrainingSettings& training, size_t group_index) 
   return group_index == 0 ? training.label_stddev() : std::sqrt(training.label_stddev());
 }
 
-WireRowCodec::WireRowCodec(const pb::TableSpec& table, const pb::TrainingSettings& training)
-    : layout_(protocol::make_row_layout(table)) {
-  size_t state_column = table.dimension();
-  for (const pb::ColumnGroup& group : table.column_groups()) {
-    const float label_scale = get_label_scale(training, groups_.size());
-    const uint32_t state_count = protocol::count_state_values(table.optimizer(), group);
-    groups_.push_back(
-        {.learning_rate = group.learning_rate() / label_scale,
-         .initial_accumulator = group.initial_accumulator(),
-         .damping_per_feature = groups_.empty() ? training.damping_per_feature()
-                                                : training.factor_damping_per_feature(),
-         .label_scale = label_scale,
-         .accumulator_column = state_count > 0 ? std::optional(state_column) : std::nullopt});
-    state_column += state_count;
-  }
+WireRowCodec::WireRowCodec(const pb::TableSpec& table, const pb::Workload& workload)
+    : settings_{.factor_count = table.dimension() - 1,
+                .has_accumulators = protocol::make_row_layout(table).state_count > 0,
+                .has_admission = table.admission_count() > 1},
+      pull_precision_(table.bfloat16_wire() ? Precision::kBfloat16 : Precision::kFloat32),
+      has_bounded_residuals_(!get_model(workload.model().kind()).has_real_labels()),
+      value_scale_(workload.training().value_scale()),
+      mean_row_length_(static_cast<float>(1 + workload.manifest().mean_feature_count())) {
+  const pb::TrainingSettings& training = workload.training();
+  const auto make_group = [&](int index, float damping_per_feature) {
+    const pb::ColumnGroup& group = table.column_groups(index);
+    const float label_scale = get_label_scale(training, index);
+    return Group{group.learning_rate() / label_scale, group.initial_accumulator(), damping_per_feature, label_scale};
+  };
+  settings_.weights = make_group(0, training.damping_per_feature());
+  if (settings_.factor_count > 0) settings_.factors = make_group(1, training.factor_damping_per_feature());
 }
 
-void WireRowCodec::load_rows(std::span<const float> pulled_rows, std::span<const float> key_scales,
-                             LocalModel& model) const {
-  const PulledRows rows = {pulled_rows, key_scales, layout_};
-  model.resize(rows.get_key_count());
-  if (has_plain_weights(rows)) {
-    return load_plain_weights(pulled_rows, groups_.front(), model.get_states(0));
-  }
-  load_model(rows, groups_.front(), groups_.back(), model);
+void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer> replies, LocalModel& model) const {
+  model.resize(run.keys.size(), run.get_row_count());
+  const auto load_as = [&](auto formats, auto factor_count) {
+    const auto codec = make_block_codec(formats, factor_count, settings_, run, model, get_singleton_scale(run));
+    run.key_slices.decode_replies(replies, [&](PulledRange range) { load_block(codec, range); });
+  };
+  protocol::visit_factor_count(settings_.factor_count, [&](auto factor_count) {
+    if (pull_precision_ == Precision::kFloat32) return load_as(protocol::RowFormats<protocol::Float32>(), factor_count);
+    load_as(protocol::RowFormats<Bfloat16>(), factor_count);
+  });
+  model.copy_key(run.intercept_list_index, run.keys.size() - 1);
 }
 
-void WireRowCodec::write_updates(std::span<const float> pulled_rows,
-                                 std::span<const float> key_scales, const LocalModel& model,
-                                 std::vector<float>& updates) const {
-  const PulledRows rows = {pulled_rows, key_scales, layout_};
-  updates.resize(rows.get_key_count() * layout_.push_dimension);
-  if (has_plain_weights(rows)) {
-    return write_plain_weights(pulled_rows, groups_.front(), model.get_states(0), updates.data());
-  }
-  for (size_t key = 0; key < rows.get_key_count(); key += kBlockSize) {
-    write_block(rows, groups_.front(), groups_.back(), model, key, updates.data());
-  }
+std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
+    const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model) const {
+  model.copy_key(run.keys.size() - 1, run.intercept_list_index);
+  // Values, row weights and real labels give gradients of any magnitude.
+  const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() && run.values.empty() && run.singletons.values.empty();
+  const Precision precision = has_bounded_gradients && pull_precision_ == Precision::kBfloat16 ? Precision::kFloat8 : pull_precision_;
+  const auto make_format = [&](Operation operation) {
+    return client::BlockFormat{operation,
+        protocol::get_compact_row_bytes(operation, precision, settings_.factor_count, settings_.has_admission), precision};
+  };
+  const std::array formats = {make_format(Operation::kBlend), make_format(Operation::kStep)};
+  const float scale = get_singleton_scale(run);
+  // The factors' accumulator is the mean of their squared gradients, but their curvatures add up.
+  const protocol::StepParameters step = {
+      make_step_parameters(settings_.weights, scale, mean_row_length_, 0),
+      make_step_parameters(settings_.factors, scale, mean_row_length_ * static_cast<float>(settings_.factor_count), model.get_mean_decay())};
+
+  std::vector<PulledRange> pulled_ranges;
+  run.key_slices.decode_replies(replies, [&](PulledRange range) { pulled_ranges.push_back(range); });
+  auto pulled_range = pulled_ranges.begin();
+  bool is_in_range = std::isfinite(step.factors.decay);
+  const auto encode_as = [&](auto weight_formats, auto factor_count) {
+    const auto codec = make_block_codec(weight_formats, factor_count, settings_, run, model, scale);
+    return run.key_slices.encode_writes(formats, [&](client::RowRange<std::byte> range) {
+      if (range.list_index == kSingletonList) FieldWriter(range.rows - sizeof(step)).write_code(step);
+      is_in_range &= write_block(codec, *pulled_range++, range.rows);
+    });
+  };
+  std::vector<base::Buffer> slices = protocol::visit_formats(precision, [&](auto weight_formats) {
+    return protocol::visit_factor_count(settings_.factor_count, [&](auto count) { return encode_as(weight_formats, count); });
+  });
+  if (!is_in_range) return std::nullopt;
+  return slices;
 }
 
 }  // namespace spotps::models

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "models/training/encoded_run.h"
 #include "models/training/local_model.h"
-#include "protocol/row_layout.h"
 
 namespace spotps::models {
 
@@ -13,33 +13,49 @@ namespace spotps::models {
 // value in a model for labels of standard deviation 1.
 float get_label_scale(const pb::TrainingSettings& training, size_t group_index);
 
-// Converts between a LocalModel, which is normalized, and the pulled and pushed rows of a table
-// that blends updates. key_scales is that of normalize_examples.
+// Converts between a LocalModel, which is normalized, and the rows of protocol/compact_rows.h.
+// replies are those of the run's key_slices. Immutable.
 class WireRowCodec {
  public:
   struct Group {
-    float learning_rate;  // For normalized labels.
-    float initial_accumulator;
-    float damping_per_feature;
-    float label_scale;
-    std::optional<size_t> accumulator_column;  // Of a pulled row.
+    float learning_rate = 1;  // For normalized labels.
+    float initial_accumulator = 1;
+    float damping_per_feature = 0;
+    float label_scale = 1;
   };
 
-  WireRowCodec(const pb::TableSpec& table, const pb::TrainingSettings& training);
+  struct Settings {
+    Group weights;
+    Group factors;
+    size_t factor_count = 0;
+    bool has_accumulators = false;
+    bool has_admission = false;
+  };
 
-  std::span<const Group> get_groups() const { return groups_; }
+  WireRowCodec(const pb::TableSpec& table, const pb::Workload& workload);
 
-  // Replaces the keys of model.
-  void load_rows(std::span<const float> pulled_rows, std::span<const float> key_scales,
+  const Settings& get_settings() const { return settings_; }
+
+  // Replaces the keys and the row terms of model. Requires a run with rows.
+  void load_rows(const EncodedRun& run, std::span<const base::Buffer> replies,
                  LocalModel& model) const;
 
-  // Replaces updates with the changes of model since load_rows with the same arguments.
-  void write_updates(std::span<const float> pulled_rows, std::span<const float> key_scales,
-                     const LocalModel& model, std::vector<float>& updates) const;
+  // Returns a slice for each shard with the changes of model since load_rows, or nothing if one of
+  // them has overflowed.
+  std::optional<std::vector<base::Buffer>> encode_updates(const EncodedRun& run,
+                                                          std::span<const base::Buffer> replies,
+                                                          const LocalModel& model) const;
 
  private:
-  protocol::RowLayout layout_;
-  std::vector<Group> groups_;
+  float get_singleton_scale(const EncodedRun& run) const {
+    return run.singletons.values.empty() ? 1 : value_scale_;
+  }
+
+  Settings settings_;
+  protocol::Precision pull_precision_;
+  bool has_bounded_residuals_;
+  float value_scale_;
+  float mean_row_length_;  // With the intercept.
 };
 
 }  // namespace spotps::models

@@ -70,7 +70,7 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
   }
   SampledRows sample;
   models::UnitExamples& examples = sample.examples;
-  examples.key_indexes.reserve(2 * options.feature_count);
+  examples.key_indexes.reset(options.feature_count);
   models::ExampleCollector collector;
   collector.start_examples(examples);
   RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));

@@ -267,9 +267,9 @@ class Search {
     // A uniform int8_t has a standard deviation of 256 / sqrt(12).
     const float factor_scale = parameters.get_factor_stddev() * std::sqrt(12.0F) / 256;
     for (size_t key = 0; key < key_count; ++key) {
-      model.get_states(key)[0] = {.initial_accumulator = parameters.initial_accumulator};
+      model.get_states(key)[0] = {.accumulator = parameters.initial_accumulator};
       if (factor_count == 0) continue;
-      model.get_states(key)[1] = {.initial_accumulator = parameters.factor_initial_accumulator};
+      model.get_states(key)[1] = {.accumulator = parameters.factor_initial_accumulator};
       uint64_t bits = 0;
       for (size_t index = 0; index < model.get_factor_stride(); ++index, bits >>= 8) {
         if (index % sizeof(bits) == 0) bits = base::mix64(key * models::kMaxFactorCount + index);

@@ -5,6 +5,8 @@
 #include <random>
 #include <unordered_map>
 
+#include "models/training/feature_compaction.h"
+
 namespace spotps::models {
 namespace {
 
@@ -100,6 +102,32 @@ TEST(RunIndexerTest, KeepsEveryFeatureWhateverItsDictionaryHas) {
       SCOPED_TRACE(feature_count);
       index_and_verify(indexer, {seed, feature_count, max_row_length}, separates_singletons);
     }
+  }
+}
+
+TEST(FeatureCompactionTest, InstructionSetsAgree) {
+  const auto compact_features = [](size_t feature_count, InstructionSet instructions) {
+    std::mt19937 generator(1);
+    std::vector<FrequentKeys::Id> ids(feature_count);
+    for (FrequentKeys::Id& id : ids) id = FrequentKeys::kIdLimit - 1 - generator() % 40;
+    std::vector<uint32_t> numbers(FrequentKeys::kIdLimit + feature_count);
+    std::ranges::generate(numbers, generator);
+    const std::vector<uint64_t> keys(numbers.begin() + FrequentKeys::kIdLimit, numbers.end());
+    std::vector<uint64_t> absent_keys(feature_count + kCompactionPadding);
+    absent_keys.resize(copy_absent_keys(keys, ids.data(), absent_keys.data(), instructions));
+    std::vector<uint32_t> repeated_indexes(feature_count + kCompactionPadding);
+    std::vector<uint32_t> singleton_indexes = repeated_indexes;
+    std::vector<uint16_t> bitmap(feature_count / 16 + 1);
+    split_features({ids, numbers.data(), numbers.data() + FrequentKeys::kIdLimit},
+                   {repeated_indexes.data(), singleton_indexes.data(), bitmap.data()}, instructions);
+    size_t singleton_count = 0;
+    for (const uint16_t word : bitmap) singleton_count += std::popcount(word);
+    singleton_indexes.resize(singleton_count);
+    repeated_indexes.resize(feature_count - singleton_count);
+    return std::tuple(absent_keys, repeated_indexes, singleton_indexes, bitmap);
+  };
+  for (const size_t feature_count : {0, 15, 16, 17, 1000}) {
+    EXPECT_EQ(compact_features(feature_count, InstructionSet::kPortable), compact_features(feature_count, InstructionSet::kBest));
   }
 }
 

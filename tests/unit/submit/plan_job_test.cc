@@ -26,9 +26,9 @@ Plan make_plan(const std::string& parameters, JobOptions options = {}) {
   return {*spec, *models::parse_workload(spec->workload())};
 }
 
-models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
-  models::UnitExamples examples;
-  models::UnitReader reader(plan.workload, plan.spec.partition_count(), plan.spec.clock_count());
+models::EncodedRun read_unit(const Plan& plan, int64_t clock) {
+  models::EncodedRun examples;
+  models::UnitReader reader(plan.spec, plan.workload);
   EXPECT_TRUE(reader.read_unit(0, clock, examples).ok());
   return examples;
 }
@@ -51,9 +51,8 @@ TEST(PlanJobTest, UnitsCoverEveryRowForAnyFleet) {
          {JobOptions{.worker_count = 800}, JobOptions{.partition_count = 100},
           JobOptions{.model = "integer", .epoch_count = 3}, JobOptions{.unit_size = 700}}) {
       const Plan plan = make_plan(fmt::format("rows={}", row_count), options);
-      models::UnitReader reader(plan.workload, plan.spec.partition_count(),
-                                plan.spec.clock_count());
-      models::UnitExamples examples;
+      models::UnitReader reader(plan.spec, plan.workload);
+      models::EncodedRun examples;
       uint64_t read_row_count = 0;
       for (int64_t clock = 0; clock < plan.spec.clock_count(); ++clock) {
         for (uint32_t partition = 0; partition < plan.spec.partition_count(); ++partition) {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/compact_rows.h"
 #include "protocol/table_spec.h"
+#include "protocol/vector_batch.h"
 
 namespace spotps::table {
 namespace {
@@ -41,7 +41,7 @@ class BlendedRow {
     protocol::FieldWriter writer(wire_.data());
     for (size_t index = 0; index < 3; ++index) writer.write_number<Float32>(update[index]);
     if (get_factor_count() > 0) {
-      writer.write_vector(get_factor_count(), std::vector(get_factor_count(), update[3]).data());
+      write_vector(update[3], 3 * sizeof(float), writer);
       writer.write_number<Bfloat16>(update[4]);
       writer.write_number<Bfloat16>(update[5]);
     }
@@ -56,13 +56,20 @@ class BlendedRow {
     writer.write_code(protocol::StepParameters{step, step});
     writer.write_number<Float32>(gradient);
     if (get_factor_count() > 0)
-      writer.write_vector(get_factor_count(), std::vector(get_factor_count(), gradient).data());
+      write_vector(gradient, protocol::kStepParameterBytes + sizeof(float), writer);
     return apply_wire_row(Operation::kStep, &wire_[protocol::kStepParameterBytes],
                           staleness_fraction);
   }
 
  private:
   size_t get_factor_count() const { return kernel_->get_layout().dimension - 1; }
+
+  void write_vector(float value, size_t offset, protocol::FieldWriter& writer) {
+    protocol::VectorBatch<int16_t, size_t> vectors(get_factor_count());
+    std::fill_n(vectors.get_values(0), get_factor_count(), value);
+    vectors.encode(&wire_[offset], 0, 1);
+    writer.skip_vector<int16_t>(get_factor_count());
+  }
 
   // Returns no values if the update is refused.
   std::vector<float> apply_wire_row(Operation operation, const std::byte* values,
@@ -95,9 +102,9 @@ TEST(CompactKernelTest, ContractionInterpolatesBetweenAddingAndReplacing) {
 TEST(CompactKernelTest, EachGroupHasItsOwnAccumulatorAndContraction) {
   for (const uint32_t factor_count : {3, 16}) {
     BlendedRow row("w:float32:1:adagrad", factor_count);
-    const std::vector<float> update = {4, 1, 0.5, 4 * 127, 10, 0.25};
+    const std::vector<float> update = {4, 1, 0.5, 4 * INT16_MAX, 10, 0.25};
     row.push_update(update);
-    std::vector<float> expected_values(1 + factor_count, 7 * 127);
+    std::vector<float> expected_values(1 + factor_count, 7 * INT16_MAX);
     expected_values[0] = 6;
     expected_values.insert(expected_values.end(), {2, 20});
     EXPECT_EQ(row.push_update(update), expected_values);
@@ -141,9 +148,9 @@ TEST(CompactKernelTest, AStepIsAdagradUntilItsDelayTermIsLarger) {
 
 TEST(CompactKernelTest, AStepScalesNewFactorsOnceAndDecaysThem) {
   BlendedRow row("w:float32:1:adagrad", 1);
-  row.push_update({0, 0, 0, 127, 0, 0});
-  EXPECT_EQ(row.push_step(0, {.initial_value_scale = 2}, 0)[1], 254);
-  EXPECT_EQ(row.push_step(0, {.decay = 0.5F, .initial_value_scale = 2}, 0)[1], 127);
+  row.push_update({0, 0, 0, INT16_MAX, 0, 0});
+  EXPECT_EQ(row.push_step(0, {.initial_value_scale = 2}, 0)[1], 2 * INT16_MAX);
+  EXPECT_EQ(row.push_step(0, {.decay = 0.5F, .initial_value_scale = 2}, 0)[1], INT16_MAX);
 }
 
 TEST(CompactKernelTest, FtrlPenalizesSteps) {

@@ -1,0 +1,448 @@
+#pragma once
+
+// The inner loops of LocalModel. Only local_model.cc includes this file.
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <vector>
+
+#include "base/lanes.h"
+#include "base/prefetch.h"
+#include "models/training/amplification.h"
+#include "models/training/local_model.h"
+
+namespace spotps::models {
+
+using base::kLaneCount;
+using base::Lanes;
+using base::sum_lanes;
+using base::view_lanes;
+
+constexpr size_t kMaxVectorCount = kMaxFactorCount / kLaneCount;
+
+// A key's factors take kVectorCount vectors, or any number if that is kMaxVectorCount.
+template <size_t kCount>
+struct FactorShape {
+  using Vector = Lanes;
+  static constexpr size_t kVectorCount = kCount;
+};
+
+struct WideFactorShape {
+  using Vector = base::WideLanes;
+  static constexpr size_t kVectorCount = 1;
+};
+
+struct PassTotals {
+  double loss_sum = 0;
+  double decay_sum = 0;
+};
+
+// Every change is additive, so a key may repeat within a row.
+template <bool kHasValues, typename Shape, bool kHasDisplacements>
+class RowLearner {
+ public:
+  RowLearner(const LearnerSettings& settings, const ModelArrays& model, const UnitExamples& examples)
+      : settings_(settings),
+        model_(model),
+        examples_(examples),
+        intercept_(*model.get_states(examples.keys.size() - 1)),
+        weight_steps_(find_max_row_length(examples)),
+        factor_steps_(weight_steps_),
+ decay_fractions_(weight_steps_.step_sizes) {}
+
+  // Only evaluates if schedule is nullptr.
+  PassTotals run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
+    const float max_correction = settings_.has_squared_loss ? HUGE_VALF : 1;
+    PassTotals totals;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const Row row = get_row(rows[index]);
+      const float weight = examples_.get_weight(row.index);
+      if (weight == 0) {
+        if (schedule != nullptr && model_.row_scalars != nullptr) model_.row_scalars[row.index] = 0;
+        continue;
+      }
+      FactorVectors factor_sums;
+      const Score score = compute_score(row, factor_sums);
+      LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
+      // The prefetches overlap a long dependency chain.
+      if (!kHasFactors || schedule == nullptr) prefetch_rows(rows.subspan(index));
+      totals.loss_sum += weight * terms.loss;
+      if (schedule == nullptr) continue;
+      const float decay = kHasFactors ? compute_decay(terms.residual, weight) : 0;
+      totals.decay_sum += decay;
+      if constexpr (kHasFactors) compute_factor_slopes(row, factor_sums);
+      terms.residual += std::clamp(terms.curvature * score.displacement, -max_correction, max_correction);
+      const StepTerms step = make_step_terms(
+          row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
+      compute_steps(row, step, decay);
+      if (kHasFactors) prefetch_rows(rows.subspan(index));
+      update_keys(row, step, factor_sums);
+      if (model_.row_scalars == nullptr) continue;
+      model_.row_scalars[row.index] = step.residual;
+      for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+        get_vectors(model_.row_factor_sums, row.index)[vector] = factor_sums[vector];
+      }
+    }
+    return totals;
+  }
+
+  // Returns the means over a sample of rows.
+  RowCurvatures measure_curvatures(std::span<const uint32_t> rows) {
+    constexpr size_t kMaxSampleSize = 256;
+    const size_t sample_size = std::min(rows.size(), kMaxSampleSize);
+    RowCurvatures means;
+    for (size_t index = 0; index < sample_size; ++index) {
+      const Row row = get_row(rows[index * rows.size() / sample_size]);
+      FactorVectors factor_sums;
+      const float curvature = compute_loss_terms(compute_score(row, factor_sums).value, 0).curvature *
+                              examples_.get_weight(row.index) * get_length_weight(row) /
+                              static_cast<float>(sample_size);
+      // A singleton's normalized value is about 1, and its own factors are small.
+      const float singleton_count = get_full_length(row) - static_cast<float>(row.length + 1);
+      means.weights += curvature * (weight_steps_.sum_squared_slopes(row.length + 1) + singleton_count);
+      if constexpr (kHasFactors) {
+        compute_factor_slopes(row, factor_sums);
+        Vector squares = {};
+        for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+          squares += factor_sums[vector] * factor_sums[vector];
+        }
+        means.factors += curvature * (factor_steps_.sum_squared_slopes(row.length) + singleton_count * sum_lanes(squares));
+      }
+    }
+    return means;
+  }
+
+ private:
+  using Vector = typename Shape::Vector;
+
+  static constexpr size_t kVectorCount = Shape::kVectorCount;
+  static constexpr bool kHasFactors = kVectorCount > 0;
+  static constexpr float kFullWeightLengthRatio = 2;
+
+  using FactorVectors = Vector[std::max<size_t>(kVectorCount, 1)];
+
+  struct Row {
+    size_t index;
+    const uint32_t* key_indexes;
+    const float* values;
+    size_t length;
+
+    float get_value(size_t feature) const { return kHasValues ? values[feature] : 1; }
+  };
+
+  // A row's score, and the change to it that the concurrent passes are assumed to make.
+  struct Score {
+    float value;
+    float displacement;
+  };
+
+  // The loss of one row and its derivatives by the score.
+  struct LossTerms {
+    float loss;
+    float residual;
+    float curvature;
+  };
+
+  // What one row contributes to the step of each of its keys.
+  struct StepTerms {
+    float residual;   // Times the row's weight.
+    float curvature;  // Times the row's weight and length.
+    float square;  // What the accumulators get of the residual.
+    float factor_square;
+    float slowdown;   // A step size is learning_rate / (sqrt(H) + slowdown * H).
+  };
+
+  // One group's quantities for each feature of the current row.
+  struct RowSteps {
+    explicit RowSteps(size_t max_row_length)
+        : squared_slopes(max_row_length + 1 + kLaneCount, 1),
+          accumulators(squared_slopes),
+          step_sizes(squared_slopes) {}
+
+    template <bool kHasSlopes>
+    void compute_step_sizes(size_t index, float learning_rate, float squared_residual, float slowdown) {
+      Lanes steps = view_lanes(accumulators[index]);
+      if constexpr (kHasSlopes) {
+        steps += squared_residual * view_lanes(squared_slopes[index]);
+      } else {
+        steps += squared_residual;
+      }
+      const Lanes slowdowns = slowdown * steps;
+      for (size_t lane = 0; lane < kLaneCount; ++lane) steps[lane] = std::sqrt(steps[lane]);
+      view_lanes(step_sizes[index]) = learning_rate / (steps + slowdowns);
+    }
+
+    float sum_squared_slopes(size_t count) const {
+      return std::accumulate(squared_slopes.data(), squared_slopes.data() + count, 0.0F);
+    }
+
+    std::vector<float> squared_slopes;  // The squared norm of the score's derivative by the group.
+    std::vector<float> accumulators;
+    std::vector<float> step_sizes;
+  };
+
+  static size_t find_max_row_length(const UnitExamples& examples) {
+    uint32_t max_length = 0;
+    for (size_t row = 0; row < examples.get_row_count(); ++row) {
+      max_length = std::max(max_length, examples.row_offsets[row + 1] - examples.row_offsets[row]);
+    }
+    return max_length;
+  }
+
+  static Lanes& view_state(GroupState& state) { return reinterpret_cast<Lanes&>(state); }
+
+  static void add_to_state(const Lanes& terms, GroupState& state) {
+    const Lanes lanes = view_state(state);
+    view_state(state) = lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
+  }
+
+  Row get_row(size_t row) const {
+    const size_t offset = examples_.row_offsets[row];
+    return {row, examples_.key_indexes.data() + offset,
+            kHasValues ? examples_.values.data() + offset : nullptr,
+            examples_.row_offsets[row + 1] - offset};
+  }
+  size_t get_vector_count() const {
+    return kVectorCount == kMaxVectorCount ? model_.factor_stride / kLaneCount : kVectorCount;
+  }
+  GroupState* get_states(size_t key) const { return model_.states + key * (kHasFactors ? 2 : 1); }
+  Vector* get_vectors(float* array, size_t index) const {
+    return reinterpret_cast<Vector*>(array) + index * get_vector_count();
+  }
+  // Includes the singletons and the intercept.
+  float get_full_length(Row row) const {
+    const std::vector<uint32_t>& lengths = examples_.full_row_lengths;
+    return static_cast<float>(1 + (lengths.empty() ? static_cast<uint32_t>(row.length) : lengths[row.index]));
+  }
+  // The errors of a long row's many weights add up in its residual, so it counts less.
+  float get_length_weight(Row row) const {
+    return std::min(kFullWeightLengthRatio * (settings_.mean_row_length + 1) / get_full_length(row), 1.0F);
+  }
+
+  // Prefetches the features of one later row, and the parameters of a nearer one.
+  void prefetch_rows(std::span<const uint32_t> rows) const {
+    constexpr size_t kFeatureDistance = 12;
+    constexpr size_t kParameterDistance = kHasFactors ? 2 : 4;
+    if (rows.size() <= 2 * kFeatureDistance) return;
+    base::prefetch_line(&examples_.row_offsets[rows[2 * kFeatureDistance]]);
+    const Row far_row = get_row(rows[kFeatureDistance]);
+    base::prefetch_line(&examples_.labels[far_row.index]);
+    if (kHasFactors && model_.row_scalars != nullptr) {
+      base::prefetch_line(get_vectors(model_.row_factor_sums, far_row.index));
+    }
+    for (size_t index = 0; index < far_row.length; index += base::kCacheLineBytes / sizeof(float)) {
+      base::prefetch_line(far_row.key_indexes + index);
+      if constexpr (kHasValues) base::prefetch_line(far_row.values + index);
+    }
+    const Row near_row = get_row(rows[kParameterDistance]);
+#pragma GCC unroll 4
+    for (size_t index = 0; index < near_row.length; ++index) {
+      const size_t key = near_row.key_indexes[index];
+      base::prefetch_line(get_states(key));
+      if constexpr (kHasFactors) base::prefetch_line(get_vectors(model_.factors, key));
+      if constexpr (kHasDisplacements) base::prefetch_line(get_vectors(model_.factor_displacements, key));
+    }
+  }
+
+  // Also gathers the accumulators.
+  Score compute_score(Row row, FactorVectors& factor_sums) {
+    float* const accumulators = weight_steps_.accumulators.data();
+    float* const factor_accumulators = factor_steps_.accumulators.data();
+    float* const squared_slopes = weight_steps_.squared_slopes.data();
+    const bool has_row_terms = model_.row_scalars != nullptr;
+    FactorVectors displacement_sums;
+    for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+      factor_sums[vector] = displacement_sums[vector] = Vector{};
+      if (has_row_terms) factor_sums[vector] = get_vectors(model_.row_factor_sums, row.index)[vector];
+    }
+    // Two sums halve the dependency chain.
+    Lanes sums[2] = {view_state(intercept_)};
+    Vector interactions = {};
+    Vector displacements = {};
+    const auto add_feature = [&](size_t index, Lanes& sum) {
+      const size_t key = row.key_indexes[index];
+      const float value = row.get_value(index);
+      GroupState* const states = get_states(key);
+      sum += view_state(states[0]) * value;
+      accumulators[index] = states[0].accumulator;
+      if constexpr (kHasValues) squared_slopes[index] = value * value;
+      if constexpr (kHasFactors) {
+        factor_accumulators[index] = states[1].accumulator;
+        Vector products = {};
+        Vector own_displacements = {};
+        for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+          const Vector term = get_vectors(model_.factors, key)[vector] * value;
+          products = vector == 0 ? term * factor_sums[0] : products + term * factor_sums[vector];
+          factor_sums[vector] += term;
+          if constexpr (kHasDisplacements) {
+            const Vector displacement = get_vectors(model_.factor_displacements, key)[vector] * value;
+            own_displacements = vector == 0 ? term * displacement : own_displacements + term * displacement;
+            displacement_sums[vector] += displacement;
+          }
+        }
+        interactions += products;
+        if constexpr (kHasDisplacements) displacements -= own_displacements;
+      }
+    };
+    size_t index = 0;
+    if constexpr (!kHasFactors) {
+      for (; index + 4 <= row.length; index += 4) {
+        for (size_t offset = 0; offset < 4; ++offset) add_feature(index + offset, sums[offset % 2]);
+      }
+    }
+    for (; index < row.length; ++index) add_feature(index, sums[0]);
+    accumulators[row.length] = intercept_.accumulator;
+    if constexpr (kHasValues) squared_slopes[row.length] = 1;
+
+    const Lanes total = sums[0] + sums[1];
+    Score score = {total[0] + total[1] + (has_row_terms ? model_.row_scalars[row.index] : 0), total[4] - total[0]};
+    if constexpr (kHasFactors) score.value += sum_lanes(interactions);
+    if constexpr (kHasDisplacements) {
+      for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+        displacements += factor_sums[vector] * displacement_sums[vector];
+      }
+      score.displacement += sum_lanes(displacements);
+    }
+    return score;
+  }
+
+  // These two have a relative error below 1e-5. Calls to the math library would save and restore
+  // every vector register.
+  static float compute_negative_exp(float magnitude) {
+    constexpr float kRoundingOffset = 0x1.8p23F;  // A sum with it has an integer in its low bits.
+    const float exponent = -std::min(magnitude, 80.0F);
+    const float rounded = exponent * std::numbers::log2e_v<float> + kRoundingOffset;
+    const float rest = exponent - (rounded - kRoundingOffset) * std::numbers::ln2_v<float>;
+    const float square = rest * rest;
+    const float series = (1 + rest) + square * (1.0F / 2 + rest * (1.0F / 6)) +
+                         square * square * (1.0F / 24 + rest * (1.0F / 120) + square * (1.0F / 720));
+    return series * std::bit_cast<float>((std::bit_cast<uint32_t>(rounded) + 127) << 23);
+  }
+
+  // Requires a value in [0, 1].
+  static float compute_log1p(float value) {
+    const float ratio = value / (2 + value);
+    float series = 2.0F / 11;
+    for (const float coefficient : {2.0F / 9, 2.0F / 7, 2.0F / 5, 2.0F / 3, 2.0F}) {
+      series = series * (ratio * ratio) + coefficient;
+    }
+    return series * ratio;
+  }
+
+  LossTerms compute_loss_terms(float score, float label) const {
+    if (settings_.has_squared_loss) return {(score - label) * (score - label), score - label, 1};
+    const float odds = compute_negative_exp(std::abs(score));
+    const float larger_probability = 1 / (1 + odds);
+    return {.loss = compute_log1p(odds) + 0.5F * std::abs(score) + (0.5F - label) * score,
+            .residual = (0.5F - label) + std::copysign(larger_probability - 0.5F, score),
+            .curvature = odds * larger_probability * larger_probability};
+  }
+
+  void compute_factor_slopes(Row row, const FactorVectors& factor_sums) {
+    for (size_t first_index = 0; first_index < row.length; first_index += kLaneCount) {
+      alignas(sizeof(Lanes)) Lanes squares[kLaneCount];
+      for (size_t offset = 0; offset < kLaneCount; ++offset) {
+        const size_t index = std::min(first_index + offset, row.length - 1);
+        const Vector* const factors = get_vectors(model_.factors, row.key_indexes[index]);
+        const float value = row.get_value(index);
+        Vector sums = {};
+        for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+          const Vector slopes = factor_sums[vector] - factors[vector] * value;
+          sums = vector == 0 ? slopes * slopes : sums + slopes * slopes;
+        }
+        base::fold_lanes(sums * (value * value), squares[offset]);
+      }
+      base::reduce_each(squares, [](auto& left, const auto& right) { left += right; });
+      view_lanes(factor_steps_.squared_slopes[first_index]) = squares[0];
+    }
+  }
+
+  StepTerms make_step_terms(Row row, LossTerms terms, float weight, float remaining_row_count) const {
+    weight *= get_length_weight(row);
+    const float residual = weight * terms.residual;
+    const float square = settings_.has_accumulators ? residual * residual : 0;
+    return {
+        .residual = residual,
+        .curvature = weight * terms.curvature * get_full_length(row),
+        .square = square,
+        // The factors share the mean of their accumulators.
+        .factor_square = kHasFactors ? square * (1.0F / settings_.factor_count) : 0,
+        .slowdown = remaining_row_count < settings_.cooldown_row_count && settings_.has_accumulators
+                        ? (settings_.cooldown_row_count / remaining_row_count - 1) /
+                              std::sqrt(intercept_.accumulator)
+                        : 0};
+  }
+
+  float compute_decay(float residual, float weight) {
+    if (settings_.factor_decay == 0) return 0;
+    weight_sum_ += weight;
+    squared_residual_sum_ += weight * residual * residual;
+    return weight * settings_.factor_decay * static_cast<float>(squared_residual_sum_ / weight_sum_);
+  }
+
+  void compute_steps(Row row, StepTerms step, float decay) {
+    for (size_t index = 0; index <= row.length; index += kLaneCount) {
+      weight_steps_.template compute_step_sizes<kHasValues>(index, settings_.learning_rate, step.square, step.slowdown);
+      if constexpr (kHasFactors) {
+        factor_steps_.template compute_step_sizes<true>(index, settings_.factor_learning_rate, step.factor_square, step.slowdown);
+        Lanes& step_sizes = view_lanes(factor_steps_.step_sizes[index]);
+        const Lanes fractions = step_sizes * decay;
+        view_lanes(decay_fractions_[index]) = fractions < 1 ? fractions : Lanes{} + 1;
+        step_sizes *= step.residual;
+      }
+    }
+  }
+
+  void update_keys(Row row, StepTerms step, const FactorVectors& factor_sums) {
+    const float square = step.square;
+    const float factor_square = step.factor_square;
+    const float* const decay_fractions = decay_fractions_.data();
+    const float* const step_sizes = weight_steps_.step_sizes.data();
+    const float* const factor_scales = factor_steps_.step_sizes.data();
+    const float* const squared_slopes = factor_steps_.squared_slopes.data();
+    const Lanes increments = {0, 0, square, 0, 0, step.curvature, square, 0};
+    const Lanes factor_increments = {0, 0, factor_square, 0, 0, step.curvature, factor_square, 0};
+    const Lanes gradients = {step.residual, 0, 0, 0, step.residual, 0, 0, 0};
+    const auto update_key = [&](size_t index) {
+      const size_t key = row.key_indexes[index];
+      const float value = row.get_value(index);
+      GroupState* const states = get_states(key);
+      add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
+      if constexpr (kHasFactors) {
+        const float scale = factor_scales[index] * value;
+        const float decay_fraction = decay_fractions[index];
+        const float amplification = states[1].amplification;
+        Vector* const factors = get_vectors(model_.factors, key);
+        for (size_t vector = 0; vector < get_vector_count(); ++vector) {
+          const Vector change = scale * (factors[vector] * value - factor_sums[vector]) - decay_fraction * factors[vector];
+          factors[vector] += change;
+          if constexpr (kHasDisplacements) {
+            get_vectors(model_.factor_displacements, key)[vector] += amplification * change - change;
+          }
+        }
+        add_to_state(factor_increments * squared_slopes[index], states[1]);
+      }
+    };
+    size_t index = 0;
+    if constexpr (!kHasFactors) {
+      for (; index + 4 <= row.length; index += 4) {
+        for (size_t offset = 0; offset < 4; ++offset) update_key(index + offset);
+      }
+    }
+    for (; index < row.length; ++index) update_key(index);
+    add_to_state(increments - gradients * step_sizes[row.length], intercept_);
+  }
+
+  const LearnerSettings settings_;
+  const ModelArrays model_;
+  const UnitExamples& examples_;
+  GroupState& intercept_;
+  RowSteps weight_steps_;
+  RowSteps factor_steps_;  // compute_steps multiplies their step_sizes by the residual.
+  std::vector<float> decay_fractions_;
+  double squared_residual_sum_ = 0;
+  double weight_sum_ = 0;
+};
+
+}  // namespace spotps::models
