@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -35,13 +36,47 @@ def test_python_worker_is_exact_under_kills_and_pauses(start_train):
         assert "Traceback" not in log_path.read_text()
 
 
-def test_deepfm_learns_through_revocations(start_process, tmp_path):
+def make_synthetic_input(max_cardinality, directory):
+    """Returns the training and validation input, and the planted model's log-loss."""
+    prefix = f"synthetic:pairwise,max_cardinality={max_cardinality},rows="
+    validation = f"{prefix}5e4,held_out"
+    labels, probabilities = [np.concatenate([rows.labels for rows in spotps.read_examples(source)])
+                             for source in [validation, f"{validation},soft_labels"]]
+    true_loss = -np.log(np.where(labels == 1, probabilities, 1 - probabilities)).mean()
+    return f"{prefix}819200", validation, true_loss
+
+
+def write_short_rows(directory):
+    """As make_synthetic_input, for 8 fields of 200 Zipf-distributed values."""
+    import torch
+
+    generator = torch.Generator().manual_seed(0)
+    weights = 0.3 * torch.randn(8 * 200, generator=generator)
+    factors = 0.35 * torch.randn(8 * 200, 2, generator=generator)
+    for name, seed, row_count in [("train.csv", 2, 819200), ("test.csv", 1, 50_000)]:
+        generator.manual_seed(seed)
+        values = 200 ** torch.rand(row_count, 8, generator=generator) - 1
+        ids = values.long() + 200 * torch.arange(8)
+        interactions = (factors[ids].sum(1).square() - factors[ids].square().sum(1)).sum(1) / 2
+        logits = weights[ids].sum(1) + interactions - 1
+        labels = torch.bernoulli(logits.sigmoid(), generator=generator)
+        np.savetxt(directory / name, np.column_stack([labels, ids]), fmt="%d", delimiter=",",
+                   header="label,a,b,c,d,e,f,g,h", comments="")
+    true_loss = torch.nn.functional.binary_cross_entropy_with_logits(logits, labels).item()
+    return directory / "train.csv", directory / "test.csv", true_loss
+
+
+# With 200 values in each of 39 fields, tuned sequential PyTorch reaches 0.83 of the planted gain.
+@pytest.mark.parametrize("make_input, min_gain_fraction", [
+    pytest.param(write_short_rows, 0.9, id="short-rows-rare-values"),
+    pytest.param(partial(make_synthetic_input, 5), 0.9, id="long-rows-frequent-values"),
+    pytest.param(partial(make_synthetic_input, 200), 0.77, id="long-rows-rare-values")])
+def test_deepfm_learns_through_revocations(start_process, tmp_path, make_input, min_gain_fraction):
     pytest.importorskip("torch")
     output_directory = tmp_path / "out"
-    data = "synthetic:pairwise,max_cardinality=5,rows="
-    validation = f"{data}5e4,held_out"
+    data, validation, true_loss = make_input(tmp_path)
     process = start_process([sys.executable, EXAMPLE_DIRECTORY / "deepfm.py", "--workers", 3,
-                             "--data", f"{data}819200", "--validation", validation,
+                             "--data", data, "--validation", validation,
                              "--output", output_directory])
     cluster_path = output_directory / "cluster.json"
     wait_until(cluster_path.exists, "cluster.json")
@@ -54,10 +89,7 @@ def test_deepfm_learns_through_revocations(start_process, tmp_path):
     process.wait_for_success()
     report = json.loads((output_directory / "report.json").read_text())
     base_loss, loss = report["validation_base_log_loss"], float(process.read_log().split()[-1])
-    labels, probabilities = [np.concatenate([rows.labels for rows in spotps.read_examples(source)])
-                             for source in [validation, f"{validation},soft_labels"]]
-    true_loss = -np.log(np.where(labels == 1, probabilities, 1 - probabilities)).mean()
-    assert 0.9 * (base_loss - true_loss) < base_loss - loss < base_loss - true_loss
+    assert min_gain_fraction * (base_loss - true_loss) < base_loss - loss < base_loss - true_loss
     assert report["example_count"] == 819200
     assert report["revocation_count"] > 0
 
