@@ -68,3 +68,23 @@ units, and no more than the square root of the committed ones, gives 0.477.
 
 The best sequential run on frappe has an embedding rate seven times the default. No search covers a custom
 model's rates.
+
+## Rare embeddings in long rows
+
+The example's test had moved to 39 fields of 5 values, where every embedding is frequent. On the generator that it
+had before (8 fields of 200 values), 0.2.0 passes: it keeps 93% of the planted gain, and sequential training 95%. The
+failure is in long rows, where a rate of `1 / features` is too low for embeddings that few rows update. Single runs, 3 workers:
+
+| Factors | 39 fields of 200 values | Criteo | ml-tag | Synthetic, full cardinalities, another seed |
+|---|---|---|---|---|
+| Best sequential | 0.4644 | 0.4681 | | |
+| 0.2.0: rate 0.021 for 39 features, 0.27 for 3 | 0.4765 | 0.4700 | 0.2778 | 0.5176 |
+| Initial deviation 0.002; 0.03 | 0.4842; 0.4868 | | | |
+| Windowed Adam for the dense layers | 0.4749 | | | |
+| A quarter of the damping | 0.4728 | | | |
+| That with rate 0.035 | 0.4691 | 0.4701 | | |
+| Rate 0.05 | 0.4681 | 0.4713 | | |
+| **`0.75 / sqrt(features * dimension)`**: 0.042, 0.15 | 0.4681 | 0.4707 | 0.2767 | 0.5128 |
+
+The last two columns were run after the formula was fixed. It costs 0.15% on Criteo. Less damping would avoid that,
+but was not tested with hundreds of units in flight, where damping is what keeps training stable.

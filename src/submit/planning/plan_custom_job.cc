@@ -27,6 +27,7 @@ constexpr double kMaxUnitFeatureCount = 1 << 18;
 // Summed gradients oscillate under early delay, which inflates their accumulators for good.
 constexpr double kMaxRampFraction = 1.0 / 32;
 constexpr double kRowLearningRate = 2.3;
+constexpr double kRowNormLearningRate = 0.75;
 constexpr double kMaxLearningRate = 0.3;
 
 bool takes_gradients(const pb::TableSpec& table) { return table.optimizer() != pb::OPTIMIZER_ADD; }
@@ -38,7 +39,8 @@ double choose_round_count(double row_count) {
                             kMaxRoundCount);
 }
 
-// A prediction moves by the sum of its features' steps, so longer rows need shorter steps.
+// A prediction moves by the sum of its features' steps, so longer rows need shorter steps. The
+// steps of embeddings have different directions, so only their norm is limited.
 void scale_defaults_to_input(const std::string& text, const pb::Manifest& manifest,
                              pb::TableSpec& table) {
   if (table.optimizer() != pb::OPTIMIZER_DAMPED_ADAGRAD) return;
@@ -46,7 +48,8 @@ void scale_defaults_to_input(const std::string& text, const pb::Manifest& manife
   pb::ColumnGroup& group = *table.mutable_column_groups(0);
   if (!absl::StrContains(text, ":learning_rate=")) {
     group.set_learning_rate(std::min(
-        kRowLearningRate / feature_count / std::sqrt(table.dimension()), kMaxLearningRate));
+        {kRowLearningRate / feature_count,
+         kRowNormLearningRate / std::sqrt(feature_count * table.dimension()), kMaxLearningRate}));
   }
   if (!absl::StrContains(text, ":damping=")) {
     group.set_damping(feature_count * std::max(table.dimension() / 8.0, 1.0));
