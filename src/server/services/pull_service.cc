@@ -58,20 +58,19 @@ struct PullService::ReadView {
 };
 
 // One thread uses a pull at a time, until its reads start.
-class PullService::Pull : public std::enable_shared_from_this<Pull> {
+class PullService::Pull final : public SweepTask, public std::enable_shared_from_this<Pull> {
  public:
   Pull(const Request& request, const protocol::JobState& state)
       : connection_(request.connection),
         reply_(protocol::make_reply(request.message)),
         payload_(request.payload),
+        retaining_attempt_id_(request.message.pull_request().attempt_id()),
         deadline_(request.arrival_time + kRequestTimeout) {
     const pb::PullRequest& header = request.message.pull_request();
     const pb::JobSpec& spec = state.get_spec();
     bound_.required_min_clock = protocol::get_required_min_clock(
         header.clock(), spec.staleness_bound(), protocol::get_training_clock_count(spec));
     bound_.required_index = header.min_log_index();
-    // After a rollback of etcd, this server may have numbered its rows by another log.
-    shares_log_ = header.term_nonce() == state.get_term().nonce();
   }
 
   net::ConnectionId get_connection() const { return connection_; }
@@ -105,6 +104,7 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
     uint64_t reply_offset = 0;
     ShardExecutor* executor = nullptr;
     Status status;
+    bool are_keys_distinct = true;
   };
 
   // Does nothing the second time.
@@ -159,42 +159,47 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
   void queue_reads(const ReadView& view) {
     for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
       Read& read = reads_[index];
-      read.status = view.schema->validate_keys(slices_[index]);
-      read.executor->queue_task([self = shared_from_this(), index](table::ShardRows& rows) {
-        self->read_slice(index, rows);
-      });
+      read.status = view.schema->validate_keys(slices_[index], &read.are_keys_distinct);
+      read.executor->queue_task(shared_from_this(), index);
       read.executor->run_queued_tasks();
     }
   }
 
-  void read_slice(size_t index, const table::ShardRows& rows) {
+  void add_to_sweep(size_t index, table::Sweep& sweep) override {
     const Read& read = reads_[index];
-    if (read.status.ok())
-      rows.read_slice(slices_[index], values_.data() + read.reply_offset, shares_log_);
-    finish_part();
+    if (read.status.ok()) sweep.add_read(slices_[index], values_.data() + read.reply_offset);
   }
 
-  void finish_part() {
+  void finish_part() override {
     if (--unfinished_count_ > 0) return;
     const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
-    if (invalid_read == reads_.end()) return send_reply(reply_, {std::move(values_)});
-    send_reply(protocol::make_refusal(reply_, invalid_read->status));
+    if (invalid_read != reads_.end()) {
+      return send_reply(protocol::make_refusal(reply_, invalid_read->status));
+    }
+    handle_->loop_runner([self = shared_from_this()] { self->send_values(); });
   }
 
-  void send_reply(const pb::Message& reply, std::vector<base::Buffer> payload_parts = {}) const {
-    handle_->loop_runner([service = handle_->service, connection = connection_,
-                          header = protocol::encode_message(reply),
-                          payload_parts = std::move(payload_parts)]() mutable {
-      service->transport_.send(connection, std::move(header), std::move(payload_parts));
+  // Call it on the event loop.
+  void send_values() {
+    PullService& service = *handle_->service;
+    reply_.mutable_pull_reply()->set_is_retained(
+        retaining_attempt_id_ != 0 && std::ranges::all_of(reads_, &Read::are_keys_distinct) &&
+        service.retained_pulls_.add_slices(retaining_attempt_id_, std::move(slices_)));
+    protocol::send_message(service.transport_, connection_, reply_, {std::move(values_)});
+  }
+
+  void send_reply(const pb::Message& reply) const {
+    handle_->loop_runner([service = handle_->service, connection = connection_, reply] {
+      protocol::send_message(service->transport_, connection, reply);
     });
   }
 
   const net::ConnectionId connection_;
   pb::Message reply_;
   const base::Buffer payload_;
+  const protocol::AttemptId retaining_attempt_id_;
   const base::TimePoint deadline_;
   ReadBound bound_;
-  bool shares_log_ = false;  // The worker's session is of the last term of this server's log.
   std::optional<protocol::ShardId> lagging_shard_;  // One that missed bound_ in the last check.
 
   // Not the view, whose executors own the queued reads: that would be a reference cycle.
@@ -208,8 +213,11 @@ class PullService::Pull : public std::enable_shared_from_this<Pull> {
 };
 
 PullService::PullService(NodeContext& context, net::Transport& transport,
-                         const ReplicaSet& replicas)
-    : context_(context), transport_(transport), replicas_(replicas) {}
+                         const ReplicaSet& replicas, RetainedPulls& retained_pulls)
+    : context_(context),
+      transport_(transport),
+      replicas_(replicas),
+      retained_pulls_(retained_pulls) {}
 
 void PullService::handle_request(const Request& request) {
   start_or_hold_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));
