@@ -9,9 +9,11 @@
 namespace spotps::data {
 namespace {
 
-constexpr std::array<uint32_t, 16> kCardinalities = {
-    8, 20, 50, 100, 200, 500, 1000, 2000, 4000, 8000, 15000, 30000, 60000, 130000, 250000, 500000};
-constexpr int kRank = 8;
+// The first kPairCount pairs of adjacent fields interact.
+constexpr std::array<uint32_t, 32> kCardinalities = {
+    10, 3000, 30, 1000, 100, 300, 20, 30000, 50, 10000, 200, 500, 3, 4, 6, 8, 12, 16, 24, 40, 60, 150, 400, 800, 2000, 5000, 8000, 20000, 50000, 120000, 250000, 500000};
+constexpr size_t kPairCount = 6;
+constexpr int kRank = 4;
 constexpr double kLinearDeviation = 0.7;
 constexpr double kPairwiseDeviation = 1.4;
 
@@ -32,21 +34,20 @@ class InteractionGenerator final : public RowGenerator {
   LogitTerms draw_row(uint64_t counter) {
     random_state_ = base::mix64(row_seed_ + counter);
     LogitTerms terms;
-    std::array<int32_t, kRank> vector_sum = {};
-    int32_t product_sum = 0;
+    std::array<uint64_t, kCardinalities.size()> hashes;
     for (size_t field = 0; field < keys_.size(); ++field) {
       const double uniform = draw_uniform();
       const double square = uniform * uniform;
       keys_[field] =
           make_field_key(field + 1, static_cast<uint32_t>(square * square * kCardinalities[field]));
-      const uint64_t hash = base::mix64(model_seed_ + keys_[field]);
-      terms.linear += convert_to_normal(base::mix64(hash));
+      hashes[field] = base::mix64(model_seed_ + keys_[field]);
+      terms.linear += convert_to_normal(base::mix64(hashes[field]));
+    }
+    for (size_t pair = 0; pair < kPairCount; ++pair) {
       for (int index = 0; index < kRank; ++index) {
-        product_sum += vector_sum[index] * get_centered_byte(hash, index);
-        vector_sum[index] += get_centered_byte(hash, index);
+        terms.pairwise += get_centered_byte(hashes[2 * pair], index) * get_centered_byte(hashes[2 * pair + 1], index);
       }
     }
-    terms.pairwise = product_sum;
     return terms;
   }
 
