@@ -4,45 +4,65 @@
 
 #include "models/model.h"
 #include "protocol/in_flight_limit.h"
-#include "submit/planning/plan_table.h"
 
 namespace spotps::submit {
 namespace {
 
-constexpr double kMaxInFlightFraction = 0.01;
+constexpr double kMinInFlightFraction = 0.01;
+constexpr double kMaxInFlightFraction = 0.08;
+// Less than two planned units.
+constexpr double kMaxSequentialRowCount = 8192;
+// The default staleness bound of 3 then gives a window of twice kMaxInFlightFraction.
+constexpr double kClockFraction = kMaxInFlightFraction / 2;
+// The ramp starts, and the taper ends, at the limit divided by this, so that a larger job takes no
+// more push latencies.
+constexpr uint64_t kMaxRampRatio = 32;
 
-// Returns the divisor of the rows in flight. While those rows commit, a frequent key corrects only
-// 1 / damping of its error, so long rows and factors tolerate less delay.
+double get_job_row_count(const pb::Workload& workload) {
+  return static_cast<double>(workload.manifest().estimated_row_count()) *
+         std::max(workload.layout().epoch_count(), 1U);
+}
+
+// Returns the divisor of the rows in flight. Delay slows a key in proportion to the damping of all
+// the values in a row, so long rows, coupled features and factors tolerate less.
 double get_delay_sensitivity(const pb::Workload& workload) {
-  constexpr double kMaxPlainRowLength = 40;
-  constexpr double kFactorSensitivity = 3;  // At the least factor damping.
-  const double length_ratio = workload.manifest().mean_feature_count() / kMaxPlainRowLength;
-  if (workload.model().factor_count() == 0) return std::max(length_ratio, 1.0);
-  const double damping_ratio = workload.training().factor_damping_per_feature() / kMinFactorDamping;
-  return kFactorSensitivity * std::max(length_ratio * damping_ratio, 1.0);
+  constexpr double kMaxHarmlessDamping = 8;
+  const pb::TrainingSettings& training = workload.training();
+  const double damping = training.damping_per_feature() +
+                         training.factor_damping_per_feature() * workload.model().factor_count();
+  return std::max(damping * (1 + workload.manifest().mean_feature_count()) / kMaxHarmlessDamping,
+                  1.0);
 }
 
 }  // namespace
 
+double choose_in_flight_fraction(const pb::Workload& workload, double second_half_gain) {
+  // Delay wastes a share of the rows, which costs more while the loss still falls quickly.
+  constexpr double kMaxHarmlessGain = 0.01;
+  const double gain_factor = kMaxHarmlessGain / std::max(kMaxHarmlessGain, second_half_gain);
+  // A job that kMinInFlightFraction makes sequential stays so, and is the same on any fleet.
+  const double size_factor = std::min(
+      get_job_row_count(workload) * kMinInFlightFraction / kMaxSequentialRowCount - 1, 1.0);
+  return std::max(kMaxInFlightFraction * gain_factor * size_factor, kMinInFlightFraction) /
+         get_delay_sensitivity(workload);
+}
+
 double get_clock_fraction(const pb::Workload& workload) {
-  return kMaxInFlightFraction / get_delay_sensitivity(workload);
+  const double in_flight_fraction =
+      workload.has_training() ? workload.training().in_flight_fraction() : kMinInFlightFraction;
+  return in_flight_fraction * get_job_row_count(workload) < kMaxSequentialRowCount
+             ? in_flight_fraction
+             : kClockFraction;
 }
 
 void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec) {
-  const models::Model& model = models::get_model(workload.model().kind());
-  if (!model.is_predictive()) return;
+  if (!models::get_model(workload.model().kind()).is_predictive()) return;
   // Without damping, concurrent passes would each make the same correction.
-  protocol::limit_units_in_flight(options.damping == 0 ? 0 : get_clock_fraction(workload), spec);
+  protocol::limit_units_in_flight(
+      options.damping == 0 ? 0 : workload.training().in_flight_fraction(), spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
-  scheduling.set_ramp_fraction(scheduling.ramp_fraction() / get_delay_sensitivity(workload));
-  const double unit_row_count =
-      options.unit_size.value_or(static_cast<double>(spec.estimated_example_count()) /
-                                 static_cast<double>(spec.clock_count()) / spec.partition_count());
-  constexpr double kMinRowsPerPass = 16;  // For each concurrent pass; factors diverge with fewer.
-  if (model.has_factors() && unit_row_count < kMinRowsPerPass * kMinRowsPerPass) {
-    scheduling.set_max_units_in_flight(
-        std::min<uint64_t>(scheduling.max_units_in_flight(), 1 + unit_row_count / kMinRowsPerPass));
-  }
+  scheduling.set_ramp_fraction(1 / get_delay_sensitivity(workload));
+  scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
   // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
   if (spec.partition_count() == 1) spec.set_staleness_bound(0);
 }

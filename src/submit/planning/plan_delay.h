@@ -7,6 +7,10 @@
 
 namespace spotps::submit {
 
+// Returns the value of TrainingSettings.in_flight_fraction. second_half_gain is the search's.
+// Requires workload's model, manifest, dampings and epoch count.
+double choose_in_flight_fraction(const pb::Workload& workload, double second_half_gain);
+
 // Returns the fraction of a built-in job's rows that one clock should have. Requires workload's
 // model, manifest and training settings.
 double get_clock_fraction(const pb::Workload& workload);

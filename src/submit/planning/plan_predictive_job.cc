@@ -1,11 +1,14 @@
 #include "submit/planning/plan_predictive_job.h"
 
 #include <algorithm>
+#include <future>
 #include <set>
 
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"
+#include "submit/planning/feature_coupling.h"
+#include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_table.h"
 #include "submit/planning/plan_units.h"
 
@@ -71,8 +74,13 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
+  std::future<double> coupling =
+      std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
   const Hyperparameters parameters = search_hyperparameters(options, workload, sample);
-  plan_damping(options, sample, workload);
+  plan_damping(options, coupling.get(), workload);
+  workload.mutable_layout()->set_epoch_count(parameters.epoch_count);
+  workload.mutable_training()->set_in_flight_fraction(
+      choose_in_flight_fraction(workload, parameters.second_half_gain));
   ASSIGN_OR_RETURN(*spec.add_tables(), plan_table(options, parameters, workload));
   return plan_units(options, parameters.epoch_count, parameters.order, workload, spec);
 }

@@ -5,7 +5,6 @@
 #include "models/model.h"
 #include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
-#include "submit/planning/feature_coupling.h"
 
 namespace spotps::submit {
 namespace {
@@ -38,13 +37,13 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
 // which d = 1/2 always does. Amplification covers the directions of frequent keys. That leaves
 // those of coupled features and of a single pair. Factors take half of the weights' margin.
 // journal/amplified-pass.md derives the formula.
-void plan_damping(const JobOptions& options, const SampledRows& sample, pb::Workload& workload) {
+void plan_damping(const JobOptions& options, double coupling, pb::Workload& workload) {
   constexpr double kMinDamping = 1.0 / 8;
   const double row_length = 1 + workload.manifest().mean_feature_count();
   const double scale = options.damping ? 2 * *options.damping / row_length : 1;
   // A table without accumulators has no history, so its passes are not amplified.
-  const double coupling = options.optimizer == "sgd" ? 1 : measure_feature_coupling(sample);
-  const double damping = scale * std::clamp(std::max(coupling, 2 / row_length), kMinDamping, 0.5);
+  if (options.optimizer == "sgd") coupling = 1;
+  const double damping = scale * std::clamp(std::max(coupling, 1 / row_length), kMinDamping, 0.5);
   pb::TrainingSettings& training = *workload.mutable_training();
   if (workload.model().factor_count() == 0) return training.set_damping_per_feature(damping);
   training.set_damping_per_feature(2 * damping);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
@@ -40,6 +41,9 @@ struct Trial {
   Hyperparameters parameters;
   double loss = HUGE_VAL;        // The sum over all held-out rows.
   double final_loss = HUGE_VAL;  // The part of those at the end of the input.
+  // Sums over the training rows of the first epoch.
+  double progressive_loss = 0;  // Each row before its step.
+  double forecast_loss = 0;     // Each block of the second half before its first step.
 };
 
 // Returns where the search starts.
@@ -89,15 +93,28 @@ class Search {
       search_factors(best);
       search_order(best);
     }
-    if (model_.has_factors() || is_order_decided_) search_weights(best);
-    const bool lacks_epoch_count =
-        trained_feature_count_ == 0 && !options_.epoch_count && best.epoch_count > 1;
-    return lacks_epoch_count ? run_trial(best).parameters : best;
+    if (scores_forecasts_) split_rows(Purpose::kFuture);
+    if (model_.has_factors() || is_order_decided_ || scores_forecasts_) search_weights(best);
+    return trained_feature_count_ == 0 ? run_trial(best).parameters : best;
   }
 
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
+  double get_size_ratio() const {
+    return static_cast<double>(workload_.manifest().estimated_row_count()) /
+           static_cast<double>(sample_.input_row_count);
+  }
+
+  // Nearby copies of a row have the same hash, so that none is held out while another is trained
+  // on.
+  uint64_t hash_row(uint32_t row) const {
+    constexpr uint32_t kBlockRowCount = 256;
+    const uint32_t* const key_indexes = examples_.key_indexes.data();
+    return base::mix64(std::accumulate(key_indexes + examples_.row_offsets[row],
+                                       key_indexes + examples_.row_offsets[row + 1],
+                                       base::mix64(row / kBlockRowCount)));
+  }
 
   void split_rows(Purpose purpose) {
     purpose_ = purpose;
@@ -111,7 +128,7 @@ class Search {
       } else if (purpose != Purpose::kWholePeriod && row >= first_final_row) {
         final_rows_.push_back(row);
       } else {
-        const bool is_held_out = purpose != Purpose::kFuture && base::mix64(row) % divisor == 0;
+        const bool is_held_out = purpose != Purpose::kFuture && hash_row(row) % divisor == 0;
         (is_held_out ? held_out_rows_ : training_rows_).push_back(row);
       }
     }
@@ -122,9 +139,7 @@ class Search {
     const Hyperparameters start = best;
     search_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator, best);
     // Drift needs a higher rate. Final rows that ask for a lower one are only unlike the others.
-    if (purpose_ == Purpose::kFuture && !has_validation() &&
-        best.learning_rate < start.learning_rate)
-      best = start;
+    if (scores_forecasts_ && best.learning_rate < start.learning_rate) best = start;
   }
 
   void search_factors(Hyperparameters& best) {
@@ -164,7 +179,8 @@ class Search {
       const std::vector<Trial> results = run_trials(candidates);
       for (size_t index = 0; index < offsets.size(); ++index) {
         Trial& trial = trials[offsets[index]] = results[index];
-        trial.loss += kPriorStrength * std::pow(start_offset + offsets[index], 2);
+        trial.loss +=
+            trial.forecast_loss + kPriorStrength * std::pow(start_offset + offsets[index], 2);
       }
       for (const auto& [offset, trial] : trials) {
         if (trial.loss < trials[best_offset].loss) best_offset = offset;
@@ -192,8 +208,6 @@ class Search {
           std::max(best.factor_learning_rate, defaults_.factor_learning_rate);
     }
     const std::vector<Trial> trials = run_trials({best, other});
-    const double size_ratio = static_cast<double>(workload_.manifest().estimated_row_count()) /
-                              static_cast<double>(sample_.input_row_count);
     const double gain = trials[0].loss - trials[1].loss;
     const double final_gain = trials[0].final_loss - trials[1].final_loss;
     best = trials[0].parameters;
@@ -203,15 +217,20 @@ class Search {
     const bool is_drifting =
         best.order == RowOrder::kTime &&
         (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
+    // All training rows count here, so this also finds a drift that the final rows hide by chance.
+    const bool has_similar_neighbors =
+        best.order == RowOrder::kTime &&
+        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     if (!options_.order && final_gain >= 0 &&
-        is_clear(gain / std::sqrt(size_ratio), trials[1].loss)) {
+        is_clear(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
       best = trials[1].parameters;
       is_order_decided_ = true;
       split_rows(Purpose::kWholePeriod);
-    } else if (is_drifting) {
-      best.cooldown_row_count = 0;
-      is_order_decided_ = true;
-      split_rows(Purpose::kFuture);
+    } else if (is_drifting || has_similar_neighbors) {
+      if (is_drifting) best.cooldown_row_count = 0;
+      is_order_decided_ = is_drifting;
+      scores_forecasts_ = !has_validation();
+      if (is_drifting) split_rows(Purpose::kFuture);
     }
   }
 
@@ -232,22 +251,41 @@ class Search {
   Trial run_trial(const Hyperparameters& parameters) const {
     models::LocalModel model = make_initial_model(parameters);
     std::vector<uint32_t> rows = training_rows_;
+    const auto evaluate_model = [&] {
+      return model.evaluate(examples_, final_rows_) + model.evaluate(examples_, held_out_rows_);
+    };
     Trial best = {parameters};
+    std::vector<double> losses;  // In the middle of the first epoch, and after each epoch.
     for (uint32_t epoch = 1; epoch <= defaults_.epoch_count; ++epoch) {
       if (parameters.order == RowOrder::kShuffle) models::shuffle_rows(epoch, rows);
-      model.train(
-          examples_, rows,
-          {.later_row_count = static_cast<double>((defaults_.epoch_count - epoch) * rows.size())});
-      if (epoch < options_.epoch_count.value_or(0)) continue;
-      const double final_loss = model.evaluate(examples_, final_rows_);
-      const double loss = final_loss + model.evaluate(examples_, held_out_rows_);
-      if (loss < best.loss) {
-        best = {parameters, loss, final_loss};
-        best.parameters.epoch_count = epoch;
+      const size_t block_count = epoch == 1 ? kHeldOutDivisor : 1;
+      for (size_t index = 0; index < block_count; ++index) {
+        const size_t end = (index + 1) * rows.size() / block_count;
+        const auto block = std::span(rows).first(end).subspan(index * rows.size() / block_count);
+        if (2 * index == block_count) losses.push_back(evaluate_model());
+        if (scores_forecasts_ && 2 * index >= block_count) {
+          best.forecast_loss += model.evaluate(examples_, block);
+        }
+        const size_t later_row_count = (defaults_.epoch_count - epoch + 1) * rows.size() - end;
+        const double loss = model.train(examples_, block,
+                                        {.later_row_count = static_cast<double>(later_row_count)});
+        if (epoch == 1) best.progressive_loss += loss;
       }
-      if (!std::isfinite(loss) || epoch > 2 * best.parameters.epoch_count + 1) break;
+      const double final_loss = model.evaluate(examples_, final_rows_);
+      const double loss =
+          losses.emplace_back(final_loss + model.evaluate(examples_, held_out_rows_));
+      if (!std::isfinite(loss)) break;
+      if (epoch < options_.epoch_count.value_or(0)) continue;
+      if (loss < best.loss) {
+        best.loss = loss;
+        best.final_loss = final_loss;
+        best.parameters.epoch_count = epoch;
+        best.parameters.second_half_gain =
+            (losses[epoch / 2] / loss - 1) / std::sqrt(get_size_ratio());
+      }
+      if (epoch > 2 * best.parameters.epoch_count + 1) break;
     }
-    return best;
+    return std::isfinite(best.loss) ? best : Trial{parameters};
   }
 
   models::LocalModel make_initial_model(const Hyperparameters& parameters) const {
@@ -290,6 +328,8 @@ class Search {
   const models::UnitExamples& examples_;
   const Hyperparameters defaults_;
   bool is_order_decided_ = false;
+  // The final rows alone show only one moment of a changing input.
+  bool scores_forecasts_ = false;
   Purpose purpose_ = Purpose::kUnknown;
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;

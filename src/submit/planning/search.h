@@ -19,6 +19,9 @@ struct Hyperparameters {
   float cooldown_row_count = 0;
   uint32_t epoch_count = 1;
   RowOrder order = RowOrder::kTime;
+  // The held-out loss in the middle of the job over that at its end, minus 1. Extrapolated from the
+  // sample as 1 / sqrt(rows).
+  double second_half_gain = 1;
 
   // Of the initial factors. Noise that is larger than their steps would remain in the model.
   float get_factor_stddev() const { return std::min(factor_learning_rate / 2, max_factor_stddev); }

@@ -36,13 +36,14 @@ models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
 TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
-  EXPECT_EQ(plan.spec.partition_count(), 30'000'000 / 4096);
-  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * 4096, 120'000, 15'000);
+  EXPECT_EQ(plan.spec.clock_count(), 25);
+  const double unit_row_count = 3e9 / 25 / plan.spec.partition_count();
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 120'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
-  EXPECT_NEAR(plan.spec.scheduling().max_units_in_flight(), 3e7 / 4096, 120);
-  EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), 4096, 50);
+  EXPECT_NEAR(plan.spec.scheduling().max_units_in_flight() * unit_row_count, 0.08 * 3e9, 5e5);
+  EXPECT_NEAR(read_unit(plan, plan.spec.clock_count() - 1).get_row_count(), unit_row_count, 50);
 }
 
 TEST(PlanJobTest, UnitsCoverEveryRowForAnyFleet) {
@@ -113,9 +114,9 @@ TEST(PlanJobTest, ShortRowsAssumeAtLeastTheFactorsOwnCurvature) {
 
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
   Plan plan = make_plan("rows=1e4", {.unit_size = 10});
-  adapt_to_warm_start(100, plan.spec);
+  adapt_to_warm_start(25, plan.spec);
   EXPECT_GT(plan.spec.scheduling().ramp_fraction(), 0);
-  adapt_to_warm_start(1000, plan.spec);
+  adapt_to_warm_start(250, plan.spec);
   EXPECT_EQ(plan.spec.scheduling().ramp_fraction(), 0);
   EXPECT_GT(plan.spec.scheduling().taper_fraction(), 0);
 }

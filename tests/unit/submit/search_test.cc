@@ -21,6 +21,7 @@ struct LogOptions {
   float value = 1;
   float drift_radians = 0;  // The weights' rotation over the input.
   uint32_t duplicate_field_count = 0;
+  uint32_t repeat_count = 1;  // Of each row, consecutively.
   uint32_t validation_row_count = 0;
   bool validates_whole_period = false;  // Otherwise the time after the input.
 };
@@ -34,6 +35,7 @@ SampledRows make_sample(const LogOptions& options) {
   std::vector<float> phases(examples.keys.size());
   for (float& phase : phases) phase = std::uniform_real_distribution(0.0F, 6.283F)(random);
   for (uint32_t row = 0; row < kRowCount + options.validation_row_count; ++row) {
+    if (options.repeat_count > 1) random.seed(row / options.repeat_count);
     const uint32_t validation_time =
         options.validates_whole_period ? random() % kRowCount : kRowCount;
     const float angle =
@@ -76,6 +78,19 @@ TEST(SearchTest, ScaleOfTheValuesDoesNotMatter) {
   const float rate = run_search({}).learning_rate;
   EXPECT_NEAR(run_search({.value = 1e-6F}).learning_rate, rate, rate / 100);
   EXPECT_NEAR(run_search({.value = 1e30F}).learning_rate, rate / 3, rate / 6);
+}
+
+TEST(SearchTest, ExtremeValuesGiveAFiniteLearningRate) {
+  for (const float value : {0.0F, 1e-30F, 1e30F}) {
+    EXPECT_TRUE(std::isnormal(run_search({.value = value}).learning_rate)) << value;
+  }
+}
+
+TEST(SearchTest, RepeatedNeighbouringRowsDoNotRaiseTheLearningRate) {
+  for (const uint32_t repeat_count : {2, 8}) {
+    EXPECT_LT(run_search({.logit_stddev = 0, .repeat_count = repeat_count}).learning_rate, 0.1)
+        << repeat_count;
+  }
 }
 
 TEST(SearchTest, ExplicitOptionsAreKept) {
