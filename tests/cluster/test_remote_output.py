@@ -13,7 +13,8 @@ import pytest
 
 import spotps
 from credential_server import CredentialServer
-from harness import allocate_loopback_host, get_status, read_export, run_spotps, wait_until
+from harness import (allocate_loopback_host, get_status, pause_processes, read_export, run_spotps,
+                     wait_until)
 from integer_job import check_job_result, make_job_arguments
 from minio_server import MinioServer, requires_minio
 from storage_server import StorageServer, make_environment
@@ -104,7 +105,7 @@ def test_servers_upload_through_latency_errors_and_expiring_tokens(storage, tmp_
         environment = os.environ | issuer.make_instance_environment()
         run_spotps("train", *JOB, "--output", OUTPUT_URL, cwd=tmp_path, env=environment)
         repetition = run_spotps("train", *JOB, "--output", OUTPUT_URL, check=False, env=environment)
-    assert f"{OUTPUT_URL} already holds a finished model" in repetition.stderr
+    assert repetition.returncode == 0 and "already published" in repetition.stderr
     assert not (tmp_path / "s3:").exists()
     assert storage.expired_request_count > 0
     assert all("-server" in name for name in list_part_names(storage))
@@ -212,9 +213,25 @@ def test_cancel_says_whether_the_model_may_exist(storage, start_cluster, start_s
     hold.wait_for_requests()
     result = run_spotps("cancel", "--coordinators", address)
     hold.released.set()
-    assert submitter.wait_for_exit() == (0 if is_published else 1)
+    assert submitter.wait_for_exit() == (0 if is_published else 5)
     assert ("may exist" in result.stdout + result.stderr) == is_published
     assert (MANIFEST_PATH in storage.objects) == is_published
+
+
+def test_a_wait_for_the_coordinator_during_the_export_is_logged(storage, start_cluster,
+                                                                start_spotps, background_processes):
+    address, _ = start_cluster()
+    coordinator = background_processes[0]
+    hold = RequestHold(storage, "report.json")
+    submitter = start_spotps("submit", "--coordinators", address, *JOB, "--output", OUTPUT_URL)
+    hold.wait_for_requests()
+    pause_processes([coordinator.pid])
+    hold.released.set()
+    wait_until(lambda: f"{address} did not answer" in
+               submitter.read_log().partition("exporting the model")[2], "the warning")
+    coordinator.send_signal(signal.SIGCONT)
+    submitter.wait_for_success()
+    assert MANIFEST_PATH in storage.objects
 
 
 def test_a_bucket_without_write_permission_is_refused_before_training(storage):
@@ -228,7 +245,7 @@ def test_a_rejected_model_has_another_manifest(storage):
     result = run_spotps("train", "--data", "synthetic:rows=2000", "--output", OUTPUT_URL,
                         "--validation", "synthetic:rows=100", "--max-validation-loss", 0.001,
                         check=False)
-    assert result.returncode == 1
+    assert result.returncode == 3
     assert MANIFEST_PATH not in storage.objects
     assert read_export(result.stderr.partition("The rejected model is ")[2].strip(), float)
 

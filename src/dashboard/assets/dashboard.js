@@ -131,12 +131,12 @@ function renderFigures(status) {
   const createRateFigure = (name, recentRate, count) => [`${name} per second`,
     formatCount(isFinal ? count / (counters.training_seconds || 1) : recentRate),
     `${formatCount(count)} ${name.toLowerCase()} ${isFinal ? `in ${formatSeconds(counters.training_seconds)}` : "so far"}`];
-  const loss = isFinal ? status.smoothed_loss || status.recent_loss : status.recent_loss;
+  const loss = isFinal ? totals.loss_sum / totals.example_count : status.recent_loss;
   const figures = [
     totals.example_count > 0 ?
         createRateFigure("Examples", status.examples_per_second, totals.example_count) :
         createRateFigure("Units", status.units_per_second, status.committed_unit_count),
-    ["Training loss", loss ? formatLoss(loss) : "–", "of recent units"],
+    ["Training loss", loss ? formatLoss(loss) : "–", isFinal ? "of the whole job" : "of recent units"],
     ["Workers", formatInteger(status.worker_count),
       `${formatInteger(status.partition_count)} partitions`],
     ["Revocations", formatInteger(counters.revocation_count),
@@ -282,11 +282,13 @@ function renderServers(status) {
         createElement("small", "", `${server.synced_replica_count}/${server.replica_count} synced · ` +
             `${formatCount(server.row_count)} rows`),
         createElement("small", "", `${(1000 * server.push_latency_seconds).toFixed(1)} ms per push · share ${formatPercentage(server.share)}`),
-        createElement("small", "", `free: ${formatBytes(server.free_memory_bytes)} memory, ` +
-            `${formatBytes(server.free_disk_bytes)} disk`),
-        createElement("small", "bad", server.last_error));
+        // Servers measure their free space only during a job.
+        createElement("small", "", server.free_memory_bytes + server.free_disk_bytes > 0 ?
+            `free: ${formatBytes(server.free_memory_bytes)} memory, ${formatBytes(server.free_disk_bytes)} disk` : ""),
+        createElement("small", "bad", isHealthy ? "" : server.last_error));
     card.title = `${server.address} on ${server.machine} · ${formatBytes(server.table_bytes)} of tables · ` +
-        `${formatBytes(server.staged_bytes)} staged · log index ${server.applied_index}`;
+        `${formatBytes(server.staged_bytes)} staged · log index ${server.applied_index}` +
+        (server.last_error && ` · last error: ${server.last_error}`);
     return card;
   }));
 }
