@@ -23,7 +23,7 @@ def compute_reference(model, data, validation):
     return json.loads(subprocess.check_output(
         [SPOTPS_BINARY.with_name("sequential_reference"), "--model", model, "--data", data,
          "--validation", validation, "--epochs", "20" if model == "mf" else "1",
-         "--max-keys", "2000000", "--setting", *REFERENCE_SETTINGS[model]]))
+         "--max-keys", "4000000", "--setting", *REFERENCE_SETTINGS[model]]))
 
 
 def run_train(output_directory, *arguments):
@@ -57,6 +57,18 @@ def test_loss_matches_sequential_training_through_revocations(start_train, tmp_p
     reference = compute_reference(model, data.replace(",sorted_by_label=1", ""), validation)
     loss = report["validation_rmse" if model == "mf" else "validation_log_loss"]
     assert loss <= reference["loss"] * (1 + max_excess)
+
+
+@pytest.mark.parametrize("parameters",
+                         ["drift=0.8,max_cardinality=20000", "ad_log=1,click_rate=0.1"],
+                         ids=["late keys", "drifting day"])
+def test_many_rows_in_flight_keep_the_sequential_gain(tmp_path, parameters):
+    data = f"synthetic:seed=11,rows=2000000,{parameters}"
+    validation = f"{data},held_out=1,rows=50000,soft_labels=1"
+    report = run_train(tmp_path / "out", "--data", data, "--validation", validation)
+    reference = compute_reference("lr", data, validation)
+    assert reference["base_loss"] - report["validation_log_loss"] >= 0.98 * (
+        reference["base_loss"] - reference["loss"])
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adagrad", "ftrl"])

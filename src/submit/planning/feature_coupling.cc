@@ -71,4 +71,14 @@ double measure_feature_coupling(const SampledRows& sample) {
   return std::min(eigenvalue, 1.0);
 }
 
+double measure_dominant_frequency(const SampledRows& sample) {
+  const models::UnitExamples& examples = sample.examples;
+  Eigen::ArrayXd counts = Eigen::ArrayXd::Zero(std::ssize(examples.keys));
+  for (size_t offset = 0; offset < examples.row_offsets[sample.input_row_count]; ++offset) {
+    ++counts[examples.key_indexes[offset]];
+  }
+  const double divisor = counts.square().sum() * static_cast<double>(sample.input_row_count);
+  return divisor > 0 ? counts.cube().sum() / divisor : 1;
+}
+
 }  // namespace spotps::submit

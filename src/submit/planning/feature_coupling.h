@@ -9,4 +9,8 @@ namespace spotps::submit {
 // covariance. Requires normalized values.
 double measure_feature_coupling(const SampledRows& sample);
 
+// Returns the share of the rows that have a frequent key: the mean of the keys' shares, weighted by
+// their squares. The intercept does not count.
+double measure_dominant_frequency(const SampledRows& sample);
+
 }  // namespace spotps::submit

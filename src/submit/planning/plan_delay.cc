@@ -43,7 +43,9 @@ double choose_in_flight_fraction(const pb::Workload& workload, double second_hal
   // A job that kMinInFlightFraction makes sequential stays so, and is the same on any fleet.
   const double size_factor = std::min(
       get_job_row_count(workload) * kMinInFlightFraction / kMaxSequentialRowCount - 1, 1.0);
-  return std::max(kMaxInFlightFraction * gain_factor * size_factor, kMinInFlightFraction) /
+  const double epoch_fraction = kMaxInFlightFraction * gain_factor * size_factor;
+  return std::max(epoch_fraction / std::max(workload.layout().epoch_count(), 1U),
+                  kMinInFlightFraction) /
          get_delay_sensitivity(workload);
 }
 
@@ -62,7 +64,16 @@ void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::Job
       options.damping == 0 ? 0 : workload.training().in_flight_fraction(), spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   scheduling.set_ramp_fraction(1 / get_delay_sensitivity(workload));
-  scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
+  // A pass of fewer rows barely corrects its residuals, so amplification cannot stabilize it.
+  constexpr uint32_t kMinRowsPerPass = 16;  // For each concurrent pass.
+  if (options.unit_size && *options.unit_size < kMinRowsPerPass * kMinRowsPerPass) {
+    scheduling.set_max_units_in_flight(std::min<uint64_t>(
+        scheduling.max_units_in_flight(), 1 + *options.unit_size / kMinRowsPerPass));
+  }
+  // Nothing is amplified at the start, so that suits only a job whose units merge into few runs.
+  if (!options.unit_size) {
+    scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
+  }
   // Each pull then includes the previous unit, even at a lagging replica, so runs are identical.
   if (spec.partition_count() == 1) spec.set_staleness_bound(0);
 }

@@ -77,7 +77,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   std::future<double> coupling =
       std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
   const Hyperparameters parameters = search_hyperparameters(options, workload, sample);
-  plan_damping(options, coupling.get(), workload);
+  plan_damping(options, sample, coupling.get(), workload);
   workload.mutable_layout()->set_epoch_count(parameters.epoch_count);
   workload.mutable_training()->set_in_flight_fraction(
       choose_in_flight_fraction(workload, parameters.second_half_gain));

@@ -5,6 +5,7 @@
 #include "models/model.h"
 #include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
+#include "submit/planning/feature_coupling.h"
 
 namespace spotps::submit {
 namespace {
@@ -37,7 +38,8 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
 // which d = 1/2 always does. Amplification covers the directions of frequent keys. That leaves
 // those of coupled features and of a single pair. Factors take half of the weights' margin.
 // journal/amplified-pass.md derives the formula.
-void plan_damping(const JobOptions& options, double coupling, pb::Workload& workload) {
+void plan_damping(const JobOptions& options, const SampledRows& sample, double coupling,
+                  pb::Workload& workload) {
   constexpr double kMinDamping = 1.0 / 8;
   const double row_length = 1 + workload.manifest().mean_feature_count();
   const double scale = options.damping ? 2 * *options.damping / row_length : 1;
@@ -47,7 +49,14 @@ void plan_damping(const JobOptions& options, double coupling, pb::Workload& work
   pb::TrainingSettings& training = *workload.mutable_training();
   if (workload.model().factor_count() == 0) return training.set_damping_per_feature(damping);
   training.set_damping_per_feature(2 * damping);
-  training.set_factor_damping_per_feature(scale * std::max(coupling * coupling, 1 / row_length));
+  // Factors have no intercept. Unless some keys are frequent enough for their c to saturate in the
+  // shortest pass, the damping must also cover the direction that all keys share.
+  constexpr double kSharedDirectionDamping = 1.0 / 4;
+  const double occurrence_count =
+      options.unit_size.value_or(4096) * measure_dominant_frequency(sample);
+  const double shared_damping = std::min(2 / occurrence_count, kSharedDirectionDamping);
+  training.set_factor_damping_per_feature(
+      scale * std::max({coupling * coupling, 1 / row_length, shared_damping}));
 }
 
 Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameters& parameters,

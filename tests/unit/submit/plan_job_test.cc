@@ -38,7 +38,7 @@ TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
   EXPECT_EQ(plan.spec.clock_count(), 25);
   const double unit_row_count = 3e9 / 25 / plan.spec.partition_count();
-  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 120'000, 15'000);
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 107'000, unit_row_count);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
@@ -113,10 +113,10 @@ TEST(PlanJobTest, ShortRowsAssumeAtLeastTheFactorsOwnCurvature) {
 }
 
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
-  Plan plan = make_plan("rows=1e4", {.unit_size = 10});
-  adapt_to_warm_start(25, plan.spec);
+  Plan plan = make_plan("rows=4e5", {.unit_size = 400, .learning_rate = 0.1F});
+  adapt_to_warm_start(1000, plan.spec);
   EXPECT_GT(plan.spec.scheduling().ramp_fraction(), 0);
-  adapt_to_warm_start(250, plan.spec);
+  adapt_to_warm_start(10000, plan.spec);
   EXPECT_EQ(plan.spec.scheduling().ramp_fraction(), 0);
   EXPECT_GT(plan.spec.scheduling().taper_fraction(), 0);
 }

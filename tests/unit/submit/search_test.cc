@@ -93,6 +93,11 @@ TEST(SearchTest, RepeatedNeighbouringRowsDoNotRaiseTheLearningRate) {
   }
 }
 
+TEST(SearchTest, SecondHalfGainIsLargerOnADriftingInput) {
+  EXPECT_NEAR(run_search({.logit_stddev = 0}).second_half_gain, 0, 0.005);
+  EXPECT_GT(run_search({.drift_radians = 3}).second_half_gain, 2 * run_search({}).second_half_gain);
+}
+
 TEST(SearchTest, ExplicitOptionsAreKept) {
   const Hyperparameters parameters =
       run_search({}, {.epoch_count = 3, .order = RowOrder::kShuffle, .learning_rate = 7});
