@@ -19,20 +19,17 @@ using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 // backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
-  using Validator = absl::AnyInvocable<Status()>;
-  using AppendCallback = absl::AnyInvocable<void(const Result<SegmentNumber>&)>;
+  using AppendCallback = absl::AnyInvocable<void(SegmentNumber)>;
   using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
 
   // Passes each entry of earlier incarnations to on_entry, and then calls on_finished. Entries can
-  // be appended meanwhile.
+  // be appended before and meanwhile.
   void start_recovery(EntryCallback on_entry, base::Task on_finished);
 
-  // Runs validate on the writer's thread, whose copy then finds the payload in the cache. Calls
-  // on_finished with its error, or with the entry's segment after fdatasync. Entries finish in any
-  // order.
-  void append_entry(WalEntry entry, Validator validate, AppendCallback on_finished);
+  // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
+  void append_entry(WalEntry entry, AppendCallback on_finished);
 
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
@@ -54,21 +51,15 @@ class WriteAheadLog {
   void set_segment_bytes(uint64_t byte_count) { segment_bytes_ = byte_count; }
 
  private:
-  struct Callbacks {
-    Validator validate;
-    AppendCallback on_finished;
-    Status validation_status;
-  };
-
   struct QueuedEntry {
     WalEntry entry;
-    Callbacks callbacks;
+    AppendCallback on_finished;
   };
 
   // One background write.
   struct Group {
     std::vector<WalEntry> entries;
-    std::vector<Callbacks> callbacks;
+    std::vector<AppendCallback> callbacks;
     uint64_t payload_bytes = 0;
   };
 
@@ -92,7 +83,8 @@ class WriteAheadLog {
   uint64_t waiting_bytes_ = 0;  // In queue_.
   uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
   std::vector<Stream> streams_;
-  std::optional<base::TimePoint> open_start_time_;  // Set until the directory is open.
+  // Set until the directory is open.
+  std::optional<base::TimePoint> open_start_time_ = context_.now();
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;
   std::vector<SegmentNumber> released_segments_;
   size_t max_spare_count_ = SIZE_MAX;

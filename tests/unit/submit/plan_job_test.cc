@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "models/predictor.h"
-#include "models/training/unit_examples.h"
+#include "models/unit_reader.h"
 #include "protocol/row_layout.h"
 
 namespace spotps::submit {
@@ -38,7 +38,7 @@ TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
   EXPECT_EQ(plan.spec.clock_count(), 25);
   const double unit_row_count = 3e9 / 25 / plan.spec.partition_count();
-  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 107'000, unit_row_count);
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 520'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
