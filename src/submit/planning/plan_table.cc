@@ -72,10 +72,8 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameter
                    protocol::parse_optimizer_name(options.optimizer.value_or("damped-adagrad")));
   table.set_optimizer(optimizer);
   table.set_blends_updates(true);
-  // The 8-bit significand of bfloat16 must resolve the intercept well within the labels' spread.
-  constexpr double kMaxBfloat16MeanToStddev = 4;
-  table.set_bfloat16_wire(std::abs(training.label_mean()) <=
-                          kMaxBfloat16MeanToStddev * training.label_stddev());
+  // The noise of binary labels hides rounding errors, but real labels may have little noise.
+  table.set_bfloat16_wire(!models::get_model(workload.model().kind()).has_real_labels());
   table.mutable_intercept()->set_key(models::kInterceptKey);
   table.mutable_intercept()->set_initial_value(
       models::get_model(workload.model().kind()).compute_score(training.label_mean()));
