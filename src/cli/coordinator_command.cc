@@ -134,7 +134,6 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
       .restart_delay = std::chrono::milliseconds(arguments.etcd_restart_delay_ms)};
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
-    options.coordinator_credentials_directory = arguments.connection.credentials_directory;
     options.security.credentials_directory =
         arguments.data_directory + etcd::kEtcdCredentialsDirectory;
     RETURN_IF_ERROR(net::issue_etcd_credentials(arguments.connection.credentials_directory,

@@ -12,14 +12,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kRecoveryTimeout = 60s;
-// Up to five trial elections time out before the seed restarts without one.
-constexpr base::Duration kDataLossRecoveryTimeout = 180s;
 constexpr base::Duration kPollInterval = 200ms;
 
 struct RecoverArguments {
   ConnectionOptions connection;
   std::vector<std::string> lost_addresses;
-  bool accepts_data_loss = false;
 };
 
 // Returns the coordinators that are not lost.
@@ -58,9 +55,6 @@ Result<size_t> count_serving_members(const std::vector<std::string>& survivors,
 }
 
 Status run_recover(const RecoverArguments& arguments) {
-  if (arguments.lost_addresses.empty() && !arguments.accepts_data_loss) {
-    throw CLI::RequiredError("--lost or --accept-data-loss");
-  }
   ASSIGN_OR_RETURN(const auto survivors, find_survivors(arguments));
   const std::string& credentials = arguments.connection.credentials_directory;
   ASSIGN_OR_RETURN(size_t serving_count, count_serving_members(survivors, credentials, {}));
@@ -71,29 +65,21 @@ Status run_recover(const RecoverArguments& arguments) {
   pb::MembershipRequest declaration;
   declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
                                                arguments.lost_addresses.end());
-  // A majority that is declared lost may have held the only copies of a write.
-  declaration.set_accepts_data_loss(arguments.accepts_data_loss ||
-                                    arguments.lost_addresses.size() > survivors.size());
-  const base::Duration timeout =
-      arguments.accepts_data_loss ? kDataLossRecoveryTimeout : kRecoveryTimeout;
-  const base::TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + kRecoveryTimeout;
   while (serving_count < survivors.size()) {
     if (std::chrono::steady_clock::now() > deadline) {
       return make_error(ErrorCode::kDeadlineExceeded,
                         "etcd has not recovered within {} s; the coordinators' logs say why",
-                        base::to_seconds(timeout));
+                        base::to_seconds(kRecoveryTimeout));
     }
     std::this_thread::sleep_for(kPollInterval);
     ASSIGN_OR_RETURN(serving_count, count_serving_members(survivors, credentials, declaration));
   }
-  if (declaration.accepts_data_loss()) {
+  // A majority that is declared lost may have held the only copies of a write.
+  if (arguments.lost_addresses.size() > survivors.size()) {
     fmt::print(stderr,
                "The last acknowledged commits may be lost. Their units then run again, or a server "
                "that has stored them pauses the job.\n");
-  }
-  if (arguments.lost_addresses.empty()) {
-    fmt::print(stderr, "etcd has recovered.\n");
-    return {};
   }
   fmt::print(stderr, "etcd has recovered. Start a coordinator with an empty directory as {}{}.\n",
              fmt::join(arguments.lost_addresses, " and as "),
@@ -112,9 +98,8 @@ void add_recover_command(CLI::App& app) {
       .add_option("--lost", arguments->lost_addresses,
                   "Coordinators that are powered off or destroyed, not merely unreachable")
       ->type_name("HOST:PORT,...")
-      ->delimiter(',');
-  command.add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                   "Restart etcd even if its last acknowledged commits cannot be recovered");
+      ->delimiter(',')
+      ->required();
   set_command_action(command, [arguments] { return run_recover(*arguments); });
 }
 

@@ -39,7 +39,8 @@ Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   return check_durable_version("etcd at " + endpoint, status->version());
 }
 
-// A connection to one member, whose results a recovery cannot undo.
+// A connection to one member. A recovery keeps only the writes below a stored commit index, which a
+// member syncs together with the next write. So a result is withheld until that write, its flush.
 class DurableClient {
  public:
   DurableClient(EtcdClient client, int supervised_member_count)
@@ -47,9 +48,8 @@ class DurableClient {
 
   EtcdClient& get_client() { return client_; }
 
-  // A recovery can count on the entries above the stored commit indexes only if it finds all voters
-  // registered. So a result is withheld until that registration, or else the result, is below them.
-  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request) {
+  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request,
+                                                           bool is_provisional = false) {
     if (supervised_member_count_ == 0) return client_.execute_transaction(request);
     *request.add_on_success()->mutable_range() = make_records_request();
     *request.add_on_failure()->mutable_range() = make_records_request();
@@ -57,17 +57,17 @@ class DurableClient {
     if (response.responses().empty()) {
       return Status(ErrorCode::kUnavailable, "etcd's response lacks the membership records");
     }
-    const etcd_pb::RangeResponse& records = response.responses().rbegin()->range();
-    int64_t required_revision = response.header().revision();
-    if (parse_records(records).voter_ids_size() == supervised_member_count_) {
-      required_revision = 0;
-      for (const etcd_pb::StoredValue& entry : records.entries()) {
-        required_revision = std::max(required_revision, entry.modification_revision());
-      }
-    }
-    if (required_revision > flushed_revision_) {
-      RETURN_IF_ERROR(flush_commit_index(client_, response.header()));
-      flushed_revision_ = response.header().revision();
+    const etcd_pb::ResponseHeader& header = response.header();
+    // A write flushes its predecessors only if its leader was in office before it was sent.
+    const bool has_same_leader =
+        std::exchange(raft_term_, header.raft_term()) == header.raft_term();
+    int flush_count = is_provisional && response.succeeded() && has_same_leader ? 0 : 1;
+    // One flush can count the vote of a member whose stored state is still a learner's.
+    if (parse_records(response.responses().rbegin()->range()).has_joining_member()) ++flush_count;
+    if (header.revision() > flushed_revision_) {
+      for (int index = 0; index < flush_count; ++index)
+        RETURN_IF_ERROR(flush_commit_index(client_, header));
+      if (!is_provisional) flushed_revision_ = header.revision();
     }
     response.mutable_responses()->RemoveLast();
     return response;
@@ -77,6 +77,7 @@ class DurableClient {
   EtcdClient client_;
   int supervised_member_count_;
   int64_t flushed_revision_ = 0;
+  uint64_t raft_term_ = 0;  // Of the last response.
 };
 
 // Connections to the endpoint that answered last. Thread-safe.
@@ -193,10 +194,12 @@ class EtcdStore final : public KeyValueStore {
 
   void execute_transaction(Transaction transaction,
                            absl::AnyInvocable<void(Result<TransactionResult>)> done) override {
+    const bool is_provisional = transaction.is_provisional;
     run_request(
-        [this, request = encode_transaction(std::move(transaction))](
+        [this, is_provisional, request = encode_transaction(std::move(transaction))](
             DurableClient& client) mutable -> Result<TransactionResult> {
-          ASSIGN_OR_RETURN(const auto response, client.execute_transaction(std::move(request)));
+          ASSIGN_OR_RETURN(const auto response,
+                           client.execute_transaction(std::move(request), is_provisional));
           last_revision_ = response.header().revision();
           TransactionResult result{.applied = response.succeeded()};
           for (const auto& operation : response.responses()) {

@@ -25,6 +25,9 @@ struct Transaction {
   KeyValue condition;
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletions;  // Must not overlap puts.
+  // Saves one write. If the result has `applied` set, a recovery of the store can then undo this
+  // transaction, until another that started after that result has returned one too.
+  bool is_provisional = false;
 };
 
 struct TransactionResult {

@@ -2,10 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "etcd/key_transfer.h"
+#include "etcd/legacy_log.h"
 #include "etcd/member_directories.h"
 #include "etcd/membership_records.h"
 #include "etcd/seed_selection.h"
-#include "etcd/temporary_member.h"
 
 namespace spotps::etcd {
 namespace {
@@ -14,40 +15,54 @@ constexpr int64_t kEmptyRevision = 1;
 // Version 0.1.0 wrote no records; each of its seeds raised the Raft term by this much.
 constexpr uint64_t kRaftTermsPerUnrecordedSeed = 1'000'000;
 
-// Returns kDataLoss if etcd cannot start from directory.
-Result<pb::LogSummary> summarize_log(const MemberOptions& options, const std::string& directory,
-                                     const std::stop_token& stop_token) {
-  ASSIGN_OR_RETURN(auto copy, TemporaryMember::start_standalone_copy(options, directory));
-  Result<EtcdClient> client = copy->wait_until_serving(stop_token);
-  if (!client.ok()) {
-    if (!copy->get_process().has_failed()) return client.status();
-    // The log is the cause only if etcd can start without it.
-    RETURN_IF_ERROR(check_free_space(options.data_directory));
-    copy.reset();
-    ASSIGN_OR_RETURN(copy, TemporaryMember::start_new_member(options, {}, kMinElectionTimeout));
-    RETURN_IF_ERROR(copy->wait_until_serving(stop_token).status());
-    return Status(ErrorCode::kDataLoss, client.status().message());
-  }
-  ASSIGN_OR_RETURN(const auto response, client->read_range(make_records_request()));
-  ASSIGN_OR_RETURN(const auto list, client->list_members());
-  pb::LogSummary summary;
-  *summary.mutable_records() = parse_records(response);
-  summary.set_revision(response.header().revision());
-  summary.set_member_id(response.header().member_id());
-  summary.set_next_raft_term(response.header().raft_term());
-  for (const etcd_pb::Member& member : list.members()) {
-    if (member.id() == summary.member_id() && !member.peer_urls().empty()) {
-      summary.set_peer_url(member.peer_urls(0));
-    }
-  }
-  return summary;
+// Returns a log whose copy serves, or kDataLoss if etcd cannot start from directory.
+Result<StoredLog> start_log_copy(const MemberOptions& options, const std::string& directory,
+                                 bool commits_legacy_log, const std::stop_token& stop_token) {
+  StoredLog log{.directory = directory};
+  const auto edit_copy = [&](const std::string& path) -> Status {
+    if (!commits_legacy_log) return {};
+    ASSIGN_OR_RETURN(*log.summary.mutable_legacy_log_end(), commit_legacy_log(path));
+    return {};
+  };
+  ASSIGN_OR_RETURN(log.copy, TemporaryMember::start_standalone_copy(options, directory, edit_copy));
+  const Status status = log.copy->wait_until_serving(stop_token).status();
+  if (status.ok()) return log;
+  if (!log.copy->get_process().has_failed()) return status;
+  // The log is the cause only if etcd can start without it.
+  RETURN_IF_ERROR(check_free_space(options.data_directory));
+  log.copy.reset();
+  ASSIGN_OR_RETURN(log.copy, TemporaryMember::start_new_member(options, {}, kMinElectionTimeout));
+  RETURN_IF_ERROR(log.copy->wait_until_serving(stop_token).status());
+  return Status(ErrorCode::kDataLoss, status.message());
 }
 
-// Returns whether a member that was interrupted while starting had received its seed's whole import
-// and its own addition.
-bool has_caught_up(const pb::LogSummary& log, const std::string& peer_url) {
-  const pb::MembershipRecords& records = log.records();
-  return log.peer_url() == peer_url && (records.is_initialized() || records.seed_term() == 0);
+// The result has no directory if the member is empty, or lacks a part of its seed's import.
+Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirectory& directory,
+                                bool commits_legacy_log, const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(StoredLog log,
+                   start_log_copy(options, directory.path, commits_legacy_log, stop_token));
+  ASSIGN_OR_RETURN(EtcdClient client, log.copy->wait_until_serving(stop_token));
+  ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
+  log.summary.set_revision(response.header().revision());
+  pb::MembershipRecords& records = *log.summary.mutable_records();
+  records = parse_records(response);
+  if (records.is_initialized()) return log;
+  if (!directory.is_legacy || records.seed_term() != 0 ||
+      log.summary.revision() == kEmptyRevision) {
+    return StoredLog();
+  }
+  records.set_seed_term(log.summary.legacy_log_end().term() / kRaftTermsPerUnrecordedSeed);
+  return log;
+}
+
+Result<StoredLog> inspect_log(const MemberOptions& options, const MemberDirectory& directory,
+                              const std::stop_token& stop_token) {
+  if (auto log = summarize_log(options, directory, /*commits_legacy_log=*/false, stop_token);
+      !directory.is_legacy || (log.ok() ? log->summary.records().are_writes_flushed()
+                                        : log.status().code() != ErrorCode::kDataLoss)) {
+    return log;
+  }
+  return summarize_log(options, directory, /*commits_legacy_log=*/true, stop_token);
 }
 
 }  // namespace
@@ -57,7 +72,8 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options.data_directory));
   StoredLog freshest;
   for (const MemberDirectory& directory : directories) {
-    Result<pb::LogSummary> log = summarize_log(options, directory.path, stop_token);
+    freshest.copy.reset();
+    Result<StoredLog> log = inspect_log(options, directory, stop_token);
     if (log.status().code() == ErrorCode::kDataLoss) {
       // etcd also refuses the directory of a learner, which has acknowledged no write.
       if (!directory.is_voter) continue;
@@ -66,22 +82,29 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
       continue;
     }
     RETURN_IF_ERROR(log.status());
-    if (log->revision() == kEmptyRevision ||
-        (!directory.is_voter && !has_caught_up(*log, make_peer_url(options, options.address)))) {
-      continue;
-    }
-    if (!log->records().is_initialized()) {
-      log->mutable_records()->set_seed_term(log->next_raft_term() / kRaftTermsPerUnrecordedSeed);
-    }
+    if (log->directory.empty()) continue;
     if (freshest.directory.empty() ||
-        get_log_position(*log) >= get_log_position(freshest.summary)) {
-      freshest = {directory.path, *std::move(log)};
+        get_log_position(log->summary) >= get_log_position(freshest.summary)) {
+      freshest = *std::move(log);
     }
   }
   if (!freshest.directory.empty()) {
     RETURN_IF_ERROR(mark_as_voter(options.data_directory, freshest.directory));
   }
   return freshest;
+}
+
+Result<std::vector<KeyValue>> export_stored_log(const MemberOptions& options, StoredLog& log,
+                                                const std::stop_token& stop_token) {
+  std::unique_ptr<TemporaryMember> copy = std::move(log.copy);
+  if (!copy) {
+    ASSIGN_OR_RETURN(
+        StoredLog restarted_log,
+        start_log_copy(options, log.directory, log.summary.has_legacy_log_end(), stop_token));
+    copy = std::move(restarted_log.copy);
+  }
+  ASSIGN_OR_RETURN(EtcdClient client, copy->wait_until_serving(stop_token));
+  return export_entries(client);
 }
 
 }  // namespace spotps::etcd

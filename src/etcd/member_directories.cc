@@ -16,6 +16,7 @@ namespace spotps::etcd {
 namespace {
 
 constexpr std::string_view kDirectoryPrefix = "member-";
+constexpr std::string_view kDirectorySuffix = "-v2";
 constexpr const char* kVoterFile = "/voter";
 constexpr const char* kSeedTermFile = "/seed-term-v1";
 constexpr uint64_t kPreallocatedBytes = uint64_t{128} << 20;
@@ -53,7 +54,8 @@ Result<std::vector<MemberDirectory>> list_member_directories(const std::string& 
     if (!name.starts_with(kDirectoryPrefix)) continue;
     const std::string path = fmt::format("{}/{}", root, name);
     std::error_code error;
-    directories.push_back({path, std::filesystem::exists(path + kVoterFile, error)});
+    directories.push_back({path, std::filesystem::exists(path + kVoterFile, error),
+                           !name.ends_with(kDirectorySuffix)});
     if (error) return make_errno_error("stat", path + kVoterFile);
   }
   return directories;
@@ -64,11 +66,13 @@ Result<std::string> create_member_directory(const std::string& root) {
   RETURN_IF_ERROR(base::get_posix_file_system().remove_path(get_scratch_directory(root)));
   const size_t number_offset = root.size() + 1 + kDirectoryPrefix.size();
   uint64_t last_number = 0;
-  for (const auto& [path, is_voter] : directories) {
-    last_number = std::strtoull(&path[number_offset], nullptr, 10);
-    if (!is_voter) RETURN_IF_ERROR(base::get_posix_file_system().remove_path(path));
+  for (const MemberDirectory& directory : directories) {
+    last_number = std::strtoull(&directory.path[number_offset], nullptr, 10);
+    if (directory.is_voter) continue;
+    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory.path));
   }
-  const std::string path = fmt::format("{}/{}{:08}", root, kDirectoryPrefix, last_number + 1);
+  const std::string path =
+      fmt::format("{}/{}{:08}{}", root, kDirectoryPrefix, last_number + 1, kDirectorySuffix);
   RETURN_IF_ERROR(create_private_directory(path));
   return path;
 }
@@ -99,7 +103,7 @@ Status check_free_space(const std::string& root) {
 Status mark_as_voter(const std::string& root, const std::string& directory) {
   RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(directory + kVoterFile, ""));
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
-  for (const auto& [path, is_voter] : directories) {
+  for (const auto& [path, is_voter, is_legacy] : directories) {
     if (path != directory) RETURN_IF_ERROR(base::get_posix_file_system().remove_path(path));
   }
   return {};

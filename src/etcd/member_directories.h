@@ -7,11 +7,13 @@
 
 namespace spotps::etcd {
 
-// Each identity of a coordinator's etcd member has its own directory, member-N, below one root.
+// Each identity of a coordinator's etcd member has its own directory, member-N-v2, below one
+// root.
 
 struct MemberDirectory {
   std::string path;
-  bool is_voter;  // If false, the member was interrupted while starting, and may have voted.
+  bool is_voter;   // If false, the member was interrupted while starting, and may have voted.
+  bool is_legacy;  // Created by spotps 0.1.0 or 0.2.0, which named it member-N.
 };
 
 // Returns the directories, oldest first.

@@ -23,8 +23,7 @@ struct MemberOptions {
   std::vector<std::string> coordinator_addresses;
   std::string coordinator_directory;
   std::string data_directory;
-  GrpcSecurity security;                          // Of the member, and of its clients.
-  std::string coordinator_credentials_directory;  // Has etcd's authority; empty without TLS.
+  GrpcSecurity security;  // Of the member, and of its clients.
   // etcd draws each timeout from [election_timeout, 2 * election_timeout).
   std::chrono::milliseconds election_timeout{500};
   // After etcd exited while it was in service; unset for no restart.

@@ -87,7 +87,8 @@ base::Environment make_etcd_environment() {
     return (name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH") ||
            name.ends_with("_proxy") || name.ends_with("_PROXY");
   });
-  environment.emplace("GOMAXPROCS", "4");
+  environment.emplace("GOMAXPROCS", "1");
+  environment.emplace("GOGC", "400");
   return environment;
 }
 
@@ -99,12 +100,6 @@ std::string strip_scheme(const std::string& url) { return url.substr(url.rfind('
 
 std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address) {
   return make_url(options, derive_address(coordinator_address, MemberPort::kEtcdPeer));
-}
-
-std::vector<std::string> make_peer_urls(const MemberOptions& options) {
-  std::vector<std::string> urls = options.coordinator_addresses;
-  for (std::string& url : urls) url = make_peer_url(options, url);
-  return urls;
 }
 
 std::string make_initial_cluster_flag(const MemberOptions& options,

@@ -16,7 +16,6 @@ base::Environment make_etcd_environment();
 std::string make_url(const MemberOptions& options, const std::string& address);
 std::string strip_scheme(const std::string& url);
 std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address);
-std::vector<std::string> make_peer_urls(const MemberOptions& options);  // Of all coordinators.
 
 std::string make_initial_cluster_flag(const MemberOptions& options,
                                       const std::vector<std::string>& peer_urls);

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "etcd/first_election.h"
+#include "etcd/key_transfer.h"
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
 #include "etcd/membership_records.h"
@@ -59,6 +60,7 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
         supervisor->stop_token_ = std::move(stop_token);
         const Status status = supervisor->run();
         supervisor->process_.reset();
+        supervisor->log_ = {};
         if (!status.ok() && !supervisor->stop_token_.stop_requested()) on_failure(status);
       });
   return self;
@@ -106,18 +108,11 @@ Status MemberSupervisor::start_member() {
   log_ = {};
   service_->publish_report(report);
   yield_deadline_.reset();
-  failed_plan_count_ = 0;
 
   const base::TimePoint start_time = steady_clock::now();
   for (base::TimePoint warning_time = start_time + kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
-    if (service_->has_active_trial()) {
-      const Status status = serve_trial(make_recovery_context(), *service_);
-      service_->finish_trial();
-      if (!status.ok()) spdlog::warn("the trial election failed: {}", status.message());
-      continue;
-    }
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
       quorum->set_timeout(kMembershipChangeTimeout);
       const auto addition = replace_member(*quorum);
@@ -155,8 +150,9 @@ void MemberSupervisor::monitor_member() {
         spdlog::warn("a later etcd seed was proposed: stopping this member");
         return;
       }
-    } else if (steady_clock::now() - last_leader_time >
-                   kLeaderlessElectionCount * options_.election_timeout &&
+    } else if ((steady_clock::now() - last_leader_time >
+                    kLeaderlessElectionCount * options_.election_timeout ||
+                (client.ok() && is_quorum_lost(*client))) &&
                is_restart_pending()) {
       spdlog::warn("etcd has no quorum: stopping this member, to restart from the freshest log");
       return;
@@ -193,8 +189,6 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
                           "run `spotps recover`",
                           fmt::join(member.peer_urls(), ","));
       }
-    } else {
-      RETURN_IF_ERROR(deregister_voter(quorum, peer_url, member.id()));
     }
     RETURN_IF_ERROR(quorum.remove_member(member.id()));
   }
@@ -222,6 +216,7 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum,
   if (service_->get_seed_term() != seed_term) {
     return {ErrorCode::kUnavailable, "a seed was accepted while this member was being added"};
   }
+  log_ = {};
   ASSIGN_OR_RETURN(const std::string directory, create_member_directory(options_.data_directory));
   std::vector<std::string> peer_urls;
   for (const etcd_pb::Member& member : addition.members()) {
@@ -230,6 +225,7 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum,
   const ProcessOptions process_options = make_process_options(
       options_, directory, {make_initial_cluster_flag(options_, peer_urls), kExistingClusterFlag});
   ASSIGN_OR_RETURN(process_, MemberProcess::start(options_, process_options));
+  RETURN_IF_ERROR(register_learner(quorum, process_options.peer_url, addition.member().id()));
   RETURN_IF_ERROR(promote_learner(quorum, addition.member().id()));
   RETURN_IF_ERROR(register_member(directory, /*is_seed=*/false));
   spdlog::info("the etcd member has joined as {:x}", addition.member().id());
@@ -300,37 +296,12 @@ Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
     spdlog::info("no coordinator has an etcd log: creating the cluster");
     return SeedContents();
   }
-  const bool accepts_data_loss = service_->is_data_loss_accepted();
-  const RecoveryPlan plan =
-      plan_recovery(reports, seed, make_peer_urls(options_), failed_plan_count_, accepts_data_loss);
-  auto entries = plan.may_lose_writes && !accepts_data_loss
-                     ? Status(ErrorCode::kFailedPrecondition,
-                              "no other coordinator can take part in a trial election")
-                     : export_freshest_log(make_recovery_context(), reports, plan);
-  if (!entries.ok()) return handle_failed_plan(plan, entries.status());
-  if (plan.may_lose_writes) {
-    spdlog::warn("the last acknowledged etcd writes may be lost, as `spotps recover` has accepted");
-  }
-  spdlog::info("restarting etcd from the freshest of {} logs, with {} keys, in seed term {}",
-               plan.uses_empty_log ? 1 : plan.partners.size() + 1, entries->size(), term);
-  return SeedContents{log_.summary.records().cluster_id(), term, *std::move(entries)};
-}
-
-// Returns error.
-Status MemberSupervisor::handle_failed_plan(const RecoveryPlan& plan, const Status& error) {
-  spdlog::warn("cannot recover the etcd log: {}", error.message());
-  if (error.code() != ErrorCode::kFailedPrecondition || plan.needs_whole_log) return error;
-  if (plan.may_drop_partners) {
-    ++failed_plan_count_;
-    return error;
-  }
-  spdlog::error(
-      "etcd stays stopped, because a restart without a trial election can lose the last "
-      "acknowledged commits. Start the coordinators at their previous addresses (this member's "
-      "peer URL was {}), or run `spotps recover --accept-data-loss`",
-      log_.summary.peer_url());
-  RETURN_IF_ERROR(sleep_for(kWarningInterval, stop_token_));
-  return error;
+  ASSIGN_OR_RETURN(auto entries, export_stored_log(options_, log_, stop_token_));
+  spdlog::info(
+      "restarting etcd from the freshest of {} logs, with {} keys, in seed term {}",
+      std::ranges::count_if(reports, [](const auto& entry) { return entry.second.has_log(); }),
+      entries.size(), term);
+  return SeedContents{log_.summary.records().cluster_id(), term, std::move(entries)};
 }
 
 Status MemberSupervisor::propose_as_seed(const MemberReports& reports, uint64_t term) const {
@@ -383,6 +354,21 @@ bool MemberSupervisor::is_restart_pending() const {
                           std::ranges::any_of(*reports, [](const auto& entry) {
                             return entry.second.is_stopped();
                           }));
+}
+
+// Returns whether too many voters have stopped for any election to succeed. They never return.
+bool MemberSupervisor::is_quorum_lost(EtcdClient& client) const {
+  const auto list = client.list_members();
+  if (!list.ok()) return false;
+  const Result<MemberReports> reports = collect_peer_reports();
+  if (!reports.ok()) return false;
+  const auto stopped_count = std::ranges::count_if(list->members(), [&](const auto& member) {
+    return !member.is_learner() && std::ranges::any_of(*reports, [&](const auto& entry) {
+      return entry.second.is_stopped() &&
+             has_peer_url(member, make_peer_url(options_, entry.first));
+    });
+  });
+  return 2 * stopped_count >= count_voters(*list);
 }
 
 // Fails unless every peer answers or has been declared lost.
@@ -443,10 +429,6 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
                                                  options_.coordinator_addresses.end());
   report.set_has_leader(has_leader);
   return report;
-}
-
-RecoveryContext MemberSupervisor::make_recovery_context() const {
-  return {options_, credentials_directory_, log_, stop_token_};
 }
 
 }  // namespace spotps::etcd

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "etcd/etcd_client.h"
-#include "etcd/log_recovery.h"
+#include "etcd/log_inspection.h"
 #include "etcd/member_options.h"
 #include "etcd/member_process.h"
 #include "etcd/membership_service.h"
@@ -22,9 +22,8 @@ namespace spotps::etcd {
 // - If the other members have a quorum, it is removed, and a new identity joins as a learner and is
 //   promoted when it has caught up.
 // - Otherwise the supervisors stop all members and compare their logs. One of them, the seed,
-// copies
-//   the keys of the freshest log into a new cluster, and the others join it. Clients wait for a
-//   second voter.
+//   copies the keys of the freshest log into a new cluster, and the others join it. Clients wait
+//   for a second voter.
 // - A seed starts at a term above all earlier seeds', which its peers store first. So the log of an
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
 class MemberSupervisor {
@@ -58,18 +57,17 @@ class MemberSupervisor {
 
   Result<MemberReports> collect_inspected_reports(pb::MemberReport& own_report);
   Result<SeedContents> prepare_seed(pb::MemberReport& own_report);
-  Status handle_failed_plan(const RecoveryPlan& plan, const Status& error);
   Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
   Status start_seed(const SeedContents& contents);
   bool is_superseded_seed(EtcdClient& client) const;
   bool is_restart_pending() const;
+  bool is_quorum_lost(EtcdClient& client) const;
 
   Result<MemberReports> collect_peer_reports() const;
   Status register_member(const std::string& directory, bool is_seed);
   Status call_own_member(bool is_seed, const std::function<Status(EtcdClient&, uint64_t)>& call);
   Result<EtcdClient> connect_to_member(const std::string& coordinator_address) const;
   pb::MemberReport make_running_report(bool has_leader = false) const;
-  RecoveryContext make_recovery_context() const;
 
   const MemberOptions options_;
   const std::string credentials_directory_;
@@ -78,7 +76,6 @@ class MemberSupervisor {
   std::unique_ptr<MemberProcess> process_;
   std::optional<base::TimePoint> yield_deadline_;
   StoredLog log_;  // Valid while the published report is inspected.
-  int failed_plan_count_ = 0;
   std::stop_token stop_token_;
   std::jthread thread_;
 };

@@ -1,11 +1,12 @@
 #include "etcd/membership_records.h"
 
-#include <absl/strings/numbers.h>
-
 #include <sstream>
 
 namespace spotps::etcd {
 namespace {
+
+constexpr std::string_view kLearnerValuePrefix = "joining ";
+constexpr std::string_view kVoterValuePrefix = "voter ";
 
 std::string make_seed_key() { return fmt::format("{}seed", kRecordPrefix); }
 
@@ -46,8 +47,10 @@ pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response) {
   for (const etcd_pb::StoredValue& entry : response.entries()) {
     if (entry.key().starts_with(voter_prefix)) {
       records.set_is_initialized(true);
-      if (uint64_t member_id = 0; absl::SimpleAtoi(entry.value(), &member_id)) {
-        (*records.mutable_voter_ids())[entry.key().substr(voter_prefix.size())] = member_id;
+      const bool is_joining = entry.value().starts_with(kLearnerValuePrefix);
+      if (is_joining) records.set_has_joining_member(true);
+      if (is_joining || entry.value().starts_with(kVoterValuePrefix)) {
+        records.set_are_writes_flushed(true);
       }
     } else if (entry.key() == make_seed_key()) {
       std::istringstream(entry.value()) >> cluster_id >> seed_term;
@@ -74,12 +77,14 @@ Status write_seed_record(EtcdClient& client, uint64_t cluster_id, uint64_t seed_
   return replace_value(client, make_seed_key(), fmt::format("{} {}", cluster_id, seed_term));
 }
 
-Status register_voter(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
-  return replace_value(client, make_voter_key(peer_url), std::to_string(member_id));
+Status register_learner(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
+  return replace_value(client, make_voter_key(peer_url),
+                       fmt::format("{}{}", kLearnerValuePrefix, member_id));
 }
 
-Status deregister_voter(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
-  return replace_value(client, make_voter_key(peer_url), fmt::format("removed {}", member_id));
+Status register_voter(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
+  return replace_value(client, make_voter_key(peer_url),
+                       fmt::format("{}{}", kVoterValuePrefix, member_id));
 }
 
 // A header has the term of the member's last applied entry, so that term's leader has a current

@@ -54,14 +54,7 @@ Result<std::unique_ptr<MembershipService>> MembershipService::start(
 void MembershipService::publish_report(pb::MemberReport report) {
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
-  if (!report_.has_leader()) return;
-  lost_addresses_.clear();
-  data_loss_acceptance_expiry_ = {};
-}
-
-bool MembershipService::is_data_loss_accepted() const {
-  const std::lock_guard lock(mutex_);
-  return std::chrono::steady_clock::now() < data_loss_acceptance_expiry_;
+  if (report_.has_leader()) lost_addresses_.clear();
 }
 
 std::set<std::string> MembershipService::get_lost_addresses() const {
@@ -98,38 +91,6 @@ bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
   return status.ok();
 }
 
-bool MembershipService::has_active_trial() const {
-  const std::lock_guard lock(mutex_);
-  return report_.has_trial();
-}
-
-pb::TrialRequest MembershipService::get_trial_request() const {
-  const std::lock_guard lock(mutex_);
-  return trial_request_;
-}
-
-void MembershipService::publish_trial_status(const pb::TrialStatus& status) {
-  const std::lock_guard lock(mutex_);
-  *report_.mutable_trial() = status;
-}
-
-void MembershipService::finish_trial() {
-  const std::lock_guard lock(mutex_);
-  report_.clear_trial();
-}
-
-void MembershipService::handle_trial_request(const pb::TrialRequest& request) {
-  if (!report_.is_inspected() || report_.stop_nonce() != request.stop_nonce()) return;
-  if (request.is_end()) {
-    if (request.number() == report_.trial_count()) trial_request_.set_is_end(true);
-  } else if (request.number() == report_.trial_count() + 1 && !report_.has_trial() &&
-             (report_.has_log() || request.uses_empty_log())) {
-    trial_request_ = request;
-    report_.set_trial_count(request.number());
-    report_.mutable_trial();
-  }
-}
-
 void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole role,
                                      net::Frame frame) {
   pb::MembershipRequest request;
@@ -140,10 +101,6 @@ void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole
       lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
       lost_addresses_expiry_ = std::chrono::steady_clock::now() + kDeclarationLifetime;
     }
-    if (request.accepts_data_loss()) {
-      data_loss_acceptance_expiry_ = std::chrono::steady_clock::now() + kDeclarationLifetime;
-    }
-    if (request.has_trial()) handle_trial_request(request.trial());
     pb::MemberReport reply = report_;
     reply.set_is_proposal_accepted(request.has_seed_proposal() &&
                                    accept_proposal(request.seed_proposal()));

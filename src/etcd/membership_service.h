@@ -22,20 +22,12 @@ class MembershipService final : private net::TransportHandler {
   // Thread-safe. A report with a leader clears the declaration of `spotps recover`.
   void publish_report(pb::MemberReport report);
 
-  // Thread-safe. These return what `spotps recover` has declared.
+  // Thread-safe. Returns what `spotps recover` has declared.
   std::set<std::string> get_lost_addresses() const;
-  bool is_data_loss_accepted() const;
 
   // Thread-safe. raise_seed_term is durable, and returns kUnavailable unless term is higher.
   uint64_t get_seed_term() const;
   Status raise_seed_term(uint64_t term);
-
-  // Thread-safe. An accepted trial is active until finish_trial; its request has is_end set once
-  // the seed has ended it.
-  bool has_active_trial() const;
-  pb::TrialRequest get_trial_request() const;
-  void publish_trial_status(const pb::TrialStatus& status);
-  void finish_trial();
 
  private:
   MembershipService() = default;
@@ -45,18 +37,15 @@ class MembershipService final : private net::TransportHandler {
 
   // These require mutex_.
   bool accept_proposal(const pb::SeedProposal& proposal);
-  void handle_trial_request(const pb::TrialRequest& request);
   Status store_seed_term(uint64_t term);
 
   std::string data_directory_;
   std::unique_ptr<net::TcpTransport> transport_;
   mutable std::mutex mutex_;
   pb::MemberReport report_;
-  pb::TrialRequest trial_request_;
   uint64_t seed_term_ = 0;
   std::set<std::string> lost_addresses_;
   base::TimePoint lost_addresses_expiry_;
-  base::TimePoint data_loss_acceptance_expiry_;
 };
 
 // Sends request to the MembershipService of a coordinator, and blocks for the reply.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "etcd/etcd_client.h"
@@ -19,16 +20,10 @@ class TemporaryMember {
   using StartResult = Result<std::unique_ptr<TemporaryMember>>;
 
   // Runs a copy of a stopped member's directory as a cluster of one. The copy loses the entries
-  // above the stored commit index.
-  static StartResult start_standalone_copy(const MemberOptions& options,
-                                           const std::string& directory);
-
-  // Runs a copy of a stopped member's directory, with its identity, peer URL and whole log.
-  static StartResult start_voting_copy(const MemberOptions& options, const std::string& directory,
-                                       const std::string& peer_url);
-
-  // Runs an empty log under the identity that a running peer lists for this coordinator.
-  static StartResult start_empty_voter(const MemberOptions& options);
+  // above the stored commit index. edit_copy, if set, is first called with the copy's path.
+  static StartResult start_standalone_copy(
+      const MemberOptions& options, const std::string& directory,
+      const std::function<Status(const std::string&)>& edit_copy = {});
 
   // Runs a member of a new cluster, at make_unreachable_peer_url.
   static StartResult start_new_member(const MemberOptions& options,
@@ -47,9 +42,8 @@ class TemporaryMember {
  private:
   explicit TemporaryMember(const MemberOptions& options);
 
-  // source_directory is empty for a member without a log.
-  static StartResult start(const MemberOptions& options, const std::string& source_directory,
-                           ProcessOptions process_options);
+  Status start_process(const MemberOptions& options, std::vector<std::string> cluster_flags,
+                       std::chrono::milliseconds election_timeout);
   Status reserve_client_port();
 
   const GrpcSecurity security_;

@@ -31,8 +31,8 @@ def run_etcdctl(endpoint, *arguments, timeout_seconds=5):
 
 
 class CoordinatorGroup:
-    def __init__(self, start_spotps, directory, host=None):
-        host = host or allocate_loopback_host()
+    def __init__(self, start_spotps, directory):
+        host = allocate_loopback_host()
         self.addresses = [f"{host}:{port}" for port in (7001, 7002, 7003)]
         self.address_list = ",".join(self.addresses)
         self.data_directories = [directory / f"coordinator-{index}" for index in range(3)]
@@ -92,7 +92,7 @@ class CoordinatorGroup:
                       if "name" in member and not member.get("isLearner")}
             records = self.run_etcdctl(indexes[0], "get", "--prefix", VOTER_KEY_PREFIX) or {}
             values = {base64.b64decode(entry["value"]).decode() for entry in records.get("kvs", [])}
-            are_registered = values >= set(map(str, voters.values()))
+            are_registered = values >= {f"voter {member_id}" for member_id in voters.values()}
             return voters if sorted(voters) == sorted(indexes) and are_registered else None
         return wait_until(find_voters, f"members {indexes} vote")
 
@@ -104,9 +104,14 @@ class CoordinatorGroup:
         return int(base64.b64decode(reply["kvs"][0]["value"]).split()[0])
 
     def write_keys(self, index, count=3):
+        """Like a coordinator, follows each write with a second one under the same leader."""
+        def write_and_flush():
+            write, flush = (self.run_etcdctl(index, *arguments, timeout_seconds=1) for arguments in
+                            [("put", f"test/{self.acknowledged_count}", 1), ("del", "absent")])
+            return write and flush and write["header"]["raft_term"] == flush["header"]["raft_term"]
+
         for _ in range(count):
-            wait_until(lambda: self.run_etcdctl(index, "put", f"test/{self.acknowledged_count}", 1,
-                                                timeout_seconds=1), "a write is acknowledged")
+            wait_until(write_and_flush, "a write is acknowledged")
             self.acknowledged_count += 1
 
     def check_keys(self, indexes=(0, 1, 2)):

@@ -1,14 +1,12 @@
 """etcd members that return with intact, old, empty or corrupt disks never lose a write."""
 
 import contextlib
-import fcntl
 import os
 import random
 import shutil
 import signal
 import socket
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
@@ -20,8 +18,7 @@ from harness import allocate_loopback_host, is_running, pause_processes, run_spo
 from integer_job import make_job_arguments
 
 WAIT_MESSAGE = "all coordinators are required"
-ARCHIVE_PATH = Path(__file__).with_name("coordinators-0.1.0.tar.zst")
-ARCHIVE_HOST = "127.0.77.1"
+REASSIGNMENT_DEADLINE_SECONDS = 10
 
 
 @pytest.fixture
@@ -82,7 +79,6 @@ def test_etcd_that_dies_under_a_running_coordinator_loses_no_write(group):
 
 @pytest.mark.parametrize("lost_index", [0, 1])
 def test_last_write_survives_on_the_only_disk_that_has_it(group, lost_index):
-    """The stored commit index lags, so `etcd --force-new-cluster` alone would drop the write."""
     group.kill(2)
     group.write_keys(0)
     group.kill(0, 1)
@@ -93,7 +89,7 @@ def test_last_write_survives_on_the_only_disk_that_has_it(group, lost_index):
 
 @pytest.mark.parametrize("old_index, lagging_index", [(0, 1), (0, 2), (1, 2), (2, 1)])
 def test_last_write_survives_two_logs_that_lack_only_that_write(group, old_index, lagging_index):
-    """The stored commit indexes do not tell these logs apart, and the two would form a quorum."""
+    """The two would form a quorum."""
     group.check_keys()
     pause_processes([process.pid for process in group.processes])  # They would write too.
     os.kill(group.get_etcd_pid(lagging_index), signal.SIGKILL)
@@ -106,20 +102,10 @@ def test_last_write_survives_two_logs_that_lack_only_that_write(group, old_index
 
 
 def test_last_write_survives_a_change_of_all_addresses(group, start_spotps, tmp_path):
+    """The old peer ports cannot be bound either."""
     group.kill(0, 1, 2)
     moved_group = CoordinatorGroup(start_spotps, tmp_path)
     moved_group.acknowledged_count = group.acknowledged_count
-    moved_group.start(0, 1, 2)
-    moved_group.check_keys()
-
-
-def test_failed_trial_elections_wait_for_the_operator(group, start_spotps, tmp_path):
-    """The addresses change, and the old peer ports cannot be bound."""
-    group.kill(0, 1, 2)
-    moved_group = CoordinatorGroup(start_spotps, tmp_path)
-
-    def count_log_lines(text):
-        return sum(process.read_log().count(text) for process in moved_group.processes)
 
     def bind_peer_port(address):
         host, port = offset_address(address, ETCD_PEER_PORT_OFFSET).split(":")
@@ -130,14 +116,7 @@ def test_failed_trial_elections_wait_for_the_operator(group, start_spotps, tmp_p
         for address in group.addresses:
             listeners.enter_context(wait_until(lambda: bind_peer_port(address)))
         moved_group.start(0, 1, 2)
-        wait_until(lambda: count_log_lines("spotps recover --accept-data-loss") >= 2)
-        assert count_log_lines("restarting etcd from") == 0
-        result = run_spotps("recover", "--coordinators", moved_group.address_list,
-                            "--accept-data-loss")
-    assert "commits may be lost" in result.stderr
-    assert count_log_lines("writes may be lost") == 1
-    moved_group.wait_for_voters()
-    assert wait_until(lambda: moved_group.run_etcdctl(0, "get", "test/0"))["count"] == 1
+        moved_group.check_keys()
 
 
 def test_all_logs_are_compared_after_tls_is_turned_off(start_spotps, tmp_path):
@@ -155,19 +134,19 @@ def test_all_logs_are_compared_after_tls_is_turned_off(start_spotps, tmp_path):
 
 
 @pytest.mark.parametrize("erased_indexes", [[], [0], [1]])
-def test_directories_of_version_0_1_0_keep_their_last_write(start_spotps, tmp_path, erased_indexes):
-    """In the archive, the cluster has been recovered once, and member 2 lacks the last 3 keys."""
-    # The logs name their addresses, so concurrent runs of this test take turns.
-    with open(Path(tempfile.gettempdir(), f"spotps-{os.getuid()}-{ARCHIVE_HOST}"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        subprocess.run(["tar", "-xf", ARCHIVE_PATH, "-C", tmp_path], check=True)
-        group = CoordinatorGroup(start_spotps, tmp_path, ARCHIVE_HOST)
-        group.acknowledged_count = 9
-        for index in erased_indexes:
-            group.erase_disk(index)
-        group.start(0, 1, 2)
-        group.check_keys()
-        group.kill(0, 1, 2)
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_directories_of_earlier_releases_keep_their_last_write(start_spotps, tmp_path, version,
+                                                               erased_indexes):
+    """In each archive, the cluster has been recovered once, member 2 lacks the last 3 keys, and no
+    write follows the last key."""
+    archive_path = Path(__file__).with_name(f"coordinators-{version}.tar.zst")
+    subprocess.run(["tar", "-xf", archive_path, "-C", tmp_path], check=True)
+    group = CoordinatorGroup(start_spotps, tmp_path)
+    group.acknowledged_count = 9
+    for index in erased_indexes:
+        group.erase_disk(index)
+    group.start(0, 1, 2)
+    group.check_keys()
 
 
 def test_old_disk_and_lagging_member_do_not_form_a_quorum(group):
@@ -287,6 +266,67 @@ def test_abandoned_seed_does_not_outrank_later_writes(group, tmp_path, monkeypat
     group.kill(*running_indexes)
     group.restore_disk(seed_index)
     group.start(0, 1, 2)
+    group.check_keys()
+
+
+def install_blocking_etcd(monkeypatch, directory):
+    """Returns a path. While it exists, coordinators can start etcd only to inspect a log."""
+    block_path = directory / "block-etcd"
+    script_path = directory / "bin" / "etcd"
+    script_path.parent.mkdir()
+    script_path.write_text('#!/bin/sh\n'
+                           'case "$*" in --version|*--force-new-cluster*) ;;\n'
+                           f'*) while [ -e {block_path} ]; do sleep 0.05; done;; esac\n'
+                           f'exec {shutil.which("etcd")} "$@"\n')
+    script_path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{script_path.parent}:{os.environ['PATH']}")
+    block_path.touch()
+    return block_path
+
+
+@pytest.mark.parametrize("is_declared_lost", [True, False])
+def test_recovery_continues_after_the_seed_loses_its_disk(group, tmp_path, monkeypatch,
+                                                          is_declared_lost):
+    pause_processes([process.pid for process in group.processes])
+    group.write_keys(0)  # No other log is then fresher than that of member 0, the seed.
+    group.kill(0, 1, 2)
+    block_path = install_blocking_etcd(monkeypatch, tmp_path)
+    group.start(0, 1, 2)
+    wait_until(lambda: all((directory / "etcd" / "seed-term-v1").exists()
+                           for directory in group.data_directories[1:]), "the seed is accepted")
+    group.kill(0)
+    group.erase_disk(0)
+    block_path.unlink()
+    if is_declared_lost:
+        run_spotps("recover", "--coordinators", group.address_list, "--lost", group.addresses[0])
+        group.check_keys((1, 2))
+    else:
+        group.start(0)
+        group.check_keys()
+
+
+@pytest.mark.parametrize("second_index", [1, 2])
+def test_second_restart_before_the_first_member_has_rejoined(group, tmp_path, monkeypatch,
+                                                             second_index):
+    def has_learner():
+        members = (group.run_etcdctl(1, "member", "list") or {}).get("members", [])
+        return any(member.get("isLearner") for member in members)
+
+    def read_log_tail():
+        reply = group.run_etcdctl(0, "get", "spotps/tail", timeout_seconds=0.2) or {}
+        return [entry["value"] for entry in reply.get("kvs", [])]
+
+    block_path = install_blocking_etcd(monkeypatch, tmp_path)
+    group.kill(0)
+    group.start(0)
+    wait_until(has_learner, "member 0 is being replaced")
+    group.kill(second_index)
+    start_time = time.monotonic()
+    block_path.unlink()
+    group.start(second_index)
+    first_tail = wait_until(read_log_tail, "etcd has recovered")
+    wait_until(lambda: read_log_tail() not in ([], first_tail), "a coordinator writes")
+    assert time.monotonic() - start_time < REASSIGNMENT_DEADLINE_SECONDS
     group.check_keys()
 
 

@@ -51,6 +51,7 @@ void SimulatedStore::Client::read_range(
     etcd::KeyRange range, size_t limit,
     absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) {
   auto read = [this, range = std::move(range), limit] {
+    store.resolve_provisional_transaction();
     std::vector<etcd::KeyValue> entries;
     for (auto entry = store.values_.lower_bound(range.begin);
          entry != store.values_.end() && entry->first < range.end && entries.size() < limit;
@@ -62,16 +63,37 @@ void SimulatedStore::Client::read_range(
   execute<std::vector<etcd::KeyValue>>(std::move(read), 0s, std::move(done));
 }
 
+bool SimulatedStore::undo_provisional_transaction() {
+  for (const auto& [key, value] : undo_values_) {
+    values_[key] = value;
+    if (value.empty()) values_.erase(key);
+  }
+  return !std::exchange(undo_values_, {}).empty();
+}
+
+void SimulatedStore::resolve_provisional_transaction() {
+  if (timeout_probability > 0 && simulator_.draw_boolean(timeout_probability / 4)) {
+    undo_provisional_transaction();
+  }
+  undo_values_.clear();
+}
+
 etcd::TransactionResult SimulatedStore::apply_transaction(const etcd::Transaction& transaction) {
+  resolve_provisional_transaction();
   SPOTPS_CHECK(transaction.puts.size() + transaction.deletions.size() <= 128);
   const auto entry = values_.find(transaction.condition.key);
   const std::string current_value = entry == values_.end() ? "" : entry->second;
   if (current_value != transaction.condition.value) return {false, current_value};
   for (const etcd::KeyRange& range : transaction.deletions) {
     if (range.begin >= range.end) continue;
+    undo_values_.insert(values_.lower_bound(range.begin), values_.lower_bound(range.end));
     values_.erase(values_.lower_bound(range.begin), values_.lower_bound(range.end));
   }
-  for (const etcd::KeyValue& put : transaction.puts) values_[put.key] = put.value;
+  for (const etcd::KeyValue& put : transaction.puts) {
+    undo_values_[put.key] = std::exchange(values_[put.key], put.value);
+  }
+  if (!transaction.is_provisional) undo_values_.clear();
+  if (on_transaction_applied) on_transaction_applied(transaction);
   return {true, ""};
 }
 

@@ -16,7 +16,17 @@ class SimulatedStore {
 
   using Values = std::map<std::string, std::string>;
   const Values& get_values() const { return values_; }
-  void replace_values(Values values) { values_ = std::move(values); }
+  void replace_values(Values values) {
+    values_ = std::move(values);
+    undo_values_.clear();
+  }
+
+  // Undoes the last transaction if it is still provisional, as a recovery of etcd can. Returns
+  // whether it was. This also precedes each request with a quarter of timeout_probability.
+  bool undo_provisional_transaction();
+
+  // Called after each transaction that has applied.
+  std::function<void(const etcd::Transaction&)> on_transaction_applied;
 
   // A request times out with this probability. A transaction that does so applies at once, within
   // max_late_delay, or never.
@@ -51,10 +61,13 @@ class SimulatedStore {
     SimulatedProcess& process;
   };
 
+  void resolve_provisional_transaction();
   etcd::TransactionResult apply_transaction(const etcd::Transaction& transaction);
 
   Simulator& simulator_;
   Values values_;
+  // The values before the provisional transaction, of the keys that it changed; empty if absent.
+  Values undo_values_;
   std::deque<Client> clients_;
 };
 

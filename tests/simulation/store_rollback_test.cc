@@ -104,5 +104,34 @@ TEST_P(StoreRollbackTest, NoSnapshotOfARunningServerThatReachesOnlyItsPeersIsIns
 
 INSTANTIATE_TEST_SUITE_P(LostTermCounts, StoreRollbackTest, testing::Values(0, 1, 2));
 
+// The parameter is whether the coordinators lose power too.
+class StoreRecoveryTest : public testing::TestWithParam<bool> {};
+
+TEST_P(StoreRecoveryTest, UndoingTheLastBatchLosesNoAcknowledgedCommit) {
+  Scenario scenario({.clock_count = 100});
+  SimulatedCluster& cluster = scenario.cluster;
+  for (int round = 0; round < 5; ++round) {
+    bool has_applied_batch = false;
+    cluster.store.on_transaction_applied = [&](const etcd::Transaction& transaction) {
+      has_applied_batch = transaction.puts.size() > 1;
+    };
+    scenario.wait_until([&] { return has_applied_batch; });
+    cluster.store.on_transaction_applied = nullptr;
+    EXPECT_TRUE(cluster.store.undo_provisional_transaction());
+    cluster.store.is_unreachable = [](const std::string&) { return true; };
+    scenario.simulator.run_for(300ms);  // The coordinator receives the transaction's result.
+    for (Host& coordinator : cluster.coordinators) {
+      if (GetParam()) cluster.crash_host(coordinator, /*is_power_loss=*/true);
+    }
+    cluster.heal_all_faults();
+    const uint64_t unit_count = cluster.get_job_state().get_committed_unit_count();
+    scenario.wait_until(
+        [&] { return cluster.get_job_state().get_committed_unit_count() > unit_count + 5; });
+  }
+  EXPECT_EQ(cluster.get_job_state().get_term().term(), GetParam() ? 6 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(PowerLoss, StoreRecoveryTest, testing::Bool());
+
 }  // namespace
 }  // namespace spotps::simulation

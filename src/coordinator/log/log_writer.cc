@@ -139,6 +139,7 @@ void LogWriter::schedule_write() {
 
 void LogWriter::start_due_write() {
   if (is_writing_) return;
+  if (provisional_write_ && !provisional_write_->batch.empty()) return start_write();
   if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty()) return;
   const base::Duration delay =
       context_.options.log.max_group_interval - context_.get_time_since(write_start_time_);
@@ -160,7 +161,7 @@ bool LogWriter::is_group_incomplete() const {
 
 void LogWriter::start_write() {
   if (closed_writes_.empty()) close_write();
-  build_transaction(closed_writes_.front());
+  if (closed_writes_.front().transaction.puts.empty()) build_transaction(closed_writes_.front());
   is_writing_ = true;
   write_start_time_ = context_.get_running_time();
   last_error_ = {};
@@ -169,25 +170,30 @@ void LogWriter::start_write() {
 
 void LogWriter::build_transaction(Write& write) {
   etcd::Transaction& transaction = write.transaction;
-  transaction.condition = {keys_.get_tail_key(), cache_.get_tail_value()};
+  transaction.is_provisional = true;
+  transaction.condition = provisional_write_
+                              ? provisional_write_->transaction.puts.back()
+                              : etcd::KeyValue{keys_.get_tail_key(), cache_.get_tail_value()};
+  const pb::LogTail& previous_tail =
+      provisional_write_ ? provisional_write_->tail : cache_.get_tail();
   if (write.replaces_log) {
     transaction.puts.push_back(
         {keys_.get_base_key(), write.base_state->make_snapshot().SerializeAsString()});
     transaction.deletions.push_back(keys_.get_history_range(0));
   } else {
-    plan_truncation(write);
+    if (previous_tail.base_index() <= cache_.get_base_index()) plan_truncation(write);
     if (!write.batch.empty()) {
       transaction.puts.push_back({keys_.get_batch_key(write.tail.log_index()), write.batch});
     }
   }
   const protocol::LogIndex base_index =
-      write.base_state ? write.base_state->get_log_index() : cache_.get_base_index();
+      write.base_state ? write.base_state->get_log_index() : previous_tail.base_index();
   if (write.base_state) {
     transaction.deletions.push_back({keys_.get_batch_key(0), keys_.get_batch_key(base_index + 1)});
   }
   write.tail.set_format_version(kStoreFormatVersion);
   write.tail.set_base_index(base_index);
-  write.tail.set_write_count(cache_.get_tail().write_count() + 1);
+  write.tail.set_write_count(previous_tail.write_count() + 1);
   transaction.puts.push_back({keys_.get_tail_key(), write.tail.SerializeAsString()});
 }
 
@@ -224,7 +230,9 @@ void LogWriter::send_transaction() {
   context_.store.execute_transaction(
       write.transaction, guard_.wrap([this, write_count = write.tail.write_count()](
                                          const Result<etcd::TransactionResult>& result) {
-        if (write_count > cache_.get_tail().write_count()) handle_result(result);
+        if (is_writing_ && write_count == closed_writes_.front().tail.write_count()) {
+          handle_result(result);
+        }
       }));
 }
 
@@ -236,6 +244,11 @@ void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
   } else if (result->applied ||
              result->current_value == closed_writes_.front().transaction.puts.back().value) {
     finish_write();
+  } else if (provisional_write_ && result->current_value == cache_.get_tail_value()) {
+    // A recovery of the store has undone the previous transaction.
+    closed_writes_.push_front(*std::move(provisional_write_));
+    provisional_write_.reset();
+    start_write();
   } else {
     const auto on_conflict = callbacks_.on_conflict;  // Outlives this writer.
     on_conflict();
@@ -243,21 +256,33 @@ void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
 }
 
 void LogWriter::finish_write() {
-  Write write = std::move(closed_writes_.front());
+  std::optional<Write> durable_write = std::exchange(provisional_write_, std::nullopt);
+  Write& write = provisional_write_.emplace(std::move(closed_writes_.front()));
   closed_writes_.pop_front();
   is_writing_ = false;
-  const bool has_batch = !write.batch.empty();
-  if (has_batch) SPOTPS_CHECK(cache_.append_batch(std::move(write.batch)).ok());
+  const bool has_batch = durable_write && !durable_write->batch.empty();
+  std::vector<base::Task> tasks;
+  if (durable_write) {
+    cache_write(*durable_write);
+    tasks = std::move(durable_write->tasks);
+  }
+  // A proof of leadership need not be durable.
+  if (write.batch.empty())
+    std::ranges::move(std::exchange(write.tasks, {}), std::back_inserter(tasks));
+
+  // The next transaction overlaps with the replies to this one.
+  start_due_write();
+  if (has_batch) callbacks_.on_batch_durable();
+  for (base::Task& task : tasks) task();
+}
+
+void LogWriter::cache_write(Write& write) {
+  if (!write.batch.empty()) SPOTPS_CHECK(cache_.append_batch(std::move(write.batch)).ok());
   if (write.base_state) cache_.set_base_state(*std::move(write.base_state));
   if (write.tail.write_count() % context_.options.log.compaction_write_count == 0) {
     context_.store.compact();
   }
   cache_.set_tail(std::move(write.tail), std::move(write.transaction.puts.back().value));
-
-  // The next transaction overlaps with the replies to this one.
-  start_due_write();
-  if (has_batch) callbacks_.on_batch_durable();
-  for (base::Task& task : write.tasks) task();
 }
 
 }  // namespace spotps::coordinator

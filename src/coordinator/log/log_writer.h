@@ -11,7 +11,8 @@
 namespace spotps::coordinator {
 
 // Appends one term's records to the store, with group commit and one transaction in flight.
-// The first record that it appends starts the term.
+// The first record that it appends starts the term. Each transaction is provisional, and becomes
+// durable when the next one has applied: the next batch, or else a write without a batch.
 class LogWriter {
  public:
   struct Callbacks {
@@ -88,6 +89,7 @@ class LogWriter {
   void send_transaction();
   void handle_result(const Result<etcd::TransactionResult>& result);
   void finish_write();
+  void cache_write(Write& write);
 
   CoordinatorContext& context_;
   LogCache& cache_;
@@ -98,7 +100,8 @@ class LogWriter {
   pb::LogBatch open_batch_;
   size_t open_batch_bytes_ = 0;
   std::vector<base::Task> open_tasks_;
-  std::deque<Write> closed_writes_;  // The first is in flight if is_writing_.
+  std::deque<Write> closed_writes_;         // The first is in flight if is_writing_.
+  std::optional<Write> provisional_write_;  // Applied after the cache's tail.
 
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;

@@ -10,7 +10,8 @@
 
 #include "etcd/etcd_executable.h"
 #include "etcd/first_election.h"
-#include "etcd/log_recovery.h"
+#include "etcd/key_transfer.h"
+#include "etcd/log_inspection.h"
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
 #include "etcd/member_process.h"
@@ -159,7 +160,15 @@ TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   EXPECT_TRUE(read_range({"x", "y"}, 1).empty());
 }
 
-TEST_F(EtcdTest, WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered) {
+enum class FlushCause { kOwnResult, kNextTransaction, kFailedTransaction, kRead };
+
+class EtcdFlushTest : public EtcdTest, public testing::WithParamInterface<FlushCause> {};
+
+INSTANTIATE_TEST_SUITE_P(All, EtcdFlushTest,
+                         testing::Values(FlushCause::kOwnResult, FlushCause::kNextTransaction,
+                                         FlushCause::kFailedTransaction, FlushCause::kRead));
+
+TEST_P(EtcdFlushTest, WriteIsBelowTheStoredCommitIndexOfAFollower) {
   MemberOptions follower = member_;
   follower.address.back() = follower.listen_address.back() = '2';
   follower.data_directory = follower.coordinator_directory = directory_ + "/second";
@@ -178,16 +187,28 @@ TEST_F(EtcdTest, WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered) {
       make_process_options(follower, follower_directory, {members_flag, kExistingClusterFlag}));
   ASSERT_TRUE(follower_process.ok()) << follower_process.status().message();
   call_until_ok([&](EtcdClient& client) { return client.promote_member(follower_id); });
+  call_until_ok(
+      [&](EtcdClient& client) { return register_voter(client, follower_url, follower_id); });
 
   store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 2}, loop_);
-  execute_transaction({{"x", ""}, {{"x", "1"}}});
+  read_range({"x", "y"}, 1);  // A connection's first request is always flushed.
+  execute_transaction({.condition = {"x", ""},
+                       .puts = {{"x", "1"}},
+                       .is_provisional = GetParam() != FlushCause::kOwnResult});
+  if (GetParam() == FlushCause::kRead) {
+    read_range({"x", "y"}, 1);
+  } else if (GetParam() != FlushCause::kOwnResult) {
+    execute_transaction({.condition = {"x", GetParam() == FlushCause::kNextTransaction ? "1" : "2"},
+                         .puts = {{"y", "1"}},
+                         .is_provisional = true});
+  }
   follower_process->reset();
   process_.reset();
-  const Result<StoredLog> log = inspect_stored_logs(follower, {});
+  Result<StoredLog> log = inspect_stored_logs(follower, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  EXPECT_EQ(log->summary.member_id(), follower_id);
-  EXPECT_EQ(log->summary.peer_url(), follower_url);
-  EXPECT_EQ(log->summary.revision(), 3);  // The empty state, the registration and the write.
+  const auto entries = export_stored_log(follower, *log, {});
+  ASSERT_TRUE(entries.ok()) << entries.status().message();
+  EXPECT_EQ(std::ranges::count(*entries, "x", &KeyValue::key), 1);
 }
 
 TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
@@ -202,6 +223,7 @@ TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
 }
 
 TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
+  store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 1}, loop_);
   // The large values also fill etcd's first log file of 64 MB.
   const auto make_value = [](int index) {
     return std::string(index < 50 ? 1400 << 10 : 1, static_cast<char>(index));
@@ -210,9 +232,9 @@ TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
     execute_transaction({{"absent", ""}, {{fmt::format("x{:03}", index), make_value(index)}}});
   }
   process_.reset();
-  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  Result<StoredLog> log = inspect_stored_logs(member_, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  const auto entries = export_freshest_log({member_, "", *log}, {}, {.needs_whole_log = true});
+  const auto entries = export_stored_log(member_, *log, {});
   ASSERT_TRUE(entries.ok()) << entries.status().message();
   EXPECT_EQ(entries->size(), 300);
 

@@ -1,0 +1,50 @@
+#include "etcd/key_transfer.h"
+
+#include "etcd/membership_records.h"
+
+namespace spotps::etcd {
+namespace {
+
+constexpr base::Duration kTransferTimeout = std::chrono::seconds(10);
+// etcd accepts 128 operations and 1.5 MiB in a transaction.
+constexpr int kMaxBatchEntryCount = 128;
+constexpr size_t kMaxBatchBytes = 1 << 20;
+
+}  // namespace
+
+Result<std::vector<KeyValue>> export_entries(EtcdClient& client) {
+  client.set_timeout(kTransferTimeout);
+  etcd_pb::RangeRequest request;
+  request.set_key(std::string(1, '\0'));
+  request.set_range_end(request.key());  // No upper bound.
+  request.set_limit(kMaxBatchEntryCount);
+  std::vector<KeyValue> entries;
+  while (true) {
+    ASSIGN_OR_RETURN(auto response, client.read_range(request));
+    if (response.entries().empty()) return entries;
+    for (etcd_pb::StoredValue& entry : *response.mutable_entries()) {
+      request.set_key(entry.key() + '\0');
+      if (entry.key().starts_with(kRecordPrefix)) continue;
+      entries.push_back({entry.key(), std::move(*entry.mutable_value())});
+    }
+  }
+}
+
+Status import_entries(EtcdClient& client, const std::vector<KeyValue>& entries) {
+  client.set_timeout(kTransferTimeout);
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    etcd_pb::TransactionRequest request;
+    for (size_t byte_count = 0;
+         entry != entries.end() && request.on_success_size() < kMaxBatchEntryCount; ++entry) {
+      byte_count += entry->key.size() + entry->value.size();
+      if (byte_count > kMaxBatchBytes && !request.on_success().empty()) break;
+      etcd_pb::PutRequest& put = *request.add_on_success()->mutable_put();
+      put.set_key(entry->key);
+      put.set_value(entry->value);
+    }
+    RETURN_IF_ERROR(client.execute_transaction(request).status());
+  }
+  return {};
+}
+
+}  // namespace spotps::etcd

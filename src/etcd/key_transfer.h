@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "etcd/etcd_client.h"
+#include "etcd/key_value_store.h"
+
+// A recovery copies keys into a new cluster. It does not continue from a directory that
+// --force-new-cluster has truncated, whose database can be ahead of its log.
+
+namespace spotps::etcd {
+
+// Returns all keys except for the membership records.
+Result<std::vector<KeyValue>> export_entries(EtcdClient& client);
+
+// Idempotent.
+Status import_entries(EtcdClient& client, const std::vector<KeyValue>& entries);
+
+}  // namespace spotps::etcd
