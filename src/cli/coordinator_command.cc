@@ -147,7 +147,10 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
 class CoordinatorProcess {
  public:
   explicit CoordinatorProcess(const CoordinatorArguments& arguments) : arguments_(arguments) {}
-  ~CoordinatorProcess() { loop_.shut_down(); }
+  ~CoordinatorProcess() {
+    store_stop_source_.request_stop();
+    loop_.shut_down();
+  }
 
   Status run() {
     ASSIGN_OR_RETURN(const coordinator::CoordinatorOptions options, make_node_options(arguments_));
@@ -162,6 +165,7 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(etcd::EtcdStoreOptions store_options,
                      arguments_.etcd_endpoints.empty() ? start_member(options)
                                                        : make_existing_store_options(arguments_));
+    store_options.stop_token = store_stop_source_.get_token();
     store_ = etcd::make_etcd_store(std::move(store_options), loop_);
     node_ = std::make_unique<coordinator::CoordinatorNode>(
         options, loop_, *transport_, *store_, [this](Status status) { stop(std::move(status)); });
@@ -196,6 +200,7 @@ class CoordinatorProcess {
 
   const CoordinatorArguments& arguments_;
   Status exit_status_;
+  std::stop_source store_stop_source_;
   std::optional<base::DirectoryLock> lock_;
   net::EventLoop loop_;
   std::unique_ptr<net::TcpTransport> transport_;

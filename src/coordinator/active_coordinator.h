@@ -38,7 +38,13 @@ class ActiveCoordinator {
   bool has_lost_workers_to_standby() const;
 
   bool is_late_for_standbys() const { return standbys_.is_leader_late(); }
-  bool may_standby_reach_store() const { return standbys_.may_standby_reach_store(); }
+  bool has_standby() const { return standbys_.get_standby_count() > 0; }
+
+  // Returns whether a server or worker still follows this coordinator.
+  bool has_reporting_peer() const {
+    return workers_.count_reporting_workers() > 0 ||
+           !std::ranges::all_of(servers_.get_servers(), &ServerHealth::is_suspected);
+  }
 
   // Sends workers and servers to the next coordinator. No other call may follow.
   void close_sessions();

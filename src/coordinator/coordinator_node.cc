@@ -11,7 +11,7 @@ namespace spotps::coordinator {
 
 // The roles, and the members that are set in each:
 //   standby    follower_, monitor_
-//   candidate  writer_, until the term's first batch is durable
+//   candidate  writer_, monitor_, until the term's first batch is durable
 //   active     writer_, active_
 class CoordinatorNode::Implementation final : public net::TransportHandler {
  public:
@@ -55,6 +55,7 @@ class CoordinatorNode::Implementation final : public net::TransportHandler {
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<ActiveCoordinator> active_;
 
+  base::TimePoint undisputed_time_;  // The last time without a sign of a successor.
   base::TimePoint earliest_takeover_time_;
   base::TimePoint earliest_slow_resignation_time_;
   uint64_t isolated_term_ = 0;  // The last term that ended because of isolation.
@@ -94,8 +95,9 @@ void CoordinatorNode::Implementation::tick() {
 }
 
 void CoordinatorNode::Implementation::become_standby() {
+  std::unique_ptr<LeaderMonitor> monitor = std::move(monitor_);  // A candidate's.
   leave_role();
-  monitor_ = std::make_unique<LeaderMonitor>(context_, cache_);
+  monitor_ = monitor ? std::move(monitor) : std::make_unique<LeaderMonitor>(context_, cache_);
   follower_ = std::make_unique<LogFollower>(
       context_, cache_,
       LogFollower::Callbacks{
@@ -107,7 +109,7 @@ void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time
   const std::string reason = monitor_->check_leader(read_time);
   if (reason.empty() || context_.get_running_time() < earliest_takeover_time_) return;
   spdlog::info("starting term {}: {}", cache_.get_state().get_term().term() + 1, reason);
-  leave_role();
+  follower_.reset();
   writer_ = std::make_unique<LogWriter>(
       context_, cache_,
       LogWriter::Callbacks{
@@ -118,6 +120,7 @@ void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time
 void CoordinatorNode::Implementation::handle_batch_durable() {
   if (!active_) {
     spdlog::info("active in term {}", cache_.get_state().get_term().term());
+    std::exchange(monitor_, nullptr)->disconnect();
     active_ = std::make_unique<ActiveCoordinator>(context_, *writer_);
   }
   active_->handle_durable_state();
@@ -136,7 +139,7 @@ void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId c
   if (message.has_coordinator_ping()) {
     reply.mutable_coordinator_ping()->set_term(cache_.get_state().get_term().term());
   } else {
-    *reply.mutable_not_leader() = monitor_ ? monitor_->make_redirect() : pb::NotLeader();
+    *reply.mutable_not_leader() = follower_ ? monitor_->make_redirect() : pb::NotLeader();
     if (monitor_ && (message.has_server_hello() || message.has_worker_hello())) {
       monitor_->record_redirect(message);
     }
@@ -144,12 +147,18 @@ void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId c
   protocol::send_message(context_.transport, connection, reply);
 }
 
-// An outage of the whole store is no reason to revoke every attempt.
+// A slow or unavailable store is no reason to revoke every attempt. If only this coordinator cannot
+// write, a standby takes over, and the standbys stop pinging. Its peers must then be released.
 void CoordinatorNode::Implementation::resign_if_store_fails() {
   const LogOptions& options = context_.options.log;
-  const bool may_be_cut_off = active_ && active_->may_standby_reach_store();
+  if (!active_ || active_->has_standby() || context_.options.coordinator_addresses.size() == 1 ||
+      (writer_->is_job_open() && !active_->has_reporting_peer())) {
+    undisputed_time_ = context_.get_running_time();
+  }
+  const bool may_be_deposed = context_.get_time_since(undisputed_time_) >=
+                              rpc::get_suspicion_timeout(rpc::kHeartbeatInterval);
   const Status status =
-      writer_->check_progress(may_be_cut_off ? options.write_timeout : options.outage_timeout);
+      writer_->check_progress(may_be_deposed ? options.write_timeout : options.outage_timeout);
   if (!status.ok()) resign(status.message());
 }
 

@@ -16,10 +16,10 @@ struct LogOptions {
   base::Duration heartbeat_interval = 2 * rpc::kHeartbeatInterval;
   // A store request without a result is repeated after this long, without cancelling it.
   base::Duration repeat_interval = 2 * heartbeat_interval;
-  // The active coordinator resigns when one transaction has no known result for this long, unless
-  // the standbys cannot read the store either.
+  // A standby tries to take over when its reads have shown no write for this long.
   base::Duration write_timeout = 2 * rpc::kNodeTimeout;
-  // It then resigns after this long, which bounds the replies that wait for the transaction.
+  // The active coordinator resigns when one transaction has no known result for this long, which
+  // bounds the replies that wait for it.
   base::Duration outage_timeout = std::chrono::seconds(60);
   // The period at which a standby reads the log.
   base::Duration poll_interval = rpc::kHeartbeatInterval / 2;

@@ -19,8 +19,9 @@ class EtcdClient {
  public:
   // timeout applies to connecting, and to each call until set_timeout changes it.
   static Result<EtcdClient> connect(const std::string& address, const GrpcSecurity& security,
-                                    base::Duration timeout) {
-    ASSIGN_OR_RETURN(auto channel, GrpcChannel::connect(address, security, timeout));
+                                    base::Duration timeout, std::stop_token stop_token = {}) {
+    ASSIGN_OR_RETURN(auto channel,
+                     GrpcChannel::connect(address, security, timeout, std::move(stop_token)));
     return EtcdClient(std::move(channel), timeout);
   }
 

@@ -19,13 +19,15 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-// A request that etcd forwarded to a dead leader gets no reply for 5 s and more, so the timeout is
-// short. It follows the observed latency, so that a slow disk does not fail every request.
+// A request that etcd forwarded to a dead leader gets no reply for 5 s and more, so later requests
+// go to the next endpoint after a short timeout, which follows the observed latency. The request
+// itself waits for kMaxTimeout, so that a disk that turns slow fails none.
 constexpr base::Duration kMinTimeout = 250ms;
 constexpr base::Duration kMaxTimeout = 4s;
 constexpr base::Duration kConnectPeriod = 500ms;
 constexpr base::Duration kConnectRetryDelay = 4ms;
-// At first all members must vote, so that a job starts with full redundancy.
+// At first all members must vote, so that a job starts with full redundancy, and only their leader
+// is used, which saves each write two hops.
 constexpr base::Duration kInitialPeriod = 5s;
 constexpr base::Duration kWarningInterval = 5s;
 
@@ -90,7 +92,7 @@ class ConnectionPool {
   std::invoke_result_t<SendRequest, DurableClient&> run_request(SendRequest& send_request) {
     ASSIGN_OR_RETURN(Connection connection, acquire_connection());
     const base::TimePoint start_time = steady_clock::now();
-    connection.client.get_client().set_timeout(timeout_);
+    connection.client.get_client().set_timeout(kMaxTimeout);
     auto result = send_request(connection.client);
     if (result.ok()) {
       release_connection(std::move(connection), steady_clock::now() - start_time);
@@ -107,9 +109,9 @@ class ConnectionPool {
 
   void select_endpoint(size_t index) {
     const std::lock_guard lock(mutex_);
-    while (++generation_ % options_.endpoints.size() != index) {
-    }
-    idle_clients_.clear();
+    do {
+      select_next_endpoint();
+    } while (generation_ % options_.endpoints.size() != index);
   }
 
  private:
@@ -118,12 +120,24 @@ class ConnectionPool {
     size_t generation;
   };
 
+  // Requires mutex_.
+  void select_next_endpoint() {
+    ++generation_;
+    idle_clients_.clear();
+    waiting_since_.reset();
+  }
+
   Result<Connection> acquire_connection() {
     const base::TimePoint deadline = steady_clock::now() + kConnectPeriod;
     while (true) {
       std::unique_lock lock(mutex_);
       const size_t generation = generation_;
+      if (waiting_since_ && steady_clock::now() - *waiting_since_ > timeout_.load()) {
+        select_next_endpoint();
+        continue;
+      }
       if (!idle_clients_.empty()) {
+        if (!waiting_since_) waiting_since_ = steady_clock::now();
         Connection connection{std::move(idle_clients_.back()), generation};
         idle_clients_.pop_back();
         return connection;
@@ -132,7 +146,8 @@ class ConnectionPool {
       auto client = connect_to(options_.endpoints[generation % options_.endpoints.size()]);
       if (client.ok()) return Connection{*std::move(client), generation};
       handle_failure(generation, client.status());
-      if (steady_clock::now() >= deadline) return client.status();
+      if (steady_clock::now() >= deadline || options_.stop_token.stop_requested())
+        return client.status();
       std::this_thread::sleep_for(kConnectRetryDelay);
     }
   }
@@ -140,19 +155,26 @@ class ConnectionPool {
   // One check per connection suffices: the voter count falls below 2 only when every member has
   // been stopped (see MemberSupervisor), which closes the connection.
   Status check_membership(EtcdClient& client, const std::string& endpoint) const {
+    const bool is_initial = steady_clock::now() < creation_time_ + kInitialPeriod;
+    if (is_initial) {
+      ASSIGN_OR_RETURN(const auto status, client.get_status());
+      if (status.leader_id() != status.header().member_id()) {
+        return make_error(ErrorCode::kUnavailable, "{} is not etcd's leader", endpoint);
+      }
+    }
     RETURN_IF_ERROR(read_records(client).status());
     ASSIGN_OR_RETURN(const auto list, client.list_members());
     const int voter_count = count_voters(list);
-    const int required_count = steady_clock::now() < creation_time_ + kInitialPeriod
-                                   ? options_.supervised_member_count
-                                   : std::min(options_.supervised_member_count, 2);
+    const int required_count = is_initial ? options_.supervised_member_count
+                                          : std::min(options_.supervised_member_count, 2);
     if (voter_count >= required_count) return {};
     return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",
                       endpoint, voter_count, required_count);
   }
 
   Result<DurableClient> connect_to(const std::string& endpoint) const {
-    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
+    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_,
+                                                            options_.stop_token));
     RETURN_IF_ERROR(options_.supervised_member_count > 0 ? check_membership(client, endpoint)
                                                          : check_member_version(client, endpoint));
     return DurableClient(std::move(client), options_.supervised_member_count);
@@ -162,14 +184,15 @@ class ConnectionPool {
     const std::lock_guard lock(mutex_);
     timeout_ = std::clamp(std::max(2 * latency, timeout_.load() * 7 / 8), kMinTimeout, kMaxTimeout);
     next_warning_time_ = steady_clock::now() + kWarningInterval;
-    if (connection.generation == generation_) idle_clients_.push_back(std::move(connection.client));
+    if (connection.generation != generation_) return;
+    waiting_since_.reset();
+    idle_clients_.push_back(std::move(connection.client));
   }
 
   void handle_failure(size_t generation, const Status& error) {
     const std::lock_guard lock(mutex_);
     if (generation != generation_) return;
-    ++generation_;
-    idle_clients_.clear();
+    select_next_endpoint();
     if (error.code() == ErrorCode::kDeadlineExceeded) {
       timeout_ = std::min(timeout_.load() * 9 / 8, kMaxTimeout);
     }
@@ -184,6 +207,7 @@ class ConnectionPool {
   std::mutex mutex_;
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.
   std::vector<DurableClient> idle_clients_;
+  std::optional<base::TimePoint> waiting_since_;  // For a reply on a reused connection.
   base::TimePoint next_warning_time_ = steady_clock::now() + kWarningInterval;
 };
 

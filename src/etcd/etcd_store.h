@@ -18,6 +18,7 @@ struct EtcdStoreOptions {
   int supervised_member_count = 0;
   // Compaction, which is global to the cluster, keeps the revisions that are younger than this.
   base::Duration history_retention{0};
+  std::stop_token stop_token;  // A stop request fails all requests at once.
 };
 
 // Fails if an endpoint answers with a version that can lose acknowledged writes. The store checks

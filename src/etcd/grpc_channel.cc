@@ -95,7 +95,8 @@ nghttp2_session* create_session(Call& call) {
 
 class Http2Channel final : public GrpcChannel {
  public:
-  explicit Http2Channel(std::string address) : address_(std::move(address)) {}
+  Http2Channel(std::string address, std::stop_token stop_token)
+      : address_(std::move(address)), stop_token_(std::move(stop_token)) {}
   ~Http2Channel() override { nghttp2_session_del(session_); }
 
   Status open_socket(const net::Address& address, base::Duration timeout) {
@@ -177,7 +178,11 @@ class Http2Channel final : public GrpcChannel {
       result = error ? Result<size_t>(convert_error(error)) : byte_count;
     });
     io_context_.restart();
-    io_context_.run_for(timeout);
+    {
+      const std::stop_callback stop_callback(stop_token_, [this] { io_context_.stop(); });
+      io_context_.run_for(timeout);
+    }
+    io_context_.restart();
     if (!result) io_context_.poll();  // This process may have been paused while the reply arrived.
     if (result) return *result;
     asio::error_code ignored_error;
@@ -226,6 +231,7 @@ class Http2Channel final : public GrpcChannel {
   }
 
   std::string address_;
+  std::stop_token stop_token_;
   asio::io_context io_context_{1};
   tcp::socket socket_{io_context_};
   std::shared_ptr<asio::ssl::context> tls_context_;
@@ -240,9 +246,10 @@ class Http2Channel final : public GrpcChannel {
 
 Result<std::unique_ptr<GrpcChannel>> GrpcChannel::connect(const std::string& address,
                                                           const GrpcSecurity& security,
-                                                          base::Duration timeout) {
+                                                          base::Duration timeout,
+                                                          std::stop_token stop_token) {
   ASSIGN_OR_RETURN(const net::Address parsed_address, net::parse_address(address));
-  auto channel = std::make_unique<Http2Channel>(address);
+  auto channel = std::make_unique<Http2Channel>(address, std::move(stop_token));
   RETURN_IF_ERROR(channel->open_socket(parsed_address, timeout));
   if (security.credentials_directory.empty()) return channel;
   ASSIGN_OR_RETURN(auto context, net::make_tls_context(security.credentials_directory));

@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/errors.h"
@@ -18,9 +19,11 @@ struct GrpcSecurity {
 // One HTTP/2 connection for blocking unary gRPC calls. Not thread-safe.
 class GrpcChannel {
  public:
+  // A stop request ends every wait of the channel, as a timeout does.
   static Result<std::unique_ptr<GrpcChannel>> connect(const std::string& address,
                                                       const GrpcSecurity& security,
-                                                      base::Duration timeout);
+                                                      base::Duration timeout,
+                                                      std::stop_token stop_token);
   virtual ~GrpcChannel() = default;
 
   // method is "/package.Service/Method"; timeout limits each wait for the socket. An error reply

@@ -19,10 +19,17 @@ class FailureDetector {
   // postpones has_failed by at most kMaxTimeoutExtension.
   void record_activity(base::TimePoint now) { activity_time_ = now; }
 
+  // Records that a peer on another machine is unresponsive too. The cause is then more likely the
+  // network or this process, so has_failed waits as if this silence had ended in a heartbeat.
+  void record_shared_silence(base::TimePoint now) { shared_silence_ = now - activity_time_; }
+
   base::Duration get_silence_duration(base::TimePoint now) const { return now - heartbeat_time_; }
 
   // Returns whether cheap precautions are due, such as a backup attempt. Implied by has_failed.
   bool is_suspected(base::TimePoint now) const;
+
+  // Like is_suspected, except that other activity counts as a heartbeat.
+  bool is_unresponsive(base::TimePoint now) const;
 
   bool has_failed(base::TimePoint now) const;
 
@@ -31,6 +38,7 @@ class FailureDetector {
   base::TimePoint heartbeat_time_;
   base::TimePoint activity_time_;
   base::Duration recent_delay_{};  // The decaying maximum of the heartbeats' delays.
+  base::Duration shared_silence_{};
 };
 
 }  // namespace spotps::rpc

@@ -90,6 +90,8 @@ void LeaderLink::restart_session() {
 }
 
 void LeaderLink::connect_to_standbys(const pb::Message& first_message) {
+  if (session_.connection == 0 || clock_.now() < next_standby_connect_time_) return;
+  next_standby_connect_time_ = clock_.now() + kMaxTimeoutExtension;
   for (const std::string& address : addresses_) {
     if (address != session_.address &&
         std::ranges::count(candidates_, address, &Peer::address) == 0) {

@@ -64,7 +64,8 @@ class LeaderLink {
   void restart_session();
 
   // Opens the missing connections to the standbys, so that a failover needs no handshakes. A
-  // connection needs a first message to stay open; first_message must have no effect.
+  // connection needs a first message to stay open; first_message must have no effect. Does nothing
+  // without a session, or if it has done so in the last kMaxTimeoutExtension.
   void connect_to_standbys(const pb::Message& first_message);
 
   // Empty without a session.
@@ -111,6 +112,7 @@ class LeaderLink {
   FailureDetector detector_;
   Peer session_;
   std::vector<Peer> candidates_;  // The other connections, at most one for each address.
+  base::TimePoint next_standby_connect_time_;
   bool is_started_ = false;
   bool is_hello_scheduled_ = false;
   bool is_following_hint_ = false;  // The last hello went to a hinted address.

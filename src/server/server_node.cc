@@ -116,6 +116,9 @@ class ServerNode::Implementation final : public net::TransportHandler,
     context_.post_after(rpc::kHeartbeatInterval, [this] { run_maintenance(); });
     clock_.tick();
     link_.check_timeouts();
+    pb::Message empty_report;
+    empty_report.mutable_server_report();  // Without a session it has no effect.
+    link_.connect_to_standbys(empty_report);
     std::erase_if(deferred_requests_, [&](const Request& request) {
       return context_.now() - request.arrival_time > kRequestTimeout;
     });

@@ -163,6 +163,29 @@ class LoadedClusterTest : public testing::Test {
     return cluster.find_active_coordinator()->coordinator->get_status(false);
   }
 
+  // Holds all traffic of these hosts for duration, also that to the store.
+  void stall_hosts(const std::vector<std::string>& names, base::Duration duration) {
+    for (const std::string& name : names) {
+      cluster.store.loss_probabilities[name] = 1;
+      for (const std::string& peer : cluster.network.list_names()) {
+        cluster.network.cut_link(name, peer);
+        cluster.network.cut_link(peer, name);
+      }
+    }
+    simulator.run_for(duration);
+    cluster.network.heal_all_links();
+    cluster.store.loss_probabilities.clear();
+  }
+
+  void expect_no_running_server_lost() {
+    const pb::JobStatus status = get_status();
+    for (const pb::ServerStatus& server : status.servers()) {
+      if (std::ranges::find(cluster.servers, server.name(), &Host::name)->process == nullptr)
+        continue;
+      EXPECT_EQ(server.last_error(), "") << server.name();
+    }
+  }
+
   // --gtest_shuffle --gtest_repeat=N runs other seeds.
   Simulator simulator{GTEST_FLAG_GET(shuffle)
                           ? static_cast<uint64_t>(testing::UnitTest::GetInstance()->random_seed())
@@ -231,6 +254,56 @@ TEST_F(LoadedClusterTest, ASilentMachineWithTheActiveCoordinatorIsReplacedQuickl
   cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
   cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
   EXPECT_LE(measure_throughput(20s).max_gap_seconds, 3);
+}
+
+TEST_F(LoadedClusterTest, AFailoverNeedsNoNewRoute) {
+  cluster.network.first_packet_delay = 3s;
+  const size_t index = find_active_index();
+  cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
+  cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
+  EXPECT_LE(measure_throughput(4s).max_gap_seconds, 3);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 1);
+  EXPECT_EQ(get_status().term(), 2);
+  expect_no_running_server_lost();
+}
+
+TEST_F(LoadedClusterTest, ANewCoordinatorKeepsItsTermWhileTheStoreIsSlow) {
+  const size_t index = find_active_index();
+  cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
+  cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return cluster.get_job_state().get_term().term() == 2; }, 3s));
+  cluster.store.write_delay = 2500ms;
+  simulator.run_for(8s);
+  cluster.store.write_delay = 0s;
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 1);
+  EXPECT_EQ(get_status().term(), 2);
+  expect_no_running_server_lost();
+}
+
+TEST_F(LoadedClusterTest, ServersThatFallSilentTogetherKeepTheirReplicas) {
+  const uint64_t map_version = cluster.get_job_state().get_shard_map().version();
+  stall_hosts({cluster.servers[3].name, cluster.servers[4].name}, 3s);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
+  EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version);
+  expect_no_running_server_lost();
+}
+
+TEST_F(LoadedClusterTest, StandbysThatWereCutOffDoNotDeposeTheLeader) {
+  const size_t index = find_active_index();
+  stall_hosts(
+      {cluster.coordinators[(index + 1) % 3].name, cluster.coordinators[(index + 2) % 3].name}, 3s);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
+  EXPECT_EQ(get_status().term(), 1);
+}
+
+TEST_F(LoadedClusterTest, AStallOfTheWholeNetworkLosesNoPeer) {
+  const std::set<std::string> names = cluster.network.list_names();
+  stall_hosts({names.begin(), names.end()}, 2400ms);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 1);
+  EXPECT_EQ(get_status().term(), 1);
+  EXPECT_EQ(get_status().counters().revocation_count(), 0);
+  expect_no_running_server_lost();
 }
 
 // Keeps up to one coordinator and half of the servers faulty, but never both copies of a shard.

@@ -29,6 +29,10 @@ net::ConnectionId SimulatedNetwork::Endpoint::connect(const std::string& address
   Endpoint* peer = entry == network.endpoints_by_address_.end() ? nullptr : entry->second;
   network.sockets_.push_back({.owner = this, .address = process.get_name(), .is_known = true});
   network.sockets_.push_back({.owner = peer, .address = address, .is_open = peer != nullptr});
+  const auto route =
+      network.route_ready_times_.try_emplace(std::minmax(process.get_name(), address),
+                                             network.simulator_.now() + network.first_packet_delay);
+  network.sockets_.back().last_arrival_time = route.first->second;
   open_connections.insert(id);
   if (peer != nullptr) {
     peer->open_connections.insert(id ^ 1);

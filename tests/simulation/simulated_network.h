@@ -62,6 +62,8 @@ class SimulatedNetwork {
   // Sees every frame as it is sent.
   std::function<void(const Packet&)> observer;
   NetworkFaults faults;
+  // Holds the traffic between two hosts for this long after their first connection attempt.
+  base::Duration first_packet_delay{};
   std::map<std::string, Link> links;  // By process name. The others have no limits.
 
  private:
@@ -114,6 +116,7 @@ class SimulatedNetwork {
   std::deque<Socket> sockets_;
   std::set<net::ConnectionId> sockets_with_held_segments_;
   std::set<std::pair<std::string, std::string>> cut_links_;
+  std::map<std::pair<std::string, std::string>, base::TimePoint> route_ready_times_;
   std::function<PacketAction(const Packet&)> filter_;
 };
 

@@ -13,19 +13,20 @@ etcd::KeyValueStore& SimulatedStore::add_client(SimulatedProcess& process) {
 
 template <typename Value>
 void SimulatedStore::Client::execute(absl::AnyInvocable<Value()> operation,
-                                     base::Duration forced_delay,
+                                     base::Duration added_delay, base::Duration forced_delay,
                                      absl::AnyInvocable<void(Result<Value>)> done) {
   if (!process.is_alive()) return;
   Simulator& simulator = store.simulator_;
   const bool is_unreachable = store.is_unreachable(process.get_name()) ||
                               simulator.draw_boolean(store.loss_probabilities[process.get_name()]);
   if (!is_unreachable && forced_delay == 0s && !simulator.draw_boolean(store.timeout_probability)) {
-    simulator.schedule(simulator.draw_duration(200us, 5ms), [this, operation = std::move(operation),
-                                                             done = std::move(done)]() mutable {
-      process.post_after(
-          store.simulator_.draw_duration(200us, 5ms),
-          [value = operation(), done = std::move(done)]() mutable { done(std::move(value)); });
-    });
+    simulator.schedule(
+        added_delay + simulator.draw_duration(200us, 5ms),
+        [this, operation = std::move(operation), done = std::move(done)]() mutable {
+          process.post_after(
+              store.simulator_.draw_duration(200us, 5ms),
+              [value = operation(), done = std::move(done)]() mutable { done(std::move(value)); });
+        });
     return;
   }
   process.post_after(kRequestTimeout, [done = std::move(done)]() mutable {
@@ -44,7 +45,7 @@ void SimulatedStore::Client::execute_transaction(
       store.get_forced_delay ? store.get_forced_delay(transaction) : 0s;
   execute<etcd::TransactionResult>(
       [this, transaction = std::move(transaction)] { return store.apply_transaction(transaction); },
-      forced_delay, std::move(done));
+      store.write_delay, forced_delay, std::move(done));
 }
 
 void SimulatedStore::Client::read_range(
@@ -60,7 +61,7 @@ void SimulatedStore::Client::read_range(
     }
     return entries;
   };
-  execute<std::vector<etcd::KeyValue>>(std::move(read), 0s, std::move(done));
+  execute<std::vector<etcd::KeyValue>>(std::move(read), 0s, 0s, std::move(done));
 }
 
 bool SimulatedStore::undo_provisional_transaction() {

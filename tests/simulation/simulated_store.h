@@ -33,6 +33,9 @@ class SimulatedStore {
   double timeout_probability = 0;
   base::Duration max_late_delay = 10s;
 
+  // Added to the latency of each transaction, as by a saturated disk. Reads stay fast.
+  base::Duration write_delay{};
+
   // Returns whether the named process cannot reach the store.
   std::function<bool(const std::string&)> is_unreachable = [](const std::string&) { return false; };
 
@@ -54,8 +57,8 @@ class SimulatedStore {
     void compact() override {}
 
     template <typename Value>
-    void execute(absl::AnyInvocable<Value()> operation, base::Duration forced_delay,
-                 absl::AnyInvocable<void(Result<Value>)> done);
+    void execute(absl::AnyInvocable<Value()> operation, base::Duration added_delay,
+                 base::Duration forced_delay, absl::AnyInvocable<void(Result<Value>)> done);
 
     SimulatedStore& store;
     SimulatedProcess& process;

@@ -17,10 +17,14 @@ LeaderMonitor::LeaderMonitor(CoordinatorContext& context, const LogCache& cache)
 std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
   const pb::TermStarted& term = cache_.get_state().get_term();
   if (term.term() != term_.term()) watch_term(term);
-  if (!has_recent_read()) first_read_time_ = read_time;
-  last_read_time_ = read_time;
+  // What has kept this coordinator from the store may have kept the leader from it too.
+  if (last_read_time_ && read_time - *last_read_time_ >= context_.options.log.write_timeout) {
+    detector_ = {rpc::kHeartbeatInterval, context_.get_running_time()};
+  }
   const uint64_t write_count = cache_.get_tail().write_count();
   const bool has_written = std::exchange(write_count_, write_count) != write_count;
+  if (has_written || !has_recent_read()) write_time_ = read_time;
+  last_read_time_ = read_time;
   if (has_written) detector_.record_heartbeat(context_.get_running_time());
   const std::string& leader = term_.coordinator_address();
   if (term_.term() == 0) return "the log is empty";
@@ -37,6 +41,12 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
       refusal_time_ && context_.get_time_since(*refusal_time_) < rpc::kLateHeartbeatDelay;
   if (has_just_refused && has_leader_replied_ && !has_written)
     return fmt::format("{} has gone", leader);
+  // If the store is slow for everyone, the leader's pending write precedes the takeover, which
+  // fails.
+  if (read_time - write_time_ >= context_.options.log.write_timeout) {
+    return fmt::format("{} has not written to etcd for {:.1f} s", leader,
+                       base::to_seconds(read_time - write_time_));
+  }
   const bool is_doubted = has_just_refused || late_duration_ >= rpc::kNodeTimeout;
   if (is_doubted ? !detector_.is_suspected(read_time) : !detector_.has_failed(read_time)) return {};
   return fmt::format("{} has been silent for {:.1f} s", leader,
@@ -99,14 +109,13 @@ void LeaderMonitor::tick() {
   const bool is_late = has_leader_replied_ && last_reply_time_ < ping_time_;
   late_duration_ = std::clamp<base::Duration>(late_duration_ + (is_late ? interval : -interval / 4),
                                               {}, 2 * rpc::kNodeTimeout);
+  if (!has_recent_read()) late_duration_ = {};  // This coordinator may be the one that is cut off.
   ping_time_ = context_.get_running_time();
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
   ping.set_term(term_.term());
   ping.set_address(context_.options.address);
   ping.set_disk_error(context_.options.get_disk_error());
-  ping.set_can_read_store(has_recent_read() &&
-                          last_read_time_ - first_read_time_ >= rpc::kNodeTimeout);
   ping.set_is_leader_late(late_duration_ >= rpc::kNodeTimeout);
   count_redirects(ping);
   protocol::send_message(context_.transport, connection_, message);
@@ -124,7 +133,7 @@ void LeaderMonitor::watch_term(const pb::TermStarted& term) {
 }
 
 bool LeaderMonitor::has_recent_read() const {
-  return context_.get_time_since(last_read_time_) < rpc::kNodeTimeout;
+  return last_read_time_ && context_.get_time_since(*last_read_time_) < rpc::kNodeTimeout;
 }
 
 void LeaderMonitor::connect() {

@@ -62,8 +62,9 @@ class LeaderMonitor {
   bool has_resigned_ = false;
 
   uint64_t write_count_ = 0;
-  base::TimePoint first_read_time_;  // Of the latest series of successful reads.
-  base::TimePoint last_read_time_;
+  // When the last write was seen, or else when the latest series of successful reads began.
+  base::TimePoint write_time_;
+  std::optional<base::TimePoint> last_read_time_;
   base::TimePoint last_reply_time_;
   std::map<uint64_t, Redirect> redirects_by_nonce_;
 };

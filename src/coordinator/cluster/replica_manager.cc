@@ -277,8 +277,10 @@ void ReplicaManager::update_shares() {
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
-    // Until a server's hello arrives, only its failure detector may replace it.
-    const bool is_serving = log_.is_job_running() && server.liveness == Liveness::kLive;
+    // Until a server's hello arrives or a shared silence ends, only its failure detector may
+    // replace it.
+    const bool is_serving =
+        log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),

@@ -1,5 +1,7 @@
 #include "coordinator/cluster/server_monitor.h"
 
+#include <set>
+
 #include "protocol/messaging.h"
 
 namespace spotps::coordinator {
@@ -44,12 +46,13 @@ void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb:
 void ServerMonitor::handle_session_end(protocol::ServerId server_id, const std::string& address) {
   Liveness& liveness = servers_[server_id].liveness;
   if (liveness == Liveness::kLive) liveness = Liveness::kUnknown;
-  contacts_[server_id].probe = context_.transport.connect(address, net::PeerRole::kServer);
-  send_ping(contacts_[server_id]);
+  contacts_[server_id].probe_address = address;
+  start_probe(contacts_[server_id]);
 }
 
 void ServerMonitor::record_contact(protocol::ServerId server_id) {
   contacts_[server_id].detector.record_heartbeat(context_.get_running_time());
+  servers_[server_id].is_silence_shared = false;
 }
 
 void ServerMonitor::record_report(protocol::ServerId server_id, const pb::ServerReport& report) {
@@ -73,12 +76,18 @@ void ServerMonitor::handle_close(net::ConnectionId connection) {
   if (contact == contacts_.end()) return;
   contact->probe = 0;
   const auto server_id = static_cast<protocol::ServerId>(contact - contacts_.begin());
+  // A connection that has timed out is only more silence, which the detector judges.
+  if (servers_[server_id].liveness != Liveness::kLost &&
+      context_.executor.now() - contact->connect_time >= net::kConnectTimeout) {
+    return start_probe(*contact);
+  }
   servers_[server_id].is_port_closed = true;
   mark_lost(server_id, "its session has closed and connections to it fail");
 }
 
 void ServerMonitor::tick(const protocol::JobState& state) {
   record_commits(state);
+  record_shared_silence(state.get_shard_map());
   const base::TimePoint now = context_.get_running_time();
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     ServerHealth& server = servers_[server_id];
@@ -109,6 +118,25 @@ void ServerMonitor::record_commits(const protocol::JobState& state) {
   }
 }
 
+void ServerMonitor::record_shared_silence(const pb::ShardMap& map) {
+  const base::TimePoint now = context_.get_running_time();
+  std::vector<int> silent_ids;
+  std::set<std::string_view> silent_machines;
+  for (int server_id = 0; server_id < std::min<int64_t>(map.servers_size(), std::ssize(servers_));
+       ++server_id) {
+    if (servers_[server_id].liveness != Liveness::kLost &&
+        contacts_[server_id].detector.is_unresponsive(now)) {
+      silent_ids.push_back(server_id);
+      silent_machines.insert(map.servers(server_id).machine());
+    }
+  }
+  if (silent_machines.size() < 2) return;
+  for (const int server_id : silent_ids) {
+    contacts_[server_id].detector.record_shared_silence(now);
+    servers_[server_id].is_silence_shared = true;
+  }
+}
+
 // A process that the kernel kills for lack of memory cannot say so itself.
 void ServerMonitor::mark_lost(protocol::ServerId server_id, std::string reason) {
   ServerHealth& server = servers_[server_id];
@@ -117,6 +145,12 @@ void ServerMonitor::mark_lost(protocol::ServerId server_id, std::string reason) 
   server.has_reported_exit = false;
   const std::string& resource = server.report.resources().exhausted_resource();
   if (!resource.empty()) server.last_error += "; it was out of " + resource;
+}
+
+void ServerMonitor::start_probe(Contact& contact) {
+  contact.connect_time = context_.executor.now();
+  contact.probe = context_.transport.connect(contact.probe_address, net::PeerRole::kServer);
+  send_ping(contact);
 }
 
 void ServerMonitor::send_ping(Contact& contact) {

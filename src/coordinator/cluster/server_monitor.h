@@ -19,6 +19,7 @@ struct ServerHealth {
   Liveness liveness = Liveness::kUnknown;
   bool is_port_closed = false;  // Since its last session. It is then lost too.
   bool is_suspected = false;
+  bool is_silence_shared = false;  // It and a server of another machine fell silent together.
   base::Duration silence_duration{};
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
@@ -27,7 +28,7 @@ struct ServerHealth {
 };
 
 // Tracks the liveness of the registered servers. A closed session proves nothing, because a live
-// server reconnects, so the monitor then probes the server's port: a failed connection means that
+// server reconnects, so the monitor then probes the server's port: a refused connection means that
 // the process is gone, and an answer that its hello is on the way.
 class ServerMonitor {
  public:
@@ -59,13 +60,17 @@ class ServerMonitor {
   struct Contact {
     rpc::FailureDetector detector;
     net::ConnectionId probe = 0;
+    std::string probe_address;
+    base::TimePoint connect_time;  // The executor's, like the transport's timeout.
     base::TimePoint ping_time;
     int restart_count = 0;
     base::TimePoint restart_time;
   };
 
   void record_commits(const protocol::JobState& state);
+  void record_shared_silence(const pb::ShardMap& map);
   void mark_lost(protocol::ServerId server_id, std::string reason);
+  void start_probe(Contact& contact);
   void send_ping(Contact& contact);
   void close_probe(Contact& contact);
   rpc::FailureDetector make_detector() const {

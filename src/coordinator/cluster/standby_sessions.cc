@@ -59,12 +59,6 @@ bool StandbySessions::is_leader_late() const {
          });
 }
 
-bool StandbySessions::may_standby_reach_store() const {
-  if (standbys_.empty()) return context_.options.coordinator_addresses.size() > 1;
-  return std::ranges::any_of(standbys_,
-                             [](const auto& entry) { return entry.second.ping.can_read_store(); });
-}
-
 void StandbySessions::fill_status(pb::JobStatus& status) const {
   auto& errors = *status.mutable_coordinator_disk_errors();
   errors.insert(disk_errors_by_address_.begin(), disk_errors_by_address_.end());

@@ -32,9 +32,6 @@ class StandbySessions {
   // Returns whether two standbys keep getting late replies. One alone may itself be the cause.
   bool is_leader_late() const;
 
-  // Returns false if no standby is configured, or if those that ping all fail to read the store.
-  bool may_standby_reach_store() const;
-
   // Sets coordinator_disk_errors, for this coordinator too.
   void fill_status(pb::JobStatus& status) const;
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -111,6 +112,12 @@ class EtcdTest : public testing::Test {
     return {};
   }
 
+  void signal_member(int signal_number) const {
+    pid_t pid = 0;
+    ASSERT_TRUE(std::ifstream(directory_ + kEtcdPidFile) >> pid);
+    ASSERT_EQ(::kill(pid, signal_number), 0);
+  }
+
   // Stops etcd, and passes edit the WAL file, positioned at the first occurrence of text.
   void edit_wal(const std::string& text, const auto& edit) {
     process_.reset();
@@ -158,6 +165,27 @@ TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   EXPECT_FALSE(try_transaction({{"absent", ""}, {{"x", "1"}}}).ok());
   std::swap(store_, first_store);
   EXPECT_TRUE(read_range({"x", "y"}, 1).empty());
+}
+
+TEST_F(EtcdTest, SuddenlySlowWriteReturnsItsResult) {
+  read_range({"x", "y"}, 1);
+  signal_member(SIGSTOP);
+  loop_.post_after(1s, [this] { signal_member(SIGCONT); });
+  const Result<TransactionResult> result = try_transaction({{"x", ""}, {{"x", "1"}}});
+  ASSERT_TRUE(result.ok()) << result.status().message();
+  EXPECT_TRUE(result->applied);
+}
+
+TEST_F(EtcdTest, StopRequestFailsAWaitingRequest) {
+  std::stop_source stop_source;
+  store_ =
+      make_etcd_store({.endpoints = {endpoint_}, .stop_token = stop_source.get_token()}, loop_);
+  read_range({"x", "y"}, 1);
+  signal_member(SIGSTOP);
+  std::this_thread::sleep_for(100ms);  // Each thread stops only when it is scheduled.
+  loop_.post_after(50ms, [&] { stop_source.request_stop(); });
+  loop_.post_after(3s, [this] { signal_member(SIGCONT); });
+  EXPECT_FALSE(try_transaction({{"x", ""}, {{"x", "1"}}}).ok());
 }
 
 enum class FlushCause { kOwnResult, kNextTransaction, kFailedTransaction, kRead };
