@@ -28,6 +28,9 @@ class File {
   // fdatasync.
   virtual Status sync() = 0;
 
+  // Starts to write the cached data to the disk, so that sync takes less time.
+  virtual void start_writeback() {}
+
   // Switches to O_DIRECT where the file system has it. From then on, every offset, size and address
   // must be a multiple of 4096.
   virtual void bypass_page_cache() {}

@@ -59,6 +59,8 @@ class PosixFile final : public File {
     return ::fdatasync(descriptor_) == 0 ? Status() : make_errno_error("fdatasync", path_);
   }
 
+  void start_writeback() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
   void bypass_page_cache() override { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }
 
  private:

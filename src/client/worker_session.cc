@@ -76,11 +76,12 @@ void WorkerSession::start(Callbacks callbacks) {
   executor_.post_after(kTickInterval, [this] { run_tick(); });
 }
 
-std::optional<Grant> WorkerSession::start_next_attempt() {
+std::optional<Grant> WorkerSession::start_next_attempt(protocol::Clock min_clock, protocol::Clock max_clock) {
   Attempt* next = nullptr;
   for (auto& [attempt_id, attempt] : attempts_) {
-    if (attempt.phase != pb::ATTEMPT_QUEUED) continue;
-    if (next == nullptr || attempt.grant.unit.clock < next->grant.unit.clock) next = &attempt;
+    const protocol::Clock clock = attempt.grant.unit.clock;
+    if (attempt.phase != pb::ATTEMPT_QUEUED || clock < min_clock || clock > max_clock) continue;
+    if (next == nullptr || clock < next->grant.unit.clock) next = &attempt;
   }
   if (next == nullptr) return std::nullopt;
   set_phase(*next, pb::ATTEMPT_COMPUTING);
@@ -122,8 +123,8 @@ void WorkerSession::release_units(protocol::UnitRange units) {
   schedule_report();
 }
 
-void WorkerSession::enable_loading() {
-  can_load_ = true;
+void WorkerSession::set_can_load(bool can_load) {
+  can_load_ = can_load;
   schedule_report();
 }
 

@@ -75,8 +75,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
 
   const pb::JobSpec& get_spec() const { return spec_; }
 
-  // Starts the queued attempt with the lowest clock.
-  std::optional<Grant> start_next_attempt();
+  // Starts the queued attempt with the lowest clock in [min_clock, max_clock].
+  std::optional<Grant> start_next_attempt(protocol::Clock min_clock = protocol::kLoadClock, protocol::Clock max_clock = INT64_MAX);
 
   // Returns null unless the attempt is open and its run was prepared.
   PreparedRun get_prepared_run(protocol::AttemptId attempt_id) const;
@@ -88,8 +88,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void fail_read(protocol::UnitIndex index, std::string reason, pb::FailureKind kind);
   void release_units(protocol::UnitRange units);
 
-  // Also takes the units of clock -1 from now on.
-  void enable_loading();
+  // Sets whether the worker also takes the units of clock -1.
+  void set_can_load(bool can_load);
 
   // Also serves a revoked attempt. Fails with kAborted once the session has ended.
   void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,6 +53,10 @@ class Directory {
   // byte_count bytes, which must not be 0.
   virtual Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
                                                             uint64_t byte_count) = 0;
+
+  // Fills bytes from offset, in one request. Returns kDataLoss unless the file has file_size bytes.
+  virtual Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
+                            std::span<std::byte> bytes) = 0;
 
   Result<std::string> read_file(const std::string& name);
 

@@ -25,6 +25,8 @@ class LocalWriter final : public FileWriter {
 
   Status append_bytes(std::string_view bytes) override {
     RETURN_IF_ERROR(file_->write_at(size_, std::as_bytes(std::span(bytes))));
+    constexpr uint64_t kWritebackBytes = 2 << 20;
+    if (size_ % kWritebackBytes + bytes.size() >= kWritebackBytes) file_->start_writeback();
     size_ += bytes.size();
     return {};
   }
@@ -85,6 +87,14 @@ class LocalDirectory final : public Directory {
     return std::shared_ptr<const std::byte>(
         static_cast<const std::byte*>(address),
         [address, byte_count](const std::byte*) { ::munmap(address, byte_count); });
+  }
+
+  Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
+                    std::span<std::byte> bytes) override {
+    ASSIGN_OR_RETURN(const auto file, files_.open_file(locate_file(name), base::OpenMode::kRead));
+    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    RETURN_IF_ERROR(compare_sizes(name, size, file_size));
+    return file->read_at(offset, bytes);
   }
 
   Result<std::vector<std::string>> list_names() override {

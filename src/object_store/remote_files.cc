@@ -228,7 +228,7 @@ class RemoteSource final : public ByteSource {
   bool has_changed(const HttpResponse& response) const {
     if (response.status_code == 412 || response.status_code == 416) return true;
     if (response.status_code != 200 && response.status_code != 206) return false;
-    return get_version(response) != file_.version ||
+    return (!file_.version.empty() && get_version(response) != file_.version) ||
            get_file_size(response).value_or(file_.byte_count) != file_.byte_count;
   }
 

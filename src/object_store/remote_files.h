@@ -15,7 +15,8 @@ Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const Re
 Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy& retry);
 
 // Performs no I/O. A read of any size is one request, whose body goes directly to the caller's
-// buffer. A truncated, stalled or slow response is resumed from its offset.
+// buffer. A truncated, stalled or slow response is resumed from its offset. An empty file.version
+// accepts any version.
 std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry = {});
 
 }  // namespace spotps::object_store

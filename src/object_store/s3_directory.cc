@@ -255,6 +255,16 @@ class S3Directory final : public Directory {
     return std::shared_ptr<const std::byte>(buffer, buffer->data());
   }
 
+  Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
+                    std::span<std::byte> bytes) override {
+    Status status = open_remote_file({locate_file(name), file_size}, retry_)
+                        ->read_at(offset, {reinterpret_cast<char*>(bytes.data()), bytes.size()});
+    if (status.code() == ErrorCode::kFailedPrecondition) {
+      RETURN_IF_ERROR(check_file_size(name, file_size));
+    }
+    return status;
+  }
+
   Result<std::vector<std::string>> list_names() override {
     const std::string prefix = locate_file("");
     ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_s3_prefix(prefix, retry_));

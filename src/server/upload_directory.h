@@ -4,7 +4,7 @@
 
 namespace spotps::server {
 
-// Opens the destination of an UploadRequest in S3. Performs no I/O.
+// Opens the destination of an UploadRequest: an S3 prefix or a staging directory. Performs no I/O.
 Result<std::unique_ptr<object_store::Directory>> open_upload_directory(
     const std::string& directory_url, const std::string& resolved_url,
     const std::stop_token& stop_token);

@@ -5,7 +5,7 @@
 #include <array>
 #include <filesystem>
 
-#include "models/store/stored_model.h"
+#include "models/store/load_units.h"
 #include "object_store/byte_source.h"
 #include "object_store/file_patterns.h"
 #include "submit/job_command.h"
@@ -16,18 +16,10 @@
 namespace spotps::submit {
 namespace {
 
-constexpr const char* kInitModelSetting = "init-model";
+using models::kInitModelSetting;
 
 // A pattern may match models, or the output directories that hold them.
 constexpr std::array kManifestPaths = {"model.json", "model/model.json"};
-
-std::string resolve_links(const std::string& location) {
-  if (object_store::is_url(location)) return location;
-  std::error_code error;
-  const std::filesystem::path path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(location, error), error);
-  return error ? location : path.string();
-}
 
 std::string locate_own_manifest(const RunOptions& options) {
   return resolve_links(
@@ -65,6 +57,14 @@ Result<std::vector<std::string>> list_published_models(const RunOptions& options
 }
 
 }  // namespace
+
+std::string resolve_links(const std::string& location) {
+  if (object_store::is_url(location)) return location;
+  std::error_code error;
+  const std::filesystem::path path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(location, error), error);
+  return error ? location : path.string();
+}
 
 bool is_model_pattern(const std::string& location) {
   std::error_code error;  // The listing of a pattern reports it.

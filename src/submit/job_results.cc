@@ -6,14 +6,11 @@
 #include <cstdio>
 
 #include "base/file_system.h"
-#include "models/model.h"
 #include "models/store/model_input.h"
-#include "models/workload.h"
 #include "submit/commit_history.h"
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
-#include "submit/model_subset.h"
 #include "submit/prepare_job.h"
 #include "submit/quality_gate.h"
 #include "submit/shard_export.h"
@@ -27,27 +24,28 @@ constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
 class ResultWriter {
  public:
   ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job,
-               JobOutput& output)
-      : options_(options), client_(client), job_(job), output_(output) {}
+const pb::Workload& workload, JobOutput& output)
+      : options_(options), client_(client), job_(job), workload_(workload), output_(output) {}
 
-  Status write_results(RunMeasurements measurements) {
+  Status write_results(ValidationPrefetch& validation, RunMeasurements measurements) {
     const base::TimePoint export_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(workload_, models::parse_workload(job_.spec().workload()));
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client_.fetch_status(false, options_.outage_timeout));
     RETURN_IF_ERROR(fail_job_if_invalid(check_has_rows(status)));
 
+    BackgroundTask<Result<Evaluation>> evaluation_task(options_, [&](const RunOptions& options) {
+      Result<Evaluation> evaluation = evaluate_model(options, job_, workload_, status, validation);
+      measurements.evaluation_seconds = get_seconds_since(export_start_time);
+      return evaluation;
+    });
+    BackgroundTask<Result<std::string>> history_task(options_, [&](const RunOptions& options) -> Result<std::string> {
+      ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(options.cluster, options.stop_token));
+      return fetch_commit_history(*client, job_.spec().job_id(), status.committed_unit_count(), options.outage_timeout);
+    });
     ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
-    ASSIGN_OR_RETURN(const std::string history,
-                     fetch_commit_history(client_, job_.spec().job_id(),
-                                          status.committed_unit_count(), options_.outage_timeout));
+    ASSIGN_OR_RETURN(const std::string history, history_task.take_value());
     measurements.export_seconds = get_seconds_since(export_start_time);
-
-    const base::TimePoint evaluation_start_time = std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(const Evaluation evaluation,
-                     evaluate_model(options_, job_.spec(), status,
-                                    [this](RowScan scan) { return get_scorer(scan); }));
-    measurements.evaluation_seconds = get_seconds_since(evaluation_start_time);
+    ASSIGN_OR_RETURN(const Evaluation evaluation, evaluation_task.take_value());
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
     report.update(make_input_report(workload_));
@@ -84,12 +82,7 @@ class ResultWriter {
   Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
     const pb::JobSpec& spec = job_.spec();
     RETURN_IF_ERROR(output_.begin_export());
-    if (options_.output_url.empty() &&
-        models::get_model(workload_.model().kind()).is_predictive()) {
-      index_.emplace(spec.tables(0), job_.shard_map().shards_size());
-    }
-    const auto tables = export_shards(options_, job_, output_.get_part_directory(),
-                                      std::bind_front(&ResultWriter::verify_part, this));
+    const auto tables = export_shards(options_, job_, output_.get_part_directory());
     RETURN_IF_ERROR(fail_job_if_invalid(tables.status()));
     pb::ModelMetadata metadata;
     metadata.set_job_id(spec.job_id());
@@ -102,26 +95,6 @@ class ResultWriter {
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());
     return metadata;
-  }
-
-  // Runs while other shards are being transferred.
-  Status verify_part(const pb::TableSpec& spec, const pb::ModelPart& part) {
-    object_store::Directory& directory = output_.get_part_directory();
-    if (!index_)
-      return directory.check_file_size(part.file(), models::get_part_file_size(spec, part));
-    ASSIGN_OR_RETURN(models::MappedPart mapped_part, models::map_part(directory, spec, part));
-    index_->add_part(part.shard(), std::move(mapped_part));
-    return {};
-  }
-
-  Result<const models::ModelScorer*> get_scorer(RowScan scan) {
-    if (!index_) {
-      ASSIGN_OR_RETURN(models::TableIndex subset, fetch_model_subset(options_, job_, scan));
-      scorer_.emplace(workload_.model(), std::move(subset));
-    } else if (!scorer_) {
-      scorer_.emplace(workload_.model(), *std::move(index_));
-    }
-    return &*scorer_;
   }
 
   Status write_report(const protocol::Json& report, const std::string& history) {
@@ -158,18 +131,16 @@ class ResultWriter {
   const RunOptions& options_;
   client::OperatorClient& client_;
   const pb::JobReply& job_;
+  const pb::Workload& workload_;
   JobOutput& output_;
-  pb::Workload workload_;
-  std::optional<models::TableIndex> index_;  // Of a local predictive model's only table.
-  std::optional<models::ModelScorer> scorer_;
 };
 
 }  // namespace
 
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
-                         const pb::JobReply& job, RunMeasurements measurements) {
+                         const pb::JobReply& job, const pb::Workload& workload, ValidationPrefetch& validation, RunMeasurements measurements) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  return ResultWriter(options, client, job, *output).write_results(std::move(measurements));
+  return ResultWriter(options, client, job, workload, *output).write_results(validation, std::move(measurements));
 }
 
 Status finish_job(client::OperatorClient& client, uint64_t job_id,

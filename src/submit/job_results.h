@@ -3,7 +3,7 @@
 #include <string>
 
 #include "submit/report.h"
-#include "submit/run_job.h"
+#include "submit/validation_input.h"
 
 namespace spotps::submit {
 
@@ -14,7 +14,7 @@ namespace spotps::submit {
 // rows or values that are not finite, the job is logged as failed and the reason is returned. After
 // any other error the job stays sealed.
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
-                         const pb::JobReply& job, RunMeasurements measurements);
+                         const pb::JobReply& job, const pb::Workload& workload, ValidationPrefetch& validation, RunMeasurements measurements);
 
 // Has "exported" logged, or "failed" if failure_reason is not empty.
 Status finish_job(client::OperatorClient& client, uint64_t job_id,

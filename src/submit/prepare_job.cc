@@ -6,9 +6,11 @@
 
 #include "data/features/schema_compatibility.h"
 #include "data/parallel_scan.h"
+#include "models/store/load_units.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
 #include "submit/custom_validation.h"
+#include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/quality_gate.h"
 #include "submit/warm_start.h"
@@ -27,8 +29,11 @@ Status add_validation(const RunOptions& options, pb::JobSpec& spec) {
 }
 
 Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::inspect_model(model_directory));
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(model_directory));
   RETURN_IF_ERROR(plan_warm_start(metadata, spec));
+  if (models::has_block_checksums(metadata)) {
+    spec.set_init_model_location(resolve_links(model_directory));
+  }
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   return data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
 }

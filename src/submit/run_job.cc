@@ -1,10 +1,8 @@
 #include "submit/run_job.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
-#include <future>
 
 #include "base/file_system.h"
 #include "client/job_status.h"
@@ -28,12 +26,10 @@ using namespace std::chrono_literals;
 constexpr base::Duration kPollInterval = 20ms;
 // For requests whose failure does not change the command's outcome.
 constexpr base::Duration kOptionalRequestTimeout = 5s;
-
-Status load_planned_model(RunOptions options, const pb::JobSpec& spec,
-                          const std::stop_token& stop_token) {
-  ASSIGN_OR_RETURN(options.init_model_directory, locate_planned_init_model(options, spec));
-  return load_warm_start(options, spec, stop_token);
-}
+// This process loads the warm start after this long without a worker that can.
+constexpr base::Duration kWorkerLoaderTimeout = 1s;
+// The longest wait of the training for ValidationPrefetch.
+constexpr base::Duration kMaxTrainingDelay = 20s;
 
 // A command may have crashed between the model's publication and the log record.
 Status finish_job_if_sealed(const RunOptions& options, uint64_t job_id) {
@@ -68,12 +64,14 @@ class JobRunner {
     ASSIGN_OR_RETURN(*requested_spec.mutable_workload(),
                      models::pack_workload(requested_spec.workload(), output));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
-    RETURN_IF_ERROR(wait_until_sealed(spec));
+    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+    ValidationPrefetch validation(options_, spec, workload);
+    RETURN_IF_ERROR(wait_until_sealed(spec, workload, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
     job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
-    RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
+    RETURN_IF_ERROR(write_job_results(options_, client_, job, workload, validation, measurements_));
     static_cast<void>(models::remove_workload_file(spec.workload()));
     warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
     return {};
@@ -134,26 +132,30 @@ class JobRunner {
     return spec;
   }
 
-  Status wait_until_sealed(const pb::JobSpec& spec) {
-    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  Status wait_until_sealed(const pb::JobSpec& spec, const pb::Workload& workload,
+                           const ValidationPrefetch& validation) {
     log_input_order(workload);
     ProgressDisplay display;
-    std::stop_source loader_stop_source;
-    std::future<Status> loader;
-    const absl::Cleanup stop_loader = [&] { loader_stop_source.request_stop(); };
+    std::optional<BackgroundTask<Status>> loader;
     const base::TimePoint start_time = std::chrono::steady_clock::now();
-    bool is_loader_started = false;
+    base::TimePoint last_loading_time = start_time;
+    base::TimePoint last_worker_loader_time = start_time;
     while (true) {
-      ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
+      const base::TimePoint now = std::chrono::steady_clock::now();
+      const bool delays_training =
+          validation.needs_initial_rows() && now - last_loading_time < kMaxTrainingDelay;
+      ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id(), delays_training));
       if (status.phase() == pb::PHASE_SEALED) return {};
       if (status.min_clock() < 0) {
         measurements_.warm_start_seconds = get_seconds_since(start_time);
-        if (!std::exchange(is_loader_started, true)) {
-          loader = std::async(std::launch::async, load_planned_model, options_, std::cref(spec),
-                              loader_stop_source.get_token());
+        last_loading_time = now;
+        if (status.loader_count() > 0) last_worker_loader_time = now;
+        if (!loader && (spec.init_model_location().empty() ||
+                        now - last_worker_loader_time > kWorkerLoaderTimeout)) {
+          loader.emplace(options_, [&](const RunOptions& options) { return load_warm_start(options, spec); });
         }
-        if (loader.valid() && loader.wait_for(0s) == std::future_status::ready) {
-          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader.get()));
+        if (loader && loader->has_value()) {
+          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
         }
       }
       RETURN_IF_ERROR(stop_if_diverged(workload, status));
@@ -182,10 +184,10 @@ class JobRunner {
   }
 
   // Fails unless the job is running or sealed.
-  Result<pb::JobStatus> fetch_status(uint64_t job_id) {
+  Result<pb::JobStatus> fetch_status(uint64_t job_id, bool delays_training = false) {
     pb::Message request;
     request.set_job_id(job_id);
-    request.mutable_status_request();
+    request.mutable_status_request()->set_delays_training(delays_training);
     while (true) {
       ASSIGN_OR_RETURN(
           const pb::Message reply,

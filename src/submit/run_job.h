@@ -23,6 +23,10 @@ struct RunOptions {
     return output_url.empty() ? output_directory : output_url;
   }
 
+  Status check_interrupt() const {
+    return stop_token.stop_requested() ? Status(ErrorCode::kAborted, "interrupted") : Status();
+  }
+
   client::ClusterAccess cluster;
   // After resolve_output, always local. It receives the results unless output_url is set.
   std::string output_directory;

@@ -2,18 +2,22 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <set>
 #include <utility>
 
+#include "base/file_system.h"
 #include "base/hash.h"
 #include "base/random.h"
-#include "base/record_codec.h"
+#include "models/store/stored_model.h"
 #include "object_store/s3_requests.h"
+#include "submit/init_model.h"
 #include "submit/shard_holders.h"
 #include "table/part_format.h"
+#include "table/record_codec.h"
 #include "table/shard_writer.h"
 
 namespace spotps::submit {
@@ -21,7 +25,7 @@ namespace {
 
 // The threads mostly wait for servers and for storage, so their numbers do not follow the CPUs.
 constexpr int kMaxCopyCount = 24;
-constexpr int kMaxUploadCount = 96;
+constexpr int kMaxUploadCount = 192;
 
 using ShardParts = std::vector<pb::ModelPart>;
 
@@ -30,17 +34,31 @@ class ShardExporter {
  public:
   ShardExporter(const RunOptions& options, const pb::JobReply& job,
                 object_store::Directory& directory)
-      : options_(options), job_(job), directory_(directory) {}
+      : options_(options),
+        job_(job),
+        directory_(directory),
+        upload_location_(directory.locate_file(
+            is_remote() ? "" : table::make_staging_directory_name(base::generate_system_random()))) {}
 
-  bool is_remote() const { return object_store::is_s3_url(directory_.locate_file("")); }
+  ShardExporter(const ShardExporter&) = delete;
+  ShardExporter& operator=(const ShardExporter&) = delete;
+
+  // A server that has been given up on can then add no file to the model.
+  ~ShardExporter() {
+    if (!is_remote()) static_cast<void>(files_.remove_path(upload_location_));
+  }
+
+  Status create_staging_directory() {
+    if (is_remote() || ::mkdir(upload_location_.c_str(), 0777) == 0) return {};
+    return make_errno_error("create directory", upload_location_);
+  }
 
   Result<ShardParts> export_shard(ShardHolder& holder) {
-    if (is_remote() && may_upload(holder.address)) {
+    if (may_upload(holder.address)) {
       ASSIGN_OR_RETURN(const pb::UploadReply reply, request_upload(holder));
-      if (reply.parts_size() == job_.spec().tables_size()) {
-        return ShardParts(reply.parts().begin(), reply.parts().end());
-      }
-      disable_uploads(holder.address, reply.failure_reason());
+      Result<ShardParts> parts = accept_upload(reply, holder.shard);
+      if (parts.ok()) return parts;
+      disable_uploads(holder.address, parts.status().message());
     }
     acquire_copy_slot();
     const absl::Cleanup release_slot = [this] { release_copy_slot(); };
@@ -48,6 +66,28 @@ class ShardExporter {
   }
 
  private:
+  bool is_remote() const { return object_store::is_s3_url(directory_.locate_file("")); }
+
+  // Succeeds only if this process finds the files that the server has written.
+  Result<ShardParts> accept_upload(const pb::UploadReply& reply, protocol::ShardId shard) const {
+    if (reply.parts_size() != job_.spec().tables_size()) {
+      return Status(ErrorCode::kUnavailable, reply.failure_reason());
+    }
+    ShardParts parts(reply.parts().begin(), reply.parts().end());
+    for (int table_index = 0; table_index < reply.parts_size(); ++table_index) {
+      pb::ModelPart& part = parts[table_index];
+      if (part.row_count() == 0) continue;
+      if (!is_remote()) {
+        const std::string staged_path = object_store::join_location(upload_location_, part.file());
+        part.set_file(table::make_part_name(table_index, shard, ""));
+        RETURN_IF_ERROR(files_.rename_path(staged_path, directory_.locate_file(part.file())));
+      }
+      RETURN_IF_ERROR(directory_.check_file_size(
+          part.file(), models::get_part_file_size(job_.spec().tables(table_index), part)));
+    }
+    return parts;
+  }
+
   bool may_upload(const std::string& address) {
     const std::lock_guard lock(mutex_);
     return !servers_without_storage_.contains(address);
@@ -56,7 +96,11 @@ class ShardExporter {
   void disable_uploads(const std::string& address, const std::string& reason) {
     const std::lock_guard lock(mutex_);
     if (!servers_without_storage_.insert(address).second) return;
-    spdlog::warn("the shards of server {} pass through this machine: {}", address, reason);
+    if (is_remote()) {
+      spdlog::warn("the shards of server {} pass through this machine: {}", address, reason);
+    } else if (servers_without_storage_.size() == 1) {
+      spdlog::info("shards pass through this machine if their server cannot write --output");
+    }
   }
 
   void acquire_copy_slot() {
@@ -76,8 +120,8 @@ class ShardExporter {
     pb::UploadRequest& upload = *request.mutable_upload_request();
     *upload.mutable_shard() = holder.describe_shard();
     upload.set_upload_id(base::generate_system_random());
-    upload.set_directory_url(directory_.locate_file(""));
-    upload.set_resolved_url(object_store::resolve_s3_url(upload.directory_url()));
+    upload.set_directory_url(resolve_links(upload_location_));
+    if (is_remote()) upload.set_resolved_url(object_store::resolve_s3_url(upload_location_));
     while (true) {
       ASSIGN_OR_RETURN(const client::ServerReply reply,
                        holder.call_server(request, pb::Message::kUploadReply));
@@ -139,7 +183,7 @@ class ShardExporter {
     const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
     if (!chunk.is_compressed()) return true;
     if (std::cmp_greater_equal(chunk.table(), job_.spec().tables_size())) return false;
-    const auto records = base::decompress_records(
+    const auto records = table::decompress_records(
         reply.payload.view(), get_table_record_bytes(chunk.table()), net::kMaxFramePayloadBytes);
     reply.payload = records.value_or(base::Buffer());
     return records.has_value();
@@ -163,6 +207,8 @@ class ShardExporter {
   const RunOptions& options_;
   const pb::JobReply& job_;
   object_store::Directory& directory_;
+  const std::string upload_location_;
+  base::FileSystem& files_ = base::get_posix_file_system();
 
   std::mutex mutex_;
   std::set<std::string> servers_without_storage_;
@@ -182,25 +228,18 @@ void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
 
 Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const pb::JobReply& job,
-                                                  object_store::Directory& directory,
-                                                  PartCallback on_part) {
+                                                  object_store::Directory& directory) {
   std::vector<pb::ModelTable> tables;
   for (const pb::TableSpec& spec : job.spec().tables())
     *tables.emplace_back().mutable_spec() = spec;
 
   ShardExporter exporter(options, job, directory);
+  RETURN_IF_ERROR(exporter.create_staging_directory());
   std::vector<ShardParts> shards(job.shard_map().shards_size());
-  const auto export_shard = [&](ShardHolder& holder) -> Status {
-    ShardParts& parts = shards[holder.shard];
-    ASSIGN_OR_RETURN(parts, exporter.export_shard(holder));
-    for (size_t index = 0; index < parts.size(); ++index) {
-      if (parts[index].row_count() > 0)
-        RETURN_IF_ERROR(on_part(tables[index].spec(), parts[index]));
-    }
-    return {};
-  };
-  RETURN_IF_ERROR(process_shards(
-      options, job, exporter.is_remote() ? kMaxUploadCount : kMaxCopyCount, export_shard));
+  RETURN_IF_ERROR(process_shards(options, job, kMaxUploadCount, [&](ShardHolder& holder) {
+    ASSIGN_OR_RETURN(shards[holder.shard], exporter.export_shard(holder));
+    return Status();
+  }));
   for (const ShardParts& parts : shards) add_parts(parts, tables);
   return tables;
 }

@@ -70,7 +70,9 @@ class HolderSelector {
   Status refresh_shard_map(client::OperatorClient& client) {
     ASSIGN_OR_RETURN(const pb::JobReply job,
                      client.fetch_job(job_.spec().job_id(), options_.outage_timeout));
-    RETURN_IF_ERROR(check_is_sealed(job, job_.spec().job_id()));
+    if (job.spec().job_id() != job_.spec().job_id() || job.phase() != job_.phase()) {
+      RETURN_IF_ERROR(check_is_sealed(job, job_.spec().job_id()));
+    }
     const std::lock_guard lock(mutex_);
     if (job.shard_map().version() >= shard_map_.version()) shard_map_ = job.shard_map();
     return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -15,6 +16,14 @@ constexpr size_t kPartHeaderBytes = 256;
 
 inline size_t get_record_bytes(const protocol::RowLayout& layout) {
   return kKeyBytes + layout.row_bytes;
+}
+
+// A part's records are checksummed in blocks of at most this size, or of one larger record.
+constexpr size_t kPartBlockBytes = size_t{4} << 20;
+
+inline size_t get_block_row_count(const pb::TableSpec& spec,
+                                  size_t max_block_bytes = kPartBlockBytes) {
+  return std::max<size_t>(max_block_bytes / get_record_bytes(protocol::make_row_layout(spec)), 1);
 }
 
 template <typename T>

@@ -1,8 +1,6 @@
 #include "table/shard_writer.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
+#include "base/hash.h"
 #include "table/part_format.h"
 
 namespace spotps::table {
@@ -20,8 +18,16 @@ bool are_floats_finite(const std::byte* floats, size_t float_count) {
 
 }  // namespace
 
+std::string make_part_name(size_t table_index, protocol::ShardId shard, std::string_view name_suffix) {
+  return fmt::format("table{}-shard{:04}{}.npy", table_index, shard, name_suffix);
+}
+
 std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce) {
   return fmt::format("-job{}-{}-{:016x}", job_id, writer_name, nonce);
+}
+
+std::string make_staging_directory_name(uint64_t nonce) {
+  return fmt::format("{}{:016x}", kStagingDirectoryPrefix, nonce);
 }
 
 bool is_part_of_job(const std::string& file_name, uint64_t job_id) {
@@ -45,7 +51,8 @@ std::span<std::byte> keep_exported_records(const pb::TableSpec& spec,
 
 size_t get_max_lookup_key_count(const pb::TableSpec& spec) {
   constexpr size_t kMaxReplyBytes = 1 << 20;
-  return std::max<size_t>(kMaxReplyBytes / get_record_bytes(protocol::make_row_layout(spec)), 1);
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  return std::max<size_t>(kMaxReplyBytes / layout.dimension / layout.value_bytes, 1);
 }
 
 class ShardWriter::PartWriter {
@@ -55,10 +62,10 @@ class ShardWriter::PartWriter {
       : directory_(directory),
         spec_(spec),
         layout_(protocol::make_row_layout(spec)),
-        record_bytes_(get_record_bytes(layout_)) {
+        record_bytes_(get_record_bytes(layout_)),
+        block_row_count_(get_block_row_count(spec)) {
     part_.set_shard(shard);
     part_.set_file(name);
-    XXH3_64bits_reset(&checksum_state_);
   }
 
   Status append_records(std::span<std::byte> records) {
@@ -75,8 +82,7 @@ class ShardWriter::PartWriter {
     }
     RETURN_IF_ERROR(
         file_->append_bytes({reinterpret_cast<const char*>(records.data()), records.size()}));
-    XXH3_64bits_update(&checksum_state_, records.data(), records.size());
-    part_.set_row_count(part_.row_count() + records.size() / record_bytes_);
+    add_to_checksums(records);
     return {};
   }
 
@@ -86,11 +92,26 @@ class ShardWriter::PartWriter {
     if (!file_) return part_.row_count() == 0 ? pb::ModelPart() : part_;
     RETURN_IF_ERROR(file_->finish_file(make_part_header(spec_, part_.row_count())));
     file_.reset();
-    part_.set_checksum(XXH3_64bits_digest(&checksum_state_));
+    if (part_.row_count() % block_row_count_ != 0) finish_block();
+    part_.set_checksum(part_hash_.get_value());
     return part_;
   }
 
  private:
+  void add_to_checksums(std::span<const std::byte> records) {
+    part_hash_.add_bytes(records);
+    while (!records.empty()) {
+      const size_t free_row_count = block_row_count_ - part_.row_count() % block_row_count_;
+      const size_t row_count = std::min(free_row_count, records.size() / record_bytes_);
+      block_hash_.add_bytes(records.first(row_count * record_bytes_));
+      records = records.subspan(row_count * record_bytes_);
+      part_.set_row_count(part_.row_count() + row_count);
+      if (row_count == free_row_count) finish_block();
+    }
+  }
+
+  void finish_block() { part_.add_block_checksums(std::exchange(block_hash_, {}).get_value()); }
+
   Status check_finite(std::span<const std::byte> records) const {
     if (spec_.value_type() != pb::FLOAT32) return {};
     const size_t float_count = layout_.dimension + layout_.state_count;
@@ -104,11 +125,13 @@ class ShardWriter::PartWriter {
     return {};
   }
 
-  XXH3_state_t checksum_state_{};
+  base::IncrementalHash part_hash_;
+  base::IncrementalHash block_hash_;
   object_store::Directory& directory_;
   const pb::TableSpec& spec_;
   protocol::RowLayout layout_;
   size_t record_bytes_;
+  size_t block_row_count_;
   pb::ModelPart part_;
   std::unique_ptr<object_store::FileWriter> file_;
 };
@@ -117,7 +140,7 @@ ShardWriter::ShardWriter(object_store::Directory& directory, const TableSpecs& t
                          protocol::ShardId shard, const std::string& name_suffix) {
   for (const pb::TableSpec& spec : tables) {
     const std::string name =
-        fmt::format("table{}-shard{:04}{}.npy", parts_.size(), shard, name_suffix);
+make_part_name(parts_.size(), shard, name_suffix);
     parts_.push_back(std::make_unique<PartWriter>(directory, spec, name, shard));
   }
 }

@@ -13,8 +13,15 @@
 
 namespace spotps::table {
 
+std::string make_part_name(size_t table_index, protocol::ShardId shard, std::string_view name_suffix);
+
 // Returns a name_suffix that no other write uses, so that a delayed writer cannot replace a part.
 std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce);
+
+// Servers write a local model's parts to a directory that the submitter has just created under a
+// random name. A server that finds it therefore shares the submitter's file system.
+inline constexpr std::string_view kStagingDirectoryPrefix = ".spotps-staging-";
+std::string make_staging_directory_name(uint64_t nonce);
 
 // Whether file_name is that of a part with a suffix for job_id.
 bool is_part_of_job(const std::string& file_name, uint64_t job_id);

@@ -43,6 +43,9 @@ class BucketDirectory final : public object_store::Directory {
   Result<std::shared_ptr<const std::byte>> map_file(const std::string&, uint64_t) override {
     return deny_access();
   }
+  Status read_range(const std::string&, uint64_t, uint64_t, std::span<std::byte>) override {
+    return deny_access();
+  }
   Result<std::vector<std::string>> list_names() override { return deny_access(); }
   Status remove_file(const std::string&) override { return deny_access(); }
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "protocol/hash_list.h"
+#include "protocol/key_hash.h"
 #include "protocol/row_layout.h"
 #include "protocol/shard_map.h"
 #include "table/part_format.h"
@@ -223,23 +225,35 @@ std::optional<Model> SimulatedOperator::upload_shard(const pb::JobReply& job,
     add_records(job.spec(), table, bucket.objects.at(part.file()).substr(table::kPartHeaderBytes),
                 rows);
   }
-  check_lookup(address, sealed_shard, rows);
+  check_lookup(address, sealed_shard, job.spec().tables(0), rows);
   return rows;
 }
 
 void SimulatedOperator::check_lookup(const std::string& address, const pb::SealedShard& shard,
-                                     const Model& rows) {
-  std::vector<uint64_t> keys = {simulator_.generate_random()};  // It has no row.
-  std::string expected_records;
+                                     const pb::TableSpec& spec, const Model& rows) {
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  const size_t byte_count = size_t{layout.dimension} * layout.value_bytes;
+  // The random hash has no row.
+  std::map<uint64_t, std::string> values_by_hash = {
+      {simulator_.generate_random(), std::string(byte_count, '\0')}};
   for (const auto& [key, row] : rows[0]) {
-    keys.push_back(key);
-    expected_records.append(reinterpret_cast<const char*>(&key), sizeof(key)).append(row);
+    values_by_hash[protocol::hash_key(key)] = row.substr(0, byte_count);
   }
+  std::vector<uint64_t> hashes;
+  std::string expected_values;
+  for (const auto& [hash, values] : values_by_hash) {
+    hashes.push_back(hash);
+    expected_values += values;
+  }
+  const protocol::HashListShape shape(hashes.size(), protocol::count_extra_bits(hashes));
+  const base::Buffer list(shape.get_size());
+  protocol::encode_hash_list(hashes, shape.extra_bit_count, list.data());
   pb::Message message;
   *message.mutable_lookup_request()->mutable_shard() = shard;
-  const auto reply =
-      call_once(address, message, base::Buffer::copy_from(std::as_bytes(std::span(keys))));
-  if (reply && reply->payload.view() != expected_records) {
+  message.mutable_lookup_request()->set_hash_count(shape.hash_count);
+  message.mutable_lookup_request()->set_extra_bit_count(shape.extra_bit_count);
+  const auto reply = call_once(address, message, list);
+  if (reply && reply->payload.view() != expected_values) {
     simulator_.report_violation("a lookup differs from the uploaded part");
   }
 }

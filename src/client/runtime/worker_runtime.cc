@@ -113,8 +113,15 @@ void WorkerRuntime::stop_input() {
   SPOTPS_CHECK(completion->wait().ok());
 }
 
-void WorkerRuntime::enable_loading() {
-  loop_.post([this] { session_->enable_loading(); });
+void WorkerRuntime::set_load_handler(LoadHandler handler) {
+  const auto completion = std::make_shared<Completion<Status>>();
+  loop_.post([this, completion, handler = std::move(handler)] {
+    load_handler_ = handler;
+    session_->set_can_load(handler != nullptr);
+    dispatch_load_units();
+    completion->set_value({});
+  });
+  SPOTPS_CHECK(completion->wait().ok());
 }
 
 std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
@@ -343,13 +350,26 @@ void WorkerRuntime::begin_drain() {
 
 std::shared_ptr<OpenAttempt> WorkerRuntime::open_next_attempt() {
   if (emulator_ && !emulator_->has_capacity()) return nullptr;
-  const std::optional<Grant> grant = session_->start_next_attempt();
+  const std::optional<Grant> grant = session_->start_next_attempt(/*min_clock=*/0);
   if (!grant) return nullptr;
   return open_attempts_[grant->attempt_id] =
              std::make_shared<OpenAttempt>(*grant, session_->get_prepared_run(grant->attempt_id));
 }
 
+void WorkerRuntime::dispatch_load_units() {
+  // A loader is granted units before it has set its handler.
+  if (options_.is_loader && !load_handler_) return;
+  while (const auto grant = session_->start_next_attempt(protocol::kLoadClock, protocol::kLoadClock)) {
+    if (load_handler_) {
+      load_handler_(*grant);
+    } else {
+      session_->release_attempt(grant->attempt_id);
+    }
+  }
+}
+
 void WorkerRuntime::serve_waiters() {
+  dispatch_load_units();
   while (!waiters_.empty()) {
     std::shared_ptr<OpenAttempt> attempt = open_next_attempt();
     if (!attempt && !is_draining_) return;

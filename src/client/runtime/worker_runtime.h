@@ -55,8 +55,10 @@ class WorkerRuntime {
   // Blocks until no callback can run, and only granted attempts hold prepared runs.
   void stop_input();
 
-  // Also takes the units of clock -1 from now on.
-  void enable_loading();
+  // While handler is not null, the worker also takes the units of clock -1. handler gets them on the
+  // network thread, and take_attempt never does. Blocks until the previous handler cannot run.
+  using LoadHandler = std::function<void(const Grant&)>;
+  void set_load_handler(LoadHandler handler);
 
   // Returns nullptr if there is no attempt. An interrupted wait drains the worker.
   std::shared_ptr<OpenAttempt> take_attempt(bool is_blocking);
@@ -91,6 +93,7 @@ class WorkerRuntime {
   void handle_attempt_event(const Grant& grant, AttemptEvent event);
   void begin_drain();
   std::shared_ptr<OpenAttempt> open_next_attempt();
+  void dispatch_load_units();
   void serve_waiters();
   void take_usage(pb::WorkerUsage& usage);
 
@@ -113,6 +116,7 @@ class WorkerRuntime {
   double compute_time_sigma_ = 0;
   std::map<protocol::AttemptId, std::shared_ptr<OpenAttempt>> open_attempts_;
   std::deque<std::shared_ptr<AttemptCompletion>> waiters_;
+  LoadHandler load_handler_;
   bool is_draining_ = false;
   Status interrupt_status_;
   base::Duration reported_cpu_time_{};

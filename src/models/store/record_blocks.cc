@@ -5,14 +5,6 @@
 #include "table/part_format.h"
 
 namespace spotps::models {
-namespace {
-
-size_t get_block_row_count(const pb::ModelTable& table, size_t max_block_bytes) {
-  return std::max<size_t>(
-      max_block_bytes / table::get_record_bytes(protocol::make_row_layout(table.spec())), 1);
-}
-
-}  // namespace
 
 std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_block_bytes) {
   std::vector<RecordBlock> blocks;
@@ -24,7 +16,7 @@ std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_
       for (auto records = model.get_part(table_index, part_index).records; !records.empty();) {
         if (free_row_count == 0) {
           blocks.push_back({.table_index = static_cast<size_t>(table_index)});
-          free_row_count = get_block_row_count(table, max_block_bytes);
+          free_row_count = table::get_block_row_count(table.spec(), max_block_bytes);
         }
         const size_t row_count = std::min(free_row_count, records.size() / record_bytes);
         blocks.back().ranges.push_back(records.first(row_count * record_bytes));
@@ -40,7 +32,7 @@ std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_
 size_t count_record_blocks(const pb::ModelMetadata& metadata, size_t max_block_bytes) {
   size_t block_count = 0;
   for (const pb::ModelTable& table : metadata.tables()) {
-    const size_t block_row_count = get_block_row_count(table, max_block_bytes);
+    const size_t block_row_count = table::get_block_row_count(table.spec(), max_block_bytes);
     block_count += (table.row_count() + block_row_count - 1) / block_row_count;
   }
   return block_count;

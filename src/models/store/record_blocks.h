@@ -11,7 +11,8 @@ namespace spotps::models {
 struct RecordBlock {
   size_t table_index = 0;
   size_t row_count = 0;
-  std::vector<std::span<const std::byte>> ranges;  // Valid as long as the model.
+  std::vector<std::span<const std::byte>> ranges;  // In storage, or else in the model.
+  base::Buffer storage;
 };
 
 // Cuts the model's records, in order, into non-empty blocks of at most max_block_bytes, or of one

@@ -28,18 +28,22 @@ Status check_format(const std::string& text) {
     return make_error(ErrorCode::kDataLoss, "expected \"format\": \"{}\"", kFormatName);
   }
   const protocol::Json version = json.value("format_version", protocol::Json());
-  if (version == kModelFormatVersion) return {};
+  if (version == 1 || version == kModelFormatVersion) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "format_version is {}; this version of spotps reads only {}", version.dump(),
+                    "format_version is {}; this version of spotps reads 1 to {}", version.dump(),
                     kModelFormatVersion);
 }
 
-Status validate_table(const pb::ModelTable& table, uint32_t shard_count) {
+Status validate_table(const pb::ModelTable& table, const pb::ModelMetadata& metadata) {
   RETURN_IF_ERROR(protocol::validate_table_spec(table.spec()));
+  const size_t block_row_count = table::get_block_row_count(table.spec());
   uint64_t row_count = 0;
   protocol::ShardId min_shard = 0;
   for (const pb::ModelPart& part : table.parts()) {
-    if (part.shard() < min_shard || part.shard() >= shard_count ||
+    const uint64_t block_count =
+        metadata.format_version() == 1 ? 0 : (part.row_count() + block_row_count - 1) / block_row_count;
+    if (part.shard() < min_shard || part.shard() >= metadata.shard_count() ||
+        std::cmp_not_equal(part.block_checksums_size(), block_count) ||
         part.file().find('/') != std::string::npos || part.row_count() > kMaxPartRowCount) {
       return make_error(ErrorCode::kDataLoss, "table {} has an invalid part: {}",
                         table.spec().name(), part.ShortDebugString());
@@ -61,19 +65,15 @@ Status parse_metadata(const std::string& text, pb::ModelMetadata& metadata) {
                       metadata.shard_count(), protocol::kMaxShardCount);
   }
   for (const pb::ModelTable& table : metadata.tables()) {
-    RETURN_IF_ERROR(validate_table(table, metadata.shard_count()));
+    RETURN_IF_ERROR(validate_table(table, metadata));
   }
   return {};
 }
 
-struct ModelFiles {
-  std::unique_ptr<object_store::Directory> directory;
-  pb::ModelMetadata metadata;
-};
-
-Result<ModelFiles> read_manifest(const std::string& directory_location, const std::string& name) {
+Result<ModelFiles> read_manifest(const std::string& directory_location, const std::string& name,
+                                 const object_store::RetryPolicy& retry) {
   ModelFiles files;
-  ASSIGN_OR_RETURN(files.directory, object_store::open_directory(directory_location));
+  ASSIGN_OR_RETURN(files.directory, object_store::open_directory(directory_location, retry));
   const Result<std::string> text = files.directory->read_file(name);
   if (text.status().code() == ErrorCode::kNotFound &&
       files.directory->get_file_size(fmt::format("model/{}", kManifestName)).ok()) {
@@ -86,12 +86,21 @@ Result<ModelFiles> read_manifest(const std::string& directory_location, const st
   return make_error(status.code(), "{}: {}", files.directory->locate_file(name), status.message());
 }
 
-Result<ModelFiles> find_model_files(const std::string& location) {
-  Result<ModelFiles> files = read_manifest(location, kManifestName);
-  if (files.ok() || !location.ends_with(".json")) return files;
-  const size_t name_index = location.rfind('/') + 1;
-  return read_manifest(name_index == 0 ? "." : location.substr(0, name_index),
-                       location.substr(name_index));
+Status verify_header(const std::string& path, const std::byte* header, const pb::TableSpec& spec,
+                     const pb::ModelPart& part) {
+  const std::string expected_header = table::make_part_header(spec, part.row_count());
+  if (std::memcmp(header, expected_header.data(), table::kPartHeaderBytes) == 0) return {};
+  return make_error(ErrorCode::kDataLoss, "the header of {} does not match table {} of model.json",
+                    path, spec.name());
+}
+
+Status verify_checksum(const std::string& path, uint64_t offset, std::span<const std::byte> records,
+                       uint64_t expected_checksum) {
+  const uint64_t checksum = base::hash_bytes(records);
+  if (checksum == expected_checksum) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "{} is corrupt: the checksum of bytes {} to {} is {}; expected {}", path, offset,
+                    offset + records.size(), checksum, expected_checksum);
 }
 
 // Calls visit(table_index, part_index) for every part, in parallel.
@@ -117,22 +126,18 @@ std::string format_model_metadata(pb::ModelMetadata metadata) {
   return protocol::format_json(protocol::convert_to_json(metadata));
 }
 
+Result<ModelFiles> find_model_files(const std::string& location,
+                                    const object_store::RetryPolicy& retry) {
+  Result<ModelFiles> files = read_manifest(location, kManifestName, retry);
+  if (files.ok() || !location.ends_with(".json")) return files;
+  const size_t name_index = location.rfind('/') + 1;
+  return read_manifest(name_index == 0 ? "." : location.substr(0, name_index),
+                       location.substr(name_index), retry);
+}
+
 Result<pb::ModelMetadata> read_model_metadata(const std::string& location) {
   ASSIGN_OR_RETURN(ModelFiles files, find_model_files(location));
   return std::move(files.metadata);
-}
-
-Result<pb::ModelMetadata> inspect_model(const std::string& location) {
-  ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location));
-  RETURN_IF_ERROR(visit_parts(location, files.metadata, [&](int table_index, int part_index) {
-    const pb::ModelTable& table = files.metadata.tables(table_index);
-    const pb::ModelPart& part = table.parts(part_index);
-    return object_store::is_s3_url(location)
-               ? files.directory->check_file_size(part.file(),
-                                                  get_part_file_size(table.spec(), part))
-               : map_part(*files.directory, table.spec(), part).status();
-  }));
-  return files.metadata;
 }
 
 uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part) {
@@ -140,8 +145,8 @@ uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part
          part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
 }
 
-Result<StoredModel> StoredModel::open(const std::string& location) {
-  ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location));
+Result<StoredModel> StoredModel::open(const std::string& location, const object_store::RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location, retry));
   StoredModel model;
   model.metadata_ = files.metadata;
   for (const pb::ModelTable& table : files.metadata.tables()) {
@@ -161,17 +166,27 @@ Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableS
   const std::string path = directory.locate_file(part.file());
   const size_t data_bytes = get_part_file_size(spec, part) - table::kPartHeaderBytes;
   ASSIGN_OR_RETURN(auto mapping, directory.map_file(part.file(), get_part_file_size(spec, part)));
-  const std::string expected_header = table::make_part_header(spec, part.row_count());
-  if (std::memcmp(mapping.get(), expected_header.data(), table::kPartHeaderBytes) != 0) {
-    return make_error(ErrorCode::kDataLoss,
-                      "the header of {} does not match table {} of model.json", path, spec.name());
-  }
+  RETURN_IF_ERROR(verify_header(path, mapping.get(), spec, part));
   const std::span records(mapping.get() + table::kPartHeaderBytes, data_bytes);
-  if (const uint64_t checksum = base::hash_bytes(records); checksum != part.checksum()) {
-    return make_error(ErrorCode::kDataLoss, "{} is corrupt: its checksum is {}; expected {}", path,
-                      checksum, part.checksum());
-  }
+  RETURN_IF_ERROR(verify_checksum(path, table::kPartHeaderBytes, records, part.checksum()));
   return MappedPart{std::move(mapping), records};
+}
+
+Result<base::Buffer> read_part_block(object_store::Directory& directory, const pb::TableSpec& spec,
+                                     const pb::ModelPart& part, int block_index) {
+  const std::string path = directory.locate_file(part.file());
+  const uint64_t file_size = get_part_file_size(spec, part);
+  const uint64_t block_bytes =
+      table::get_block_row_count(spec) * table::get_record_bytes(protocol::make_row_layout(spec));
+  const uint64_t offset = table::kPartHeaderBytes + block_index * block_bytes;
+  const size_t byte_count = std::min(block_bytes, file_size - offset);
+  const size_t header_bytes = block_index == 0 ? table::kPartHeaderBytes : 0;
+  const base::Buffer bytes(header_bytes + byte_count);
+  RETURN_IF_ERROR(directory.read_range(part.file(), file_size, offset - header_bytes, bytes.span()));
+  if (header_bytes > 0) RETURN_IF_ERROR(verify_header(path, bytes.data(), spec, part));
+  base::Buffer records = bytes.slice(header_bytes, byte_count);
+  RETURN_IF_ERROR(verify_checksum(path, offset, records.span(), part.block_checksums(block_index)));
+  return records;
 }
 
 }  // namespace spotps::models

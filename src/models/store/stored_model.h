@@ -5,25 +5,31 @@
 #include <string>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/errors.h"
 #include "models/store/model.pb.h"
 #include "object_store/directory.h"
 
 namespace spotps::models {
 
-constexpr uint32_t kModelFormatVersion = 1;
+// Version 2 adds the parts' block_checksums.
+constexpr uint32_t kModelFormatVersion = 2;
 
 constexpr const char* kManifestName = "model.json";
 
 // Returns the contents of model.json.
 std::string format_model_metadata(pb::ModelMetadata metadata);
 
-// Reads and validates the manifest only. A model's location is a local path or an s3:// URL, of its
-// directory or of its manifest.
-Result<pb::ModelMetadata> read_model_metadata(const std::string& location);
+struct ModelFiles {
+  std::unique_ptr<object_store::Directory> directory;
+  pb::ModelMetadata metadata;
+};
 
-// Also verifies a local model's parts, and the sizes of a remote model's.
-Result<pb::ModelMetadata> inspect_model(const std::string& location);
+// Both read and validate the manifest only. A model's location is a local path or an s3:// URL, of
+// its directory or of its manifest.
+Result<ModelFiles> find_model_files(const std::string& location,
+                                    const object_store::RetryPolicy& retry = {});
+Result<pb::ModelMetadata> read_model_metadata(const std::string& location);
 
 uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part);
 
@@ -36,11 +42,15 @@ struct MappedPart {
 Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part);
 
+// Reads and verifies the records of part.block_checksums(block_index). Errors name the file.
+Result<base::Buffer> read_part_block(object_store::Directory& directory, const pb::TableSpec& spec,
+                                     const pb::ModelPart& part, int block_index);
+
 // An exported model whose parts are mapped or downloaded into memory. Immutable and thread-safe.
 class StoredModel {
  public:
   // Verifies every part's header, size and checksum, in parallel. Errors name the file.
-  static Result<StoredModel> open(const std::string& location);
+  static Result<StoredModel> open(const std::string& location, const object_store::RetryPolicy& retry = {});
 
   const pb::ModelMetadata& get_metadata() const { return metadata_; }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/hash_list.h"
+#include "protocol/key_hash.h"
+#include "table/part_format.h"
 #include "table/shard_writer.h"
 
 namespace spotps::server {
@@ -31,6 +34,41 @@ struct UploadWriter {
   }
 };
 
+Result<std::vector<uint64_t>> decode_lookup_keys(const Request& request, const pb::JobSpec& spec) {
+  const pb::LookupRequest& header = request.message.lookup_request();
+  if (std::cmp_greater_equal(header.table(), spec.tables_size()) || header.hash_count() == 0 ||
+      header.hash_count() > table::get_max_lookup_key_count(spec.tables(header.table())) ||
+      header.extra_bit_count() > protocol::kMaxExtraBitCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot look up {} keys in table {}",
+                      header.hash_count(), header.table());
+  }
+  const protocol::HashListShape shape(header.hash_count(), header.extra_bit_count());
+  if (request.payload.size() != shape.get_size() ||
+      !protocol::is_hash_list_decodable(shape, request.payload.data())) {
+    return make_error(ErrorCode::kInvalidArgument, "the payload is not a list of {} hashes",
+                      header.hash_count());
+  }
+  std::vector<uint64_t> keys(header.hash_count());
+  protocol::HashDecoder(shape, request.payload.data()).decode_hashes(keys);
+  std::ranges::transform(keys, keys.begin(), protocol::restore_key);
+  return keys;
+}
+
+// Returns the payload of a LookupReply. records are those of a subsequence of keys.
+base::Buffer gather_values(const pb::TableSpec& spec, std::span<const uint64_t> keys,
+                           std::span<const std::byte> records) {
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  const size_t byte_count = size_t{layout.dimension} * layout.value_bytes;
+  base::Buffer values(keys.size() * byte_count);
+  std::ranges::fill(values.span(), std::byte{0});
+  for (size_t index = 0; !records.empty(); ++index) {
+    if (table::load_unaligned<uint64_t>(records.data()) != keys[index]) continue;
+    std::memcpy(values.data() + index * byte_count, &records[table::kKeyBytes], byte_count);
+    records = records.subspan(table::get_record_bytes(layout));
+  }
+  return values;
+}
+
 }  // namespace
 
 struct ExportService::Upload {
@@ -50,14 +88,15 @@ ExportService::ExportService(NodeContext& context, net::Transport& transport,
 
 ExportService::~ExportService() = default;
 
-Result<const Replica*> ExportService::find_sealed_replica(const pb::SealedShard& shard) const {
+Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard, bool requires_seal) const {
   const Replica* const replica = replicas_.find_replica(shard.shard());
   const protocol::JobState& state = replicas_.get_log().get_state();
   // Rows from below the base have not been checked against this log.
   const protocol::LogIndex min_index =
       std::max(shard.sealed_index(), replicas_.get_log().get_base_index());
+  const bool has_seal = state.get_sealed_index() != 0 && state.get_sealed_hash() == shard.sealed_hash();
   if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index ||
-      state.get_sealed_index() == 0 || state.get_sealed_hash() != shard.sealed_hash()) {
+      (requires_seal && !has_seal)) {
     return make_error(ErrorCode::kUnavailable, "it lacks shard {} at log index {}", shard.shard(),
                       shard.sealed_index());
   }
@@ -67,7 +106,7 @@ Result<const Replica*> ExportService::find_sealed_replica(const pb::SealedShard&
 Status ExportService::handle_upload_request(const Request& request) {
   const pb::UploadRequest& header = request.message.upload_request();
   if (!uploads_.contains(header.upload_id())) {
-    ASSIGN_OR_RETURN(const Replica* const replica, find_sealed_replica(header.shard()));
+    ASSIGN_OR_RETURN(const Replica* const replica, find_replica(header.shard(), /*requires_seal=*/true));
     Upload& upload = *(uploads_[header.upload_id()] = std::make_unique<Upload>());
     if (const Status status = queue_upload(header, *replica, upload); !status.ok()) {
       end_upload(upload, status);
@@ -180,30 +219,35 @@ void ExportService::send_progress(Upload& upload) {
 
 Status ExportService::handle_lookup_request(const Request& request) {
   const pb::LookupRequest& header = request.message.lookup_request();
-  ASSIGN_OR_RETURN(const Replica* const replica, find_sealed_replica(header.shard()));
+  ASSIGN_OR_RETURN(const Replica* const replica,
+                   find_replica(header.shard(), /*requires_seal=*/!header.reads_initial_rows()));
   const pb::JobSpec& spec = replicas_.get_log().get_state().get_spec();
-  std::vector<uint64_t> keys(request.payload.size() / sizeof(uint64_t));
-  if (std::cmp_greater_equal(header.table(), spec.tables_size()) || keys.empty() ||
-      keys.size() > table::get_max_lookup_key_count(spec.tables(header.table()))) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot look up {} keys in table {}",
-                      keys.size(), header.table());
-  }
-  std::memcpy(keys.data(), request.payload.data(), keys.size() * sizeof(uint64_t));
-  pb::Message reply = protocol::make_reply(request.message);
-  reply.mutable_lookup_reply();
-  replica->get_executor()->post_task([this, loop_runner = context_.get_loop_runner(),
-                                      connection = request.connection, reply = std::move(reply),
-                                      table_index = header.table(),
+  ASSIGN_OR_RETURN(std::vector<uint64_t> keys, decode_lookup_keys(request, spec));
+  replica->get_executor()->post_task([this, loop_runner = context_.get_loop_runner(), request,
                                       table_spec = spec.tables(header.table()),
                                       keys = std::move(keys)](const table::ShardRows& rows) {
-    std::vector<std::byte> records = rows.copy_packed_rows(table_index, keys);
-    loop_runner(
-        [this, connection, reply,
-         payload = base::Buffer::copy_from(table::keep_exported_records(table_spec, records))] {
-          protocol::send_message(transport_, connection, reply, {payload});
-        });
+    const pb::LookupRequest& header = request.message.lookup_request();
+    std::vector<std::byte> records = rows.copy_packed_rows(header.table(), keys);
+    if (!header.reads_initial_rows()) {
+      records.resize(table::keep_exported_records(table_spec, records).size());
+    }
+    loop_runner([this, request, values = gather_values(table_spec, keys, records)] {
+      send_values(request, values);
+    });
   });
   return {};
+}
+
+void ExportService::send_values(const Request& request, const base::Buffer& values) {
+  if (request.message.lookup_request().reads_initial_rows() &&
+      replicas_.get_log().get_state().get_committed_unit_count() > 0) {
+    const Status error(ErrorCode::kAborted, "training has changed the initial rows");
+    return protocol::send_message(transport_, request.connection,
+                                  protocol::make_refusal(request.message, error));
+  }
+  pb::Message reply = protocol::make_reply(request.message);
+  reply.mutable_lookup_reply();
+  protocol::send_message(transport_, request.connection, reply, {values});
 }
 
 void ExportService::run_maintenance() {

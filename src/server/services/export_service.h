@@ -9,8 +9,7 @@
 
 namespace spotps::server {
 
-// Writes the shards of a sealed job to object storage, and looks up their rows for the quality
-// gate.
+// Writes the shards of a sealed job to the job's output, and looks up rows for the quality gate.
 class ExportService {
  public:
   ExportService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
@@ -25,7 +24,7 @@ class ExportService {
  private:
   struct Upload;
 
-  Result<const Replica*> find_sealed_replica(const pb::SealedShard& shard) const;
+  Result<const Replica*> find_replica(const pb::SealedShard& shard, bool requires_seal) const;
   Status queue_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
   // Measures the free memory, and then runs as many queued uploads as it allows.
   void schedule_uploads();
@@ -34,6 +33,7 @@ class ExportService {
   void write_chunk(Upload& upload, const ShardScan::Chunk& chunk);
   void end_upload(Upload& upload, const Status& status);
   void send_progress(Upload& upload);
+  void send_values(const Request& request, const base::Buffer& values);
 
   NodeContext& context_;
   net::Transport& transport_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/record_codec.h"
+#include "table/record_codec.h"
 
 namespace spotps::server {
 namespace {
@@ -12,7 +12,7 @@ base::Buffer encode_chunk(const ShardScan::Chunk& chunk, bool accepts_compressio
                           pb::SnapshotReply& reply) {
   base::Buffer payload = chunk.packed_rows;
   if (accepts_compression && !payload.empty()) {
-    base::Buffer compressed_rows = base::compress_records(payload.span(), chunk.packed_row_bytes);
+    base::Buffer compressed_rows = table::compress_records(payload.span(), chunk.packed_row_bytes);
     if (compressed_rows.size() < payload.size()) payload = std::move(compressed_rows);
   }
   reply.set_is_compressed(payload.size() < chunk.packed_rows.size());

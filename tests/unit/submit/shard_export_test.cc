@@ -42,10 +42,14 @@ class ShardExportTest : public DirectoryTest {
     job_.mutable_shard_map()->add_shards();
   }
 
-  // Starts a holder of the only shard. Its chunk i has one row, with key i and the given value.
+  // Starts a holder of the only shard, which cannot reach the output directory. Its chunk i has one row, with key i and the given value.
   void add_holder(float value, const Fault& fault, pb::ShardMap& map) {
     const auto& server =
         servers_.emplace_back([=, this](const pb::Message& request, client::ServerReply& reply) {
+          if (request.has_upload_request()) {
+            reply.message.mutable_upload_reply()->set_has_ended(true);
+            return Action::kReply;
+          }
           const uint32_t chunk_index = request.snapshot_request().chunk_index();
           reply.payload =
               base::Buffer::copy_from(models::make_record<float>(table_, chunk_index, {value}));
@@ -73,8 +77,7 @@ class ShardExportTest : public DirectoryTest {
     });
     return export_shards(
                {.cluster = {{coordinator.get_address()}}, .outage_timeout = outage_timeout}, job_,
-               **object_store::open_directory(directory_),
-               [](const pb::TableSpec&, const pb::ModelPart&) { return Status(); })
+               **object_store::open_directory(directory_))
         .status();
   }
 

@@ -1,11 +1,17 @@
-#include "base/record_codec.h"
+#include "table/record_codec.h"
 
 #include <gtest/gtest.h>
 
-#include "base/hash.h"
+#include <cstring>
 
-namespace spotps::base {
+#include "base/hash.h"
+#include "protocol/key_hash.h"
+
+namespace spotps::table {
 namespace {
+
+using base::Buffer;
+using base::mix64;
 
 // Returns records with keys of 5 bytes and random words.
 Buffer make_records(size_t record_count, size_t record_bytes) {
@@ -34,6 +40,16 @@ TEST(RecordCodecTest, OmitsTheUnusedBytesOfKeys) {
   EXPECT_LT(compress_records(make_records(10000, 16).span(), 16).size(), 10000 * 13 + 200);
 }
 
+TEST(RecordCodecTest, StoresOnlyTheDifferencesOfAscendingHashes) {
+  const Buffer records = make_records(10000, 16);
+  for (uint64_t index = 0, upper_half = 0; index < 10000; ++index) {
+    upper_half += 1 + mix64(index) % 1000;
+    const uint64_t key = protocol::restore_key(upper_half << 32);
+    std::memcpy(records.data() + index * 16, &key, sizeof(key));
+  }
+  EXPECT_LT(compress_records(records.span(), 16).size(), 10000 * 9.3);
+}
+
 TEST(RecordCodecTest, RefusesTruncatedPaddedAndOversizedInput) {
   const std::string compressed(compress_records(make_records(10, 16).span(), 16).view());
   for (size_t size = 0; size < compressed.size(); ++size) {
@@ -44,4 +60,4 @@ TEST(RecordCodecTest, RefusesTruncatedPaddedAndOversizedInput) {
 }
 
 }  // namespace
-}  // namespace spotps::base
+}  // namespace spotps::table

@@ -1,0 +1,103 @@
+#include "models/model_loader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/runtime/worker_runtime.h"
+#include "client/update_batch.h"
+#include "table/part_format.h"
+
+namespace spotps::models {
+namespace {
+
+// After this long without progress, a worker leaves the warm start to other processes.
+constexpr std::chrono::seconds kWorkerRetryTimeout(20);
+
+class WorkerLoader {
+ public:
+  WorkerLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::JobSpec spec)
+      : thread_([this, runtime = std::move(runtime), spec = std::move(spec)](
+                    const std::stop_token& stop_token) {
+          Result<LoadUnits> units =
+              LoadUnits::open(spec.init_model_location(), spec, {kWorkerRetryTimeout, stop_token});
+          if (!units.ok()) return log_failure(units.status());
+          loader_.emplace(runtime, spec, *std::move(units), log_failure);
+        }) {}
+
+ private:
+  static void log_failure(const Status& error) {
+    if (error.code() == ErrorCode::kAborted) return;
+    spdlog::warn("this worker does not load --init-model: {}", error.message());
+  }
+
+  std::optional<ModelLoader> loader_;
+  std::jthread thread_;  // Its destruction also interrupts the reads of loader_.
+};
+
+}  // namespace
+
+Result<TableId> find_continued_table(const pb::JobSpec& spec, const pb::TableSpec& previous_table) {
+  for (int index = 0; index < spec.tables_size(); ++index) {
+    if (spec.tables(index).name() != previous_table.name()) continue;
+    RETURN_IF_ERROR(protocol::check_warm_start_compatible(previous_table, spec.tables(index)));
+    return index;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "it has a table {}, which this job lacks",
+                    previous_table.name());
+}
+
+ModelLoader::ModelLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::JobSpec spec,
+                         LoadUnits units, std::function<void(const Status&)> on_failure)
+    : runtime_(std::move(runtime)),
+      spec_(std::move(spec)),
+      units_(std::move(units)),
+      on_failure_(std::move(on_failure)) {
+  runtime_->set_load_handler([this](const client::Grant& grant) {
+    threads_.submit([this, grant] { run_attempt(grant.attempt_id, grant.unit.partition); });
+  });
+}
+
+ModelLoader::~ModelLoader() { runtime_->set_load_handler(nullptr); }
+
+void ModelLoader::run_attempt(uint64_t attempt_id, size_t unit_index) {
+  Result<std::vector<base::Buffer>> slices = encode_unit(unit_index);
+  if (slices.ok()) {
+    runtime_->start_push(attempt_id, *std::move(slices), {});
+    return;
+  }
+  std::call_once(failure_flag_, [&] {
+    runtime_->set_load_handler(nullptr);
+    on_failure_(slices.status());
+  });
+  runtime_->release_attempt(attempt_id);
+}
+
+Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) const {
+  ASSIGN_OR_RETURN(const RecordBlock block, units_.read_unit(unit_index));
+  const pb::TableSpec& previous_table = units_.get_metadata().tables(block.table_index).spec();
+  ASSIGN_OR_RETURN(const TableId table, find_continued_table(spec_, previous_table));
+  const protocol::RowLayout previous_layout = protocol::make_row_layout(previous_table);
+  const protocol::RowLayout& layout = runtime_->get_layout().rows[table];
+  const size_t record_bytes = table::get_record_bytes(previous_layout);
+  const auto keys = std::make_unique_for_overwrite<uint64_t[]>(block.row_count);
+  const base::Buffer rows(block.row_count * layout.row_bytes);
+  size_t row_index = 0;
+  for (const auto records : block.ranges) {
+    for (size_t offset = 0; offset < records.size(); offset += record_bytes, ++row_index) {
+      keys[row_index] = table::load_unaligned<uint64_t>(&records[offset]);
+      protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
+                                         layout, rows.data() + row_index * layout.row_bytes);
+    }
+  }
+  client::UpdateBatch batch(runtime_->get_layout());
+  RETURN_IF_ERROR(batch.add_assignments(table, {keys.get(), block.row_count}, rows.span()));
+  return std::move(batch).encode_slices();
+}
+
+std::shared_ptr<void> start_worker_loader(std::shared_ptr<client::WorkerRuntime> runtime) {
+  pb::JobSpec spec;
+  SPOTPS_CHECK(spec.ParseFromString(runtime->get_layout().info.serialized_spec));
+  if (spec.init_model_location().empty()) return nullptr;
+  return std::make_shared<WorkerLoader>(std::move(runtime), std::move(spec));
+}
+
+}  // namespace spotps::models

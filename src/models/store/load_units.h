@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "models/store/record_blocks.h"
+#include "protocol/job.pb.h"
+
+namespace spotps::models {
+
+// The entry of JobSpec.settings that holds the result of identify_model.
+inline constexpr const char* kInitModelSetting = "init-model";
+
+// Identifies the model's contents and its load units, wherever it is stored.
+std::string identify_model(const pb::ModelMetadata& metadata);
+
+// Returns whether a load unit can be verified without the rest of the model.
+inline bool has_block_checksums(const pb::ModelMetadata& metadata) {
+  return metadata.format_version() > 1;
+}
+
+size_t count_load_units(const pb::ModelMetadata& metadata);
+
+// The records that each unit of clock -1 assigns. They depend on the manifest alone, and unfinished
+// jobs rely on them. Thread-safe.
+class LoadUnits {
+ public:
+  // Reads the manifest, or the whole model if it has no block checksums. Returns
+  // kFailedPrecondition unless spec was planned with this model.
+  static Result<LoadUnits> open(const std::string& location, const pb::JobSpec& spec,
+                                const object_store::RetryPolicy& retry);
+
+  const pb::ModelMetadata& get_metadata() const { return files_.metadata; }
+  size_t get_unit_count() const { return block_indexes_.size(); }
+
+  // Verifies the records. Errors name the file.
+  Result<RecordBlock> read_unit(size_t unit_index) const;
+
+ private:
+  struct BlockAddress {
+    int table_index;
+    int part_index;
+    int block_index;  // In the part.
+  };
+
+  ModelFiles files_;
+  std::vector<size_t> block_indexes_;  // For each unit.
+  std::vector<BlockAddress> addresses_;
+  // These two replace addresses_ for a model without block checksums.
+  std::optional<StoredModel> whole_model_;
+  std::vector<RecordBlock> whole_model_blocks_;
+};
+
+}  // namespace spotps::models
