@@ -76,7 +76,8 @@ void WorkerSession::start(Callbacks callbacks) {
   executor_.post_after(kTickInterval, [this] { run_tick(); });
 }
 
-std::optional<Grant> WorkerSession::start_next_attempt(protocol::Clock min_clock, protocol::Clock max_clock) {
+std::optional<Grant> WorkerSession::start_next_attempt(protocol::Clock min_clock,
+                                                       protocol::Clock max_clock) {
   Attempt* next = nullptr;
   for (auto& [attempt_id, attempt] : attempts_) {
     const protocol::Clock clock = attempt.grant.unit.clock;

@@ -76,7 +76,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   const pb::JobSpec& get_spec() const { return spec_; }
 
   // Starts the queued attempt with the lowest clock in [min_clock, max_clock].
-  std::optional<Grant> start_next_attempt(protocol::Clock min_clock = protocol::kLoadClock, protocol::Clock max_clock = INT64_MAX);
+  std::optional<Grant> start_next_attempt(protocol::Clock min_clock = protocol::kLoadClock,
+                                          protocol::Clock max_clock = INT64_MAX);
 
   // Returns null unless the attempt is open and its run was prepared.
   PreparedRun get_prepared_run(protocol::AttemptId attempt_id) const;

@@ -15,8 +15,8 @@ constexpr std::chrono::seconds kWorkerRetryTimeout(20);
 class WorkerLoader {
  public:
   WorkerLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::JobSpec spec)
-      : thread_([this, runtime = std::move(runtime), spec = std::move(spec)](
-                    const std::stop_token& stop_token) {
+      : thread_([this, runtime = std::move(runtime),
+                 spec = std::move(spec)](const std::stop_token& stop_token) {
           Result<LoadUnits> units =
               LoadUnits::open(spec.init_model_location(), spec, {kWorkerRetryTimeout, stop_token});
           if (!units.ok()) return log_failure(units.status());

@@ -24,7 +24,8 @@ class BackgroundTask {
 
   // Returns false after take_value.
   bool has_value() const {
-    return future_.valid() && future_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    return future_.valid() &&
+           future_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
   }
 
   // Waits for the function. Call it at most once.

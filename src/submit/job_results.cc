@@ -24,7 +24,7 @@ constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
 class ResultWriter {
  public:
   ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job,
-const pb::Workload& workload, JobOutput& output)
+               const pb::Workload& workload, JobOutput& output)
       : options_(options), client_(client), job_(job), workload_(workload), output_(output) {}
 
   Status write_results(ValidationPrefetch& validation, RunMeasurements measurements) {
@@ -38,10 +38,13 @@ const pb::Workload& workload, JobOutput& output)
       measurements.evaluation_seconds = get_seconds_since(export_start_time);
       return evaluation;
     });
-    BackgroundTask<Result<std::string>> history_task(options_, [&](const RunOptions& options) -> Result<std::string> {
-      ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(options.cluster, options.stop_token));
-      return fetch_commit_history(*client, job_.spec().job_id(), status.committed_unit_count(), options.outage_timeout);
-    });
+    BackgroundTask<Result<std::string>> history_task(
+        options_, [&](const RunOptions& options) -> Result<std::string> {
+          ASSIGN_OR_RETURN(const auto client,
+                           client::OperatorClient::create(options.cluster, options.stop_token));
+          return fetch_commit_history(*client, job_.spec().job_id(), status.committed_unit_count(),
+                                      options.outage_timeout);
+        });
     ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
     ASSIGN_OR_RETURN(const std::string history, history_task.take_value());
     measurements.export_seconds = get_seconds_since(export_start_time);
@@ -138,9 +141,11 @@ const pb::Workload& workload, JobOutput& output)
 }  // namespace
 
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
-                         const pb::JobReply& job, const pb::Workload& workload, ValidationPrefetch& validation, RunMeasurements measurements) {
+                         const pb::JobReply& job, const pb::Workload& workload,
+                         ValidationPrefetch& validation, RunMeasurements measurements) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  return ResultWriter(options, client, job, workload, *output).write_results(validation, std::move(measurements));
+  return ResultWriter(options, client, job, workload, *output)
+      .write_results(validation, std::move(measurements));
 }
 
 Status finish_job(client::OperatorClient& client, uint64_t job_id,

@@ -14,7 +14,8 @@ namespace spotps::submit {
 // rows or values that are not finite, the job is logged as failed and the reason is returned. After
 // any other error the job stays sealed.
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
-                         const pb::JobReply& job, const pb::Workload& workload, ValidationPrefetch& validation, RunMeasurements measurements);
+                         const pb::JobReply& job, const pb::Workload& workload,
+                         ValidationPrefetch& validation, RunMeasurements measurements);
 
 // Has "exported" logged, or "failed" if failure_reason is not empty.
 Status finish_job(client::OperatorClient& client, uint64_t job_id,

@@ -90,7 +90,8 @@ Result<base::Buffer> fetch_values(ShardHolder& holder, ModelVersion version,
 
 KeyCollector::KeyCollector(uint32_t shard_count)
     : frequent_keys_(size_t{1} << kFrequentKeyBitCount), shards_(shard_count) {
-  shards_[protocol::get_shard(models::kInterceptKey, shard_count)].keys.insert(models::kInterceptKey);
+  shards_[protocol::get_shard(models::kInterceptKey, shard_count)].keys.insert(
+      models::kInterceptKey);
   for (std::atomic<uint64_t>& entry : frequent_keys_) {
     entry.store(models::kInterceptKey, std::memory_order_relaxed);
   }
@@ -122,7 +123,8 @@ void KeyCollector::add_keys(std::span<const uint64_t> keys) {
     const std::lock_guard lock(shards_[shard].mutex);
     for (size_t index = 0; index < shard_keys.size() + kPrefetchDistance; ++index) {
       if (index < shard_keys.size()) shards_[shard].keys.prefetch(shard_keys[index]);
-      if (index >= kPrefetchDistance) shards_[shard].keys.insert(shard_keys[index - kPrefetchDistance]);
+      if (index >= kPrefetchDistance)
+        shards_[shard].keys.insert(shard_keys[index - kPrefetchDistance]);
     }
     shard_keys.clear();
   }
@@ -152,7 +154,8 @@ Result<models::TableIndex> fetch_model_subset(const RunOptions& options, const p
       const size_t key_count = std::min(hashes.size() - first_index, max_key_count);
       ASSIGN_OR_RETURN(const base::Buffer values,
                        fetch_values(holder, version, hashes.subspan(first_index, key_count)));
-      if (values.size() != key_count * value_bytes) return holder.report_failure("values are missing");
+      if (values.size() != key_count * value_bytes)
+        return holder.report_failure("values are missing");
       for (size_t index = 0; index < key_count; ++index) {
         records.set_values(holder.shard, first_index + index, values.data() + index * value_bytes);
       }
@@ -186,7 +189,8 @@ Result<models::TableIndex> read_model_subset(const RunOptions& options, const pb
     std::ranges::for_each(block.ranges, select_records);
     return Status();
   };
-  RETURN_IF_ERROR(base::run_parallel_tasks(units.get_unit_count(), base::kIoThreadCount, read_unit));
+  RETURN_IF_ERROR(
+      base::run_parallel_tasks(units.get_unit_count(), base::kIoThreadCount, read_unit));
   return subset.build_index();
 }
 

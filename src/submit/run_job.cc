@@ -30,6 +30,8 @@ constexpr base::Duration kOptionalRequestTimeout = 5s;
 constexpr base::Duration kWorkerLoaderTimeout = 1s;
 // The longest wait of the training for ValidationPrefetch.
 constexpr base::Duration kMaxTrainingDelay = 20s;
+// Every status request renews it, so the training also starts if this process is lost.
+constexpr uint32_t kTrainingDelayMs = 2000;
 
 // A command may have crashed between the model's publication and the log record.
 Status finish_job_if_sealed(const RunOptions& options, uint64_t job_id) {
@@ -152,7 +154,8 @@ class JobRunner {
         if (status.loader_count() > 0) last_worker_loader_time = now;
         if (!loader && (spec.init_model_location().empty() ||
                         now - last_worker_loader_time > kWorkerLoaderTimeout)) {
-          loader.emplace(options_, [&](const RunOptions& options) { return load_warm_start(options, spec); });
+          loader.emplace(options_,
+                         [&](const RunOptions& options) { return load_warm_start(options, spec); });
         }
         if (loader && loader->has_value()) {
           RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
@@ -187,7 +190,10 @@ class JobRunner {
   Result<pb::JobStatus> fetch_status(uint64_t job_id, bool delays_training = false) {
     pb::Message request;
     request.set_job_id(job_id);
-    request.mutable_status_request()->set_delays_training(delays_training);
+    // The shortest delay ends the previous one.
+    const bool ends_delay = std::exchange(is_training_delayed_, delays_training);
+    request.mutable_status_request()->set_training_delay_ms(delays_training ? kTrainingDelayMs
+                                                                            : uint32_t{ends_delay});
     while (true) {
       ASSIGN_OR_RETURN(
           const pb::Message reply,
@@ -225,6 +231,7 @@ class JobRunner {
   const RunOptions& options_;
   client::OperatorClient& client_;
   RunMeasurements measurements_;
+  bool is_training_delayed_ = false;
 };
 
 }  // namespace

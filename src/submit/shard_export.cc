@@ -38,7 +38,8 @@ class ShardExporter {
         job_(job),
         directory_(directory),
         upload_location_(directory.locate_file(
-            is_remote() ? "" : table::make_staging_directory_name(base::generate_system_random()))) {}
+            is_remote() ? ""
+                        : table::make_staging_directory_name(base::generate_system_random()))) {}
 
   ShardExporter(const ShardExporter&) = delete;
   ShardExporter& operator=(const ShardExporter&) = delete;

@@ -63,10 +63,11 @@ Result<models::TableIndex> fetch_initial_values(RunOptions options, uint64_t job
   while (true) {
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client->fetch_status(/*detailed=*/false, options.outage_timeout));
-    if (status.job_id() == job_id && status.min_clock() >= 0 && status.shard_count() > 0) break;
+    if (status.job_id() == job_id && status.min_clock() >= 0) break;
     RETURN_IF_ERROR(client->sleep_for(kPollInterval));
   }
   ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(job_id, options.outage_timeout));
+  if (job.shard_map().shards().empty()) return Status(ErrorCode::kUnavailable, "no server has it");
   options.outage_timeout = std::min(options.outage_timeout, kInitialLookupTimeout);
   return fetch_model_subset(options, job, ModelVersion::kInitial, keys);
 }

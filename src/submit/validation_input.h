@@ -27,9 +27,10 @@ Result<ValidationInput> read_validation_input(const RunOptions& options, const p
 class ValidationPrefetch {
  public:
   // Does nothing unless the job is predictive and has --validation. spec must outlive it.
-  ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec, const pb::Workload& workload);
+  ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
+                     const pb::Workload& workload);
 
-  // Returns whether StatusRequest.delays_training should be set.
+  // Returns whether the training should wait.
   bool needs_initial_rows() const { return needs_initial_rows_; }
 
   // Waits for the result. Call it at most once.

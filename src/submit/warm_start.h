@@ -9,8 +9,8 @@ namespace spotps::submit {
 // count and the setting that identifies the model.
 Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec);
 
-// Runs the job's units of clock -1 in this process, alongside any worker that can read the model, and
-// returns when all are committed.
+// Runs the job's units of clock -1 in this process, alongside any worker that can read the model,
+// and returns when all are committed.
 Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

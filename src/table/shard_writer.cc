@@ -18,7 +18,8 @@ bool are_floats_finite(const std::byte* floats, size_t float_count) {
 
 }  // namespace
 
-std::string make_part_name(size_t table_index, protocol::ShardId shard, std::string_view name_suffix) {
+std::string make_part_name(size_t table_index, protocol::ShardId shard,
+                           std::string_view name_suffix) {
   return fmt::format("table{}-shard{:04}{}.npy", table_index, shard, name_suffix);
 }
 
@@ -139,8 +140,7 @@ class ShardWriter::PartWriter {
 ShardWriter::ShardWriter(object_store::Directory& directory, const TableSpecs& tables,
                          protocol::ShardId shard, const std::string& name_suffix) {
   for (const pb::TableSpec& spec : tables) {
-    const std::string name =
-make_part_name(parts_.size(), shard, name_suffix);
+    const std::string name = make_part_name(parts_.size(), shard, name_suffix);
     parts_.push_back(std::make_unique<PartWriter>(directory, spec, name, shard));
   }
 }

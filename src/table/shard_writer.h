@@ -13,7 +13,8 @@
 
 namespace spotps::table {
 
-std::string make_part_name(size_t table_index, protocol::ShardId shard, std::string_view name_suffix);
+std::string make_part_name(size_t table_index, protocol::ShardId shard,
+                           std::string_view name_suffix);
 
 // Returns a name_suffix that no other write uses, so that a delayed writer cannot replace a part.
 std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce);

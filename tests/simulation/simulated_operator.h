@@ -59,7 +59,8 @@ class SimulatedOperator final : private net::TransportHandler {
                                   protocol::ServerId server_id);
   std::optional<Model> upload_shard(const pb::JobReply& job, protocol::ShardId shard,
                                     protocol::ServerId server_id);
-  void check_lookup(const std::string& address, const pb::SealedShard& shard, const pb::TableSpec& spec, const Model& rows);
+  void check_lookup(const std::string& address, const pb::SealedShard& shard,
+                    const pb::TableSpec& spec, const Model& rows);
   void add_records(const pb::JobSpec& spec, uint32_t table, std::string_view records, Model& rows);
   bool wait_before_retry(std::string_view goal);
 

@@ -359,7 +359,8 @@ std::shared_ptr<OpenAttempt> WorkerRuntime::open_next_attempt() {
 void WorkerRuntime::dispatch_load_units() {
   // A loader is granted units before it has set its handler.
   if (options_.is_loader && !load_handler_) return;
-  while (const auto grant = session_->start_next_attempt(protocol::kLoadClock, protocol::kLoadClock)) {
+  while (const auto grant =
+             session_->start_next_attempt(protocol::kLoadClock, protocol::kLoadClock)) {
     if (load_handler_) {
       load_handler_(*grant);
     } else {

@@ -55,8 +55,8 @@ class WorkerRuntime {
   // Blocks until no callback can run, and only granted attempts hold prepared runs.
   void stop_input();
 
-  // While handler is not null, the worker also takes the units of clock -1. handler gets them on the
-  // network thread, and take_attempt never does. Blocks until the previous handler cannot run.
+  // While handler is not null, the worker also takes the units of clock -1. handler gets them on
+  // the network thread, and take_attempt never does. Blocks until the previous handler cannot run.
   using LoadHandler = std::function<void(const Grant&)>;
   void set_load_handler(LoadHandler handler);
 

@@ -156,6 +156,11 @@ void WorkerSessions::tick() {
   if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
 }
 
+void WorkerSessions::delay_training(base::Duration duration) {
+  training_delay_end_time_ = context_.get_running_time() + duration;
+  schedule_flush();
+}
+
 void WorkerSessions::flush_effects() {
   // Posted after a batch's commit replies, so a worker has its outcomes before it learns the end.
   if (const Announcement announcement = get_announcement(); announcement != announcement_) {
@@ -164,6 +169,12 @@ void WorkerSessions::flush_effects() {
   }
   if (!log_.is_job_running()) scheduler_.reset();
   if (!scheduler_) return;
+  const bool is_training_delayed = context_.get_running_time() < training_delay_end_time_ &&
+                                   log_.get_durable_state().get_min_clock() == 0 &&
+                                   log_.get_pending_state().get_committed_unit_count() == 0;
+  scheduler_->set_pause_reason(is_training_delayed && pause_reason_.empty()
+                                   ? "the submitter is reading the initial model for the validation"
+                                   : pause_reason_);
   SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));

@@ -36,6 +36,11 @@ class WorkerSessions {
   // Returns nullptr unless the job has a shard map and is running.
   Scheduler* find_scheduler() const { return scheduler_.get(); }
 
+  // No unit is granted while the reason is not empty.
+  void set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
+  // See StatusRequest.training_delay_ms.
+  void delay_training(base::Duration duration);
+
   // Sends and logs the scheduler's effects now.
   void flush_effects();
 
@@ -108,6 +113,9 @@ class WorkerSessions {
   uint64_t map_version_ = 0;
   uint32_t under_replicated_shard_count_ = 0;
   uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
+
+  std::string pause_reason_;
+  base::TimePoint training_delay_end_time_;
 
   UsageMeter usage_meter_;
   uint64_t rejected_push_count_ = 0;

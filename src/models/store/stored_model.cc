@@ -40,8 +40,9 @@ Status validate_table(const pb::ModelTable& table, const pb::ModelMetadata& meta
   uint64_t row_count = 0;
   protocol::ShardId min_shard = 0;
   for (const pb::ModelPart& part : table.parts()) {
-    const uint64_t block_count =
-        metadata.format_version() == 1 ? 0 : (part.row_count() + block_row_count - 1) / block_row_count;
+    const uint64_t block_count = metadata.format_version() == 1
+                                     ? 0
+                                     : (part.row_count() + block_row_count - 1) / block_row_count;
     if (part.shard() < min_shard || part.shard() >= metadata.shard_count() ||
         std::cmp_not_equal(part.block_checksums_size(), block_count) ||
         part.file().find('/') != std::string::npos || part.row_count() > kMaxPartRowCount) {
@@ -99,8 +100,8 @@ Status verify_checksum(const std::string& path, uint64_t offset, std::span<const
   const uint64_t checksum = base::hash_bytes(records);
   if (checksum == expected_checksum) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "{} is corrupt: the checksum of bytes {} to {} is {}; expected {}", path, offset,
-                    offset + records.size(), checksum, expected_checksum);
+                    "{} is corrupt: the checksum of bytes {} to {} is {}; expected {}", path,
+                    offset, offset + records.size(), checksum, expected_checksum);
 }
 
 // Calls visit(table_index, part_index) for every part, in parallel.
@@ -145,7 +146,8 @@ uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part
          part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
 }
 
-Result<StoredModel> StoredModel::open(const std::string& location, const object_store::RetryPolicy& retry) {
+Result<StoredModel> StoredModel::open(const std::string& location,
+                                      const object_store::RetryPolicy& retry) {
   ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location, retry));
   StoredModel model;
   model.metadata_ = files.metadata;
@@ -182,7 +184,8 @@ Result<base::Buffer> read_part_block(object_store::Directory& directory, const p
   const size_t byte_count = std::min(block_bytes, file_size - offset);
   const size_t header_bytes = block_index == 0 ? table::kPartHeaderBytes : 0;
   const base::Buffer bytes(header_bytes + byte_count);
-  RETURN_IF_ERROR(directory.read_range(part.file(), file_size, offset - header_bytes, bytes.span()));
+  RETURN_IF_ERROR(
+      directory.read_range(part.file(), file_size, offset - header_bytes, bytes.span()));
   if (header_bytes > 0) RETURN_IF_ERROR(verify_header(path, bytes.data(), spec, part));
   base::Buffer records = bytes.slice(header_bytes, byte_count);
   RETURN_IF_ERROR(verify_checksum(path, offset, records.span(), part.block_checksums(block_index)));

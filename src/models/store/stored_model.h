@@ -50,7 +50,8 @@ Result<base::Buffer> read_part_block(object_store::Directory& directory, const p
 class StoredModel {
  public:
   // Verifies every part's header, size and checksum, in parallel. Errors name the file.
-  static Result<StoredModel> open(const std::string& location, const object_store::RetryPolicy& retry = {});
+  static Result<StoredModel> open(const std::string& location,
+                                  const object_store::RetryPolicy& retry = {});
 
   const pb::ModelMetadata& get_metadata() const { return metadata_; }
 

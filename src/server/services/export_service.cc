@@ -88,13 +88,15 @@ ExportService::ExportService(NodeContext& context, net::Transport& transport,
 
 ExportService::~ExportService() = default;
 
-Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard, bool requires_seal) const {
+Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard,
+                                                   bool requires_seal) const {
   const Replica* const replica = replicas_.find_replica(shard.shard());
   const protocol::JobState& state = replicas_.get_log().get_state();
   // Rows from below the base have not been checked against this log.
   const protocol::LogIndex min_index =
       std::max(shard.sealed_index(), replicas_.get_log().get_base_index());
-  const bool has_seal = state.get_sealed_index() != 0 && state.get_sealed_hash() == shard.sealed_hash();
+  const bool has_seal =
+      state.get_sealed_index() != 0 && state.get_sealed_hash() == shard.sealed_hash();
   if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index ||
       (requires_seal && !has_seal)) {
     return make_error(ErrorCode::kUnavailable, "it lacks shard {} at log index {}", shard.shard(),
@@ -106,7 +108,8 @@ Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard,
 Status ExportService::handle_upload_request(const Request& request) {
   const pb::UploadRequest& header = request.message.upload_request();
   if (!uploads_.contains(header.upload_id())) {
-    ASSIGN_OR_RETURN(const Replica* const replica, find_replica(header.shard(), /*requires_seal=*/true));
+    ASSIGN_OR_RETURN(const Replica* const replica,
+                     find_replica(header.shard(), /*requires_seal=*/true));
     Upload& upload = *(uploads_[header.upload_id()] = std::make_unique<Upload>());
     if (const Status status = queue_upload(header, *replica, upload); !status.ok()) {
       end_upload(upload, status);

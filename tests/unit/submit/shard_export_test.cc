@@ -42,7 +42,8 @@ class ShardExportTest : public DirectoryTest {
     job_.mutable_shard_map()->add_shards();
   }
 
-  // Starts a holder of the only shard, which cannot reach the output directory. Its chunk i has one row, with key i and the given value.
+  // Starts a holder of the only shard, which cannot reach the output directory. Its chunk i has one
+  // row, with key i and the given value.
   void add_holder(float value, const Fault& fault, pb::ShardMap& map) {
     const auto& server =
         servers_.emplace_back([=, this](const pb::Message& request, client::ServerReply& reply) {
