@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "base/file_system.h"
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/dashboard_option.h"
@@ -13,7 +12,6 @@
 #include "cli/outage_option.h"
 #include "cli/run_options.h"
 #include "etcd/etcd_executable.h"
-#include "net/certificates.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
@@ -47,19 +45,11 @@ Status validate_arguments(const TrainArguments& arguments) {
   return validate_dashboard_address(arguments.dashboard_address);
 }
 
-// Credentials last for one run.
-Status create_run_credentials(const LaunchOptions& launch) {
-  if (!launch.uses_tls) return {};
-  const std::string directory = get_credentials_directory(launch, "");
-  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
-  return net::create_cluster_credentials(directory, net::kDefaultValidDayCount);
-}
-
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const LaunchOptions& launch = arguments.launch;
   submit::RunOptions& run = arguments.run;
-  RETURN_IF_ERROR(create_run_credentials(launch));
-  ASSIGN_OR_RETURN(const auto cluster, LocalCluster::start(launch, state.output_lock));
+  LocalCluster* const cluster = state.cluster.get();
+  cluster->begin_job();
   run.cluster = {get_coordinator_addresses(launch.layout),
                  get_credentials_directory(launch, "operator")};
   spdlog::info("{} servers, {} workers, --coordinators {}", launch.layout.server_count,
@@ -104,14 +94,12 @@ Status run_train(TrainArguments& arguments) {
   if (error) return make_errno_error("resolve", "--output");
   run.discard_instruction = "delete " + get_state_directory(run.output_directory);
   LaunchOptions& launch = arguments.launch;
-  ASSIGN_OR_RETURN(TrainState state,
-                   open_train_state(arguments.job, run, launch.layout.coordinator_count));
-  if (state.is_published) return {};
   launch.output_directory = run.output_directory;
-  launch.layout = state.layout;
   // The workers of a custom model can also be started elsewhere.
   const bool has_workers = arguments.job.model != "custom" || !launch.worker_command.empty();
   launch.worker_count = has_workers ? arguments.job.worker_count : 0;
+  ASSIGN_OR_RETURN(TrainState state, open_train_state(arguments.job, run, launch));
+  if (state.is_published) return {};
   Status status = run_on_local_cluster(arguments, state);
   if (!state.is_resumable) {
     // The model is complete even if these files remain.

@@ -43,8 +43,18 @@ void kill_descendants() {
   }
 }
 
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGINT);
+  ::sigaddset(&signals, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
 [[noreturn]] void run_supervisor(const LaunchOptions& options, std::vector<NodeDescription> nodes,
                                  const JobProgress& progress, int control_socket) {
+  block_stop_signals();
   ::setsid();  // Signals to the process group or the terminal of `train` must not reach it.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::prctl(PR_SET_NAME, "node-supervisor");
@@ -71,11 +81,6 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(
   cluster->progress_ = new (shared_memory) JobProgress();
 
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit statuses.
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGINT);
-  ::sigaddset(&signals, SIGTERM);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_error("create", "a socket pair");
@@ -89,9 +94,14 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(
     run_supervisor(options, std::move(nodes), *cluster->progress_, sockets[1]);
   }
   ::close(sockets[1]);
-  cluster->monitor_thread_ = std::thread(&LocalCluster::monitor_supervisor, cluster.get(),
-                                         ::signalfd(-1, &signals, SFD_CLOEXEC));
   return cluster;
+}
+
+void LocalCluster::begin_job() {
+  const sigset_t signals = block_stop_signals();
+  ::send(control_socket_, "", 1, MSG_NOSIGNAL);
+  monitor_thread_ =
+      std::thread(&LocalCluster::monitor_supervisor, this, ::signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
 LocalCluster::~LocalCluster() {
@@ -101,10 +111,9 @@ LocalCluster::~LocalCluster() {
 }
 
 Status LocalCluster::stop() {
-  if (monitor_thread_.joinable()) {
-    ::shutdown(control_socket_, SHUT_WR);
-    monitor_thread_.join();
-  }
+  ::shutdown(control_socket_, SHUT_WR);
+  if (monitor_thread_.joinable()) monitor_thread_.join();
+  if (supervisor_pid_ > 0) monitor_supervisor(/*signal_descriptor=*/-1);
   return stop_reason_.empty() ? Status() : Status(ErrorCode::kAborted, stop_reason_);
 }
 
@@ -121,7 +130,7 @@ void LocalCluster::monitor_supervisor(int signal_descriptor) {
     stop_reason_.append(buffer.data(), count);
   }
   int wait_status = 0;
-  ::waitpid(supervisor_pid_, &wait_status, 0);
+  ::waitpid(std::exchange(supervisor_pid_, 0), &wait_status, 0);
   if (wait_status != 0)
     stop_reason_ = "the supervisor process " + base::describe_wait_status(wait_status);
   if (is_interrupted) stop_reason_ = "interrupted; the same command resumes the job";

@@ -16,15 +16,19 @@ namespace spotps::cli {
 // when this object is destroyed or this process ends, even by SIGKILL.
 class LocalCluster {
  public:
-  // Requires a single-threaded process, in which it blocks SIGINT and SIGTERM. The supervisor
+  // Starts the nodes, except a user's workers. Requires a single-threaded process. The supervisor
   // releases its copy of caller_lock, and keeps every other lock until the last node is dead.
   static Result<std::unique_ptr<LocalCluster>> start(
       const LaunchOptions& options, std::optional<base::DirectoryLock>& caller_lock);
   ~LocalCluster();
 
+  // Starts the user's workers, has cluster.json written, and blocks SIGINT and SIGTERM. Requires a
+  // single-threaded process.
+  void begin_job();
+
   JobProgress& get_progress() { return *progress_; }
 
-  // A stop is requested on SIGINT or SIGTERM, and when the cluster has failed.
+  // After begin_job, a stop is requested on SIGINT or SIGTERM, and when the cluster has failed.
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
   // Returns when every process has ended, with the reason for the stop request, if there was one.

@@ -64,7 +64,14 @@ class NodeSupervisor {
   Status run(int control_socket) {
     RETURN_IF_ERROR(
         base::get_posix_file_system().create_directories(options_.output_directory + "/logs"));
-    for (Node& node : nodes_) RETURN_IF_ERROR(start_node(node));
+    for (Node& node : nodes_) {
+      if (!node.is_worker() || options_.worker_command.empty()) RETURN_IF_ERROR(start_node(node));
+    }
+    // LocalCluster::begin_job sends one byte.
+    if (char byte = 0; ::read(control_socket, &byte, 1) != 1) return {};
+    for (Node& node : nodes_) {
+      if (node.pid == 0) RETURN_IF_ERROR(start_node(node));
+    }
     pollfd control{.fd = control_socket, .events = POLLIN};
     do {
       RETURN_IF_ERROR(reap_children());

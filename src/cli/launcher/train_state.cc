@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/file_system.h"
+#include "net/certificates.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
@@ -18,6 +19,8 @@ constexpr base::Duration kOutputLockTimeout = 500ms;
 constexpr base::Duration kNodeExitTimeout = 60s;
 // Below the state directory. The job exists once kLayoutFile does.
 constexpr const char* kLayoutFile = "/layout.json";
+// Marks the data of nodes that were started during the planning, and have seen no job.
+constexpr const char* kPendingLayoutFile = "/layout.json.pending";
 constexpr const char* kSpecFile = "/job.pb";
 constexpr const char* kScratchDirectory = "/input";
 
@@ -75,37 +78,78 @@ Status check_same_cluster(const ClusterLayout& layout, uint32_t coordinator_coun
                     layout.server_count, layout.coordinator_count, server_count, coordinator_count);
 }
 
-Result<pb::JobSpec> resume_stored_job(const submit::JobCommand& command,
-                                      const std::string& spec_path) {
-  ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(spec_path));
-  pb::JobSpec stored_spec;
-  if (!stored_spec.ParseFromString(bytes)) {
-    return make_error(ErrorCode::kDataLoss, "cannot parse {}", spec_path);
+Status start_cluster(const LaunchOptions& launch, TrainState& state) {
+  if (launch.uses_tls) {
+    // Credentials last for one run.
+    const std::string directory = get_credentials_directory(launch, "");
+    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
+    RETURN_IF_ERROR(net::create_cluster_credentials(directory, net::kDefaultValidDayCount));
   }
-  return submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false);
+  ASSIGN_OR_RETURN(state.cluster, LocalCluster::start(launch, state.output_lock));
+  return {};
 }
 
-Status plan_or_resume_job(const submit::JobOptions& job_options,
-                          const submit::RunOptions& run_options, uint32_t coordinator_count,
-                          TrainState& state) {
-  const std::string directory = get_state_directory(run_options.output_directory);
-  ASSIGN_OR_RETURN(const bool is_resumed, submit::check_path_exists(directory + kLayoutFile));
-  state.is_resumable = is_resumed;
-  if (is_resumed) {
-    ASSIGN_OR_RETURN(state.layout, read_layout(directory + kLayoutFile));
-    RETURN_IF_ERROR(check_same_cluster(state.layout, coordinator_count, job_options.server_count));
-  } else {
-    RETURN_IF_ERROR(check_is_unused(directory));
-    ASSIGN_OR_RETURN(state.layout, allocate_layout(coordinator_count, job_options.server_count));
+Status write_spec(const std::string& state_directory, const pb::JobSpec& spec) {
+  return base::get_posix_file_system().write_file_atomically(state_directory + kSpecFile,
+                                                             spec.SerializeAsString());
+}
+
+// The nodes would continue the job, so they start only once the command is known to be its own.
+Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
+  const std::string directory = get_state_directory(launch.output_directory);
+  ASSIGN_OR_RETURN(const ClusterLayout layout, read_layout(directory + kLayoutFile));
+  RETURN_IF_ERROR(check_same_cluster(layout, launch.layout.coordinator_count, command.job.server_count));
+  launch.layout = layout;
+  ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(directory + kSpecFile));
+  pb::JobSpec stored_spec;
+  if (!stored_spec.ParseFromString(bytes)) {
+    return make_error(ErrorCode::kDataLoss, "cannot parse {}", directory + kSpecFile);
   }
-  DirectoryRollback rollback(directory + kScratchDirectory);
-  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};
-  ASSIGN_OR_RETURN(state.spec, is_resumed ? resume_stored_job(command, directory + kSpecFile)
-                                          : submit::make_new_spec(command));
-  RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(
-      directory + kSpecFile, state.spec.SerializeAsString()));
-  if (!is_resumed) RETURN_IF_ERROR(write_layout(directory + kLayoutFile, state.layout));
+  DirectoryRollback rollback(command.scratch_directory);
+  ASSIGN_OR_RETURN(state.spec, submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
+  RETURN_IF_ERROR(write_spec(directory, state.spec));
   rollback.dismiss();
+  return start_cluster(launch, state);
+}
+
+// Removes what a command has left that was killed during its planning.
+Status remove_pending_nodes(const std::string& state_directory) {
+  base::FileSystem& file_system = base::get_posix_file_system();
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(state_directory));
+  if (!std::ranges::binary_search(names, kPendingLayoutFile + 1)) return {};
+  for (const std::string& name : names) {
+    const std::string path = "/" + name;
+    if (path == kScratchDirectory || path == kPendingLayoutFile) continue;
+    RETURN_IF_ERROR(file_system.remove_path(state_directory + path));
+  }
+  return {};
+}
+
+Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchOptions& launch,
+                                TrainState& state) {
+  const std::string directory = get_state_directory(launch.output_directory);
+  RETURN_IF_ERROR(write_layout(directory + kPendingLayoutFile, launch.layout));
+  RETURN_IF_ERROR(start_cluster(launch, state));
+  ASSIGN_OR_RETURN(state.spec, submit::make_new_spec(command));
+  RETURN_IF_ERROR(write_spec(directory, state.spec));
+  base::FileSystem& file_system = base::get_posix_file_system();
+  RETURN_IF_ERROR(file_system.rename_path(directory + kPendingLayoutFile, directory + kLayoutFile));
+  return file_system.sync_directory(directory);
+}
+
+Status create_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
+  const std::string directory = get_state_directory(launch.output_directory);
+  RETURN_IF_ERROR(remove_pending_nodes(directory));
+  RETURN_IF_ERROR(check_is_unused(directory));
+  ASSIGN_OR_RETURN(launch.layout, allocate_layout(launch.layout.coordinator_count, command.job.server_count));
+  DirectoryRollback state_rollback(directory);
+  DirectoryRollback log_rollback(launch.output_directory + "/logs");
+  if (Status status = plan_on_starting_cluster(command, launch, state); !status.ok()) {
+    state.cluster.reset();
+    return status;
+  }
+  state_rollback.dismiss();
+  log_rollback.dismiss();
   return {};
 }
 
@@ -119,7 +163,7 @@ Status lock_directory(const std::string& directory, base::Duration timeout, base
 }
 
 Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_options,
-                uint32_t coordinator_count, TrainState& state) {
+LaunchOptions& launch, TrainState& state) {
   const std::string directory = get_state_directory(run_options.output_directory);
   ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(run_options));
   ASSIGN_OR_RETURN(run_options.command_identity,
@@ -134,15 +178,16 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   // machines.
   RETURN_IF_ERROR(
       lock_directory(directory, kNodeExitTimeout, base::LockScope::kMachine, state.state_lock));
-  return state.is_published
-             ? remove_train_state(run_options.output_directory)
-             : plan_or_resume_job(job_options, run_options, coordinator_count, state);
+  if (state.is_published) return remove_train_state(run_options.output_directory);
+  ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
+  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};
+  return state.is_resumable ? resume_job(command, launch, state) : create_job(command, launch, state);
 }
 
 }  // namespace
 
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    submit::RunOptions& run_options, uint32_t coordinator_count) {
+                                    submit::RunOptions& run_options, LaunchOptions& launch) {
   const std::string& output_directory = run_options.output_directory;
   const std::string state_directory = get_state_directory(output_directory);
   ASSIGN_OR_RETURN(const bool had_output_directory, submit::check_path_exists(output_directory));
@@ -150,7 +195,7 @@ Result<TrainState> open_train_state(const submit::JobOptions& job_options,
   RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, base::LockScope::kFileSystem,
                                  state.output_lock));
   ASSIGN_OR_RETURN(const bool had_state_directory, submit::check_path_exists(state_directory));
-  const Status status = open_job(job_options, run_options, coordinator_count, state);
+  const Status status = open_job(job_options, run_options, launch, state);
   if (status.ok()) return state;
   // rmdir removes only an empty directory.
   if (!had_state_directory) ::rmdir(state_directory.c_str());

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/directory_lock.h"
-#include "cli/launcher/cluster_layout.h"
+#include "cli/launcher/local_cluster.h"
 #include "submit/planning/plan_job.h"
 #include "submit/run_job.h"
 
@@ -14,17 +14,17 @@ namespace spotps::cli {
 struct TrainState {
   std::optional<base::DirectoryLock> output_lock;  // Excludes another `train`.
   std::optional<base::DirectoryLock> state_lock;   // Excludes the nodes of an earlier `train`.
-  ClusterLayout layout;
+  std::unique_ptr<LocalCluster> cluster;           // Null if is_published.
   pb::JobSpec spec;
   bool is_resumable = false;  // The job may have been submitted, and has not ended.
   bool is_published = false;  // The same command has already published the model.
 };
 
-// Locks run_options.output_directory, plans the job, and records it or checks that it matches the
-// unfinished or published job there. Sets run_options.command_identity. After an error the
-// directory is as it was.
+// Locks run_options.output_directory, plans the job, records it or checks that it matches the
+// unfinished or published job there, and starts its cluster. Sets run_options.command_identity and
+// launch.layout. After an error the directory is as it was.
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    submit::RunOptions& run_options, uint32_t coordinator_count);
+                                    submit::RunOptions& run_options, LaunchOptions& launch);
 
 // Deletes the nodes' data and the record of the job.
 Status remove_train_state(const std::string& output_directory);
