@@ -29,8 +29,8 @@ struct WorkerOptions {
   uint32_t pipeline_depth = 1;
   // The largest Unit::get_run_length that the caller handles. Custom jobs have no longer runs.
   uint32_t max_run_length = 1;
-  // Takes the units of clock -1, which load a warm-start model, and no others. A loader takes no
-  // default from the environment.
+  // For the submitter: the session only loads a warm start, and takes no default from the
+  // environment.
   bool is_loader = false;
   // Handles SIGTERM by draining, for as long as the worker exists.
   bool drain_on_sigterm = true;
@@ -114,7 +114,8 @@ class Worker {
   std::optional<Unit> take_unit(bool is_blocking);
 
   std::shared_ptr<client::WorkerRuntime> runtime_;
-  std::shared_ptr<void> input_;  // Reads the input of a job with --data.
+  std::shared_ptr<void> input_;   // Reads the input of a job with --data.
+  std::shared_ptr<void> loader_;  // Loads its share of a warm start.
 };
 
 }  // namespace spotps

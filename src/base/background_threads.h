@@ -24,7 +24,8 @@ class BackgroundThreads {
 
   void submit(Task task);
 
-  // Implements Executor::run_in_parallel.
+  // Calls run_task(0) to run_task(task_count - 1), which must be independent, on up to thread_count
+  // threads including this one. Returns when all have finished.
   void run_in_parallel(size_t task_count, size_t thread_count,
                        absl::FunctionRef<void(size_t)> run_task);
 

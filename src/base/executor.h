@@ -45,13 +45,6 @@ class Executor {
   // Runs work on another thread, where it may block, and then runs completion on this executor.
   // Calls run concurrently with each other, in any order; the caller bounds their number.
   virtual void run_in_background(Task work, Task completion) = 0;
-
-  // Calls run_task(0) to run_task(task_count - 1), which must be independent and must not block, on
-  // up to thread_count threads including this one. Returns when all have finished.
-  virtual void run_in_parallel(size_t task_count, size_t /*thread_count*/,
-                               absl::FunctionRef<void(size_t)> run_task) {
-    for (size_t index = 0; index < task_count; ++index) run_task(index);
-  }
 };
 
 }  // namespace spotps::base

@@ -68,6 +68,10 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
     case pb::Message::kServerReport:
       return servers_.handle_report(connection, message.server_report());
     case pb::Message::kStatusRequest:
+      if (const uint32_t delay_ms = message.status_request().training_delay_ms()) {
+        workers_.delay_training(std::chrono::milliseconds(delay_ms));
+      }
+      [[fallthrough]];
     case pb::Message::kJobRequest:
     case pb::Message::kHistoryRequest:
     case pb::Message::kControlRequest:
@@ -189,9 +193,7 @@ void ActiveCoordinator::close_sessions() {
 void ActiveCoordinator::manage_replicas() {
   replicas_->tick();
   workers_.close_newest_sessions(replicas_->get_max_worker_count());
-  if (Scheduler* scheduler = workers_.find_scheduler()) {
-    scheduler->set_pause_reason(replicas_->get_pause_reason());
-  }
+  workers_.set_pause_reason(replicas_->get_pause_reason());
 }
 
 // Missing peers alone prove nothing: they may be down. Either a standby hears them, or this

@@ -27,4 +27,9 @@ inline bool is_text_file(const pb::InputFile& file) {
   return file.format() != pb::FORMAT_BINARY && file.format() != pb::FORMAT_PARQUET;
 }
 
+// Returns the file that the user has named: file itself, unless that is a converted copy.
+inline const pb::InputFile& get_source_file(const pb::InputFile& file) {
+  return file.has_source() ? file.source() : file;
+}
+
 }  // namespace spotps::data

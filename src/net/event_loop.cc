@@ -140,11 +140,6 @@ base::Task EventLoop::append_completion(base::Task work, base::Task completion) 
   };
 }
 
-void EventLoop::run_in_parallel(size_t task_count, size_t thread_count,
-                                absl::FunctionRef<void(size_t)> run_task) {
-  state_->background_threads.run_in_parallel(task_count, thread_count, run_task);
-}
-
 void EventLoop::defer(base::Task task) { state_->deferred_tasks.push_back(std::move(task)); }
 
 asio::io_context& EventLoop::get_io_context() { return state_->io_context; }

@@ -39,8 +39,6 @@ class EventLoop final : public base::Executor {
   void post(base::Task task) override;
   void post_after(base::Duration delay, base::Task task) override;
   void run_in_background(base::Task work, base::Task completion) override;
-  void run_in_parallel(size_t task_count, size_t thread_count,
-                       absl::FunctionRef<void(size_t)> run_task) override;
 
   // Like run_in_background, for work that never blocks. A few threads run it, and the rest waits.
   void run_computation(base::Task work, base::Task completion);

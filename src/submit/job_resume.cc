@@ -111,7 +111,7 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
 
 bool has_source_location(const pb::Manifest& manifest, const std::string& location) {
   return std::ranges::any_of(manifest.files(), [&](const pb::InputFile& file) {
-    return (file.has_source() ? file.source() : file).location() == location;
+    return data::get_source_file(file).location() == location;
   });
 }
 
@@ -124,8 +124,7 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
   std::set<std::string> stored_locations;
   for (const pb::InputFile& file : workload.manifest().files()) {
     if (file.byte_count() == 0) continue;
-    stored_locations.insert(
-        normalize_location((file.has_source() ? file.source() : file).location()));
+    stored_locations.insert(normalize_location(data::get_source_file(file).location()));
   }
   if (stored_locations.empty()) return {};
   std::set<std::string> missing_locations = stored_locations;
@@ -205,7 +204,7 @@ Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed) {
   };
   return base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
     const pb::InputFile& stored_file = files[static_cast<int>(index)];
-    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
+    const pb::InputFile& file = data::get_source_file(stored_file);
     Status error = read_first_byte(file);
     if (error.code() != ErrorCode::kNotFound && !is_expired_url(file.location(), error)) {
       return error;

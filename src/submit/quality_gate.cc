@@ -4,12 +4,11 @@
 
 #include <cmath>
 
-#include "data/parallel_scan.h"
+#include "data/stored_batch.h"
 #include "models/input_sample.h"
 #include "models/model.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
-#include "submit/init_model.h"
 #include "submit/prepare_job.h"
 #include "submit/validation.h"
 
@@ -59,20 +58,6 @@ std::string describe_regression(const LossAccumulator& losses, double max_regres
       (comparison.loss - comparison.baseline_loss) / initial_gain, max_regression);
 }
 
-struct InitialModel {
-  std::string location;
-  models::ModelScorer scorer;
-};
-
-Result<std::unique_ptr<InitialModel>> open_initial_model(const RunOptions& options,
-                                                         const pb::JobSpec& spec) {
-  if (!has_warm_start(spec) || std::isinf(options.quality_limits.max_regression)) return nullptr;
-  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
-  ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(location));
-  RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
-  return std::make_unique<InitialModel>(InitialModel{location, models::ModelScorer(model)});
-}
-
 // Returns the first of these fields that is a number, or else NaN.
 double find_number(const protocol::Json& json, std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -100,13 +85,9 @@ std::string find_violated_limit(const QualityLimits& limits, const protocol::Jso
 
 class QualityGate {
  public:
-  QualityGate(const RunOptions& options, const pb::JobSpec& spec, const pb::Workload& workload,
-              const pb::JobStatus& status, ScorerSource get_scorer)
-      : options_(options),
-        spec_(spec),
-        workload_(workload),
-        status_(status),
-        get_scorer_(get_scorer) {}
+  QualityGate(const RunOptions& options, const pb::JobReply& job, const pb::Workload& workload,
+              const pb::JobStatus& status)
+      : options_(options), job_(job), workload_(workload), status_(status) {}
 
   Evaluation evaluate_custom_model() const {
     Evaluation evaluation{make_custom_validation(workload_, status_),
@@ -126,22 +107,26 @@ class QualityGate {
     return evaluation;
   }
 
-  Result<Evaluation> evaluate_predictive_model() const {
+  Result<Evaluation> evaluate_predictive_model(ValidationPrefetch& prefetch) const {
     Evaluation evaluation;
     if (!options_.validation_paths.empty()) {
-      const auto initial_model = open_initial_model(options_, spec_);
-      if (!initial_model.ok()) {
-        return make_error(initial_model.status().code(),
-                          "cannot compare the model with --init-model: {}; repeat the command once "
-                          "it is readable, or with --max-regression inf",
-                          initial_model.status().message());
+      Result<ValidationInput> input = prefetch.take_input();
+      Result<QualityMetrics> metrics = input.ok() ? score_validation_rows(*input) : input.status();
+      // The prefetch has met an outage, or files have been replaced since.
+      if (!input.ok() || metrics.status().code() == ErrorCode::kFailedPrecondition ||
+          metrics.status().code() == ErrorCode::kNotFound) {
+        RETURN_IF_ERROR(options_.check_interrupt());
+        input = read_validation_input(options_, job_.spec());
+        RETURN_IF_ERROR(input.status());
+        metrics = score_validation_rows(*input);
       }
-      const Result<QualityMetrics> metrics = score_validation_rows(initial_model->get());
       RETURN_IF_ERROR(name_option("--validation", metrics.status()));
       const LossComparison comparison = metrics->get_losses().compare_with_constant();
       evaluation = {metrics->convert_to_json(),
                     describe_excess_loss(comparison, "validation", workload_)};
-      if (*initial_model) add_regression(metrics->get_losses(), **initial_model, evaluation);
+      if (input->initial_scorer) {
+        add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
+      }
       // If the model looks worse on too few rows to be sure, the training rows decide.
       if (!evaluation.rejection_reason.empty() || comparison.loss <= comparison.baseline_loss) {
         return evaluation;
@@ -166,29 +151,28 @@ class QualityGate {
   }
 
  private:
-  void add_regression(const LossAccumulator& losses, const InitialModel& initial_model,
+  void add_regression(const LossAccumulator& losses, const std::string& initial_model,
                       Evaluation& evaluation) const {
     const double initial_loss = losses.compare_with_initial_model(0).baseline_loss;
-    evaluation.validation["validation_init_model"] = initial_model.location;
+    evaluation.validation["validation_init_model"] = initial_model;
     evaluation.validation["validation_init_model_loss"] =
         models::get_model(workload_.model().kind()).has_real_labels() ? std::sqrt(initial_loss)
                                                                       : initial_loss;
     if (!evaluation.rejection_reason.empty()) return;
     evaluation.rejection_reason =
-        describe_regression(losses, options_.quality_limits.max_regression, initial_model.location);
+        describe_regression(losses, options_.quality_limits.max_regression, initial_model);
   }
 
-  Result<QualityMetrics> score_validation_rows(const InitialModel* initial_model) const {
-    ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options_, spec_));
-    const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
-      return data::scan_rows<bool>(
-                 manifest, [&](const data::ExampleBatch& batch, bool&) { consume(batch); },
-                 [](bool&) { return Status(); })
-          .status();
-    };
-    ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
-    return validate_model(*scorer, initial_model == nullptr ? nullptr : &initial_model->scorer,
-                          manifest);
+  Result<models::ModelScorer> fetch_scorer(const KeySet& keys) const {
+    ASSIGN_OR_RETURN(models::TableIndex values,
+                     fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
+    return models::ModelScorer(workload_.model(), std::move(values));
+  }
+
+  Result<QualityMetrics> score_validation_rows(const ValidationInput& input) const {
+    ASSIGN_OR_RETURN(const models::ModelScorer scorer, fetch_scorer(input.keys));
+    return validate_model(scorer, input.initial_scorer ? &*input.initial_scorer : nullptr,
+                          input.manifest);
   }
 
   Result<LossComparison> compare_on_training_rows() const {
@@ -219,19 +203,25 @@ class QualityGate {
     }
     const size_t probe_count = std::min<size_t>(
         size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
-    const auto scan_rows = [&](absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
-      return models::read_probes(manifest, probe_count, size.rows_per_probe, consume);
+    std::vector<data::StoredBatch> batches;
+    KeyCollector collector(job_.spec().shard_count());
+    const auto store_batch = [&](const data::ExampleBatch& batch) {
+      batches.emplace_back(batch);
+      collector.add_keys(batch.keys);
     };
-    ASSIGN_OR_RETURN(const models::ModelScorer* scorer, get_scorer_(scan_rows));
+    RETURN_IF_ERROR(models::read_probes(manifest, probe_count, size.rows_per_probe, store_batch));
+    ASSIGN_OR_RETURN(const models::ModelScorer scorer,
+                     fetch_scorer(std::move(collector).sort_keys()));
     LossAccumulator losses(workload_.model().kind());
     std::vector<float> predictions;
-    RETURN_IF_ERROR(scan_rows([&](const data::ExampleBatch& batch) {
+    for (const data::StoredBatch& stored_batch : batches) {
+      const data::ExampleBatch batch = stored_batch.get_batch();
       predictions.clear();
-      scorer->predict_batch(batch, predictions);
+      scorer.predict_batch(batch, predictions);
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
         losses.add_example(predictions[row], batch.labels[row], batch.get_weight(row));
       }
-    }));
+    }
     return losses.compare_with_constant();
   }
 
@@ -247,24 +237,23 @@ class QualityGate {
   }
 
   const RunOptions& options_;
-  const pb::JobSpec& spec_;
+  const pb::JobReply& job_;
   const pb::Workload& workload_;
   const pb::JobStatus& status_;
-  const ScorerSource get_scorer_;
 };
 
 }  // namespace
 
-Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobSpec& spec,
-                                  const pb::JobStatus& status, ScorerSource get_scorer) {
+Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply& job,
+                                  const pb::Workload& workload, const pb::JobStatus& status,
+                                  ValidationPrefetch& prefetch) {
   // A job that was stopped early has not seen all of its input.
   if (!status.failure_reason().empty())
     return Evaluation{.rejection_reason = status.failure_reason()};
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-  const QualityGate gate(options, spec, workload, status, get_scorer);
+  const QualityGate gate(options, job, workload, status);
   Evaluation evaluation;
   if (models::get_model(workload.model().kind()).is_predictive()) {
-    ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model());
+    ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model(prefetch));
     if (std::string reason = gate.describe_constant_label(); !reason.empty()) {
       evaluation.rejection_reason = std::move(reason);
     }

@@ -6,6 +6,7 @@
 
 #include "base/text_format.h"
 #include "client/job_status.h"
+#include "data/input_files.h"
 #include "object_store/byte_source.h"
 
 namespace spotps::submit {
@@ -91,8 +92,7 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
 protocol::Json make_input_report(const pb::Workload& workload) {
   std::vector<std::string> paths;
   for (const pb::InputFile& file : workload.manifest().files()) {
-    paths.push_back(
-        object_store::redact_location((file.has_source() ? file.source() : file).location()));
+    paths.push_back(object_store::redact_location(data::get_source_file(file).location()));
   }
   paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
   protocol::Json report = {{"input_paths", paths}};

@@ -98,15 +98,18 @@ Status write_spec(const std::string& state_directory, const pb::JobSpec& spec) {
 Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
   const std::string directory = get_state_directory(launch.output_directory);
   ASSIGN_OR_RETURN(const ClusterLayout layout, read_layout(directory + kLayoutFile));
-  RETURN_IF_ERROR(check_same_cluster(layout, launch.layout.coordinator_count, command.job.server_count));
+  RETURN_IF_ERROR(
+      check_same_cluster(layout, launch.layout.coordinator_count, command.job.server_count));
   launch.layout = layout;
-  ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(directory + kSpecFile));
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   base::get_posix_file_system().read_file(directory + kSpecFile));
   pb::JobSpec stored_spec;
   if (!stored_spec.ParseFromString(bytes)) {
     return make_error(ErrorCode::kDataLoss, "cannot parse {}", directory + kSpecFile);
   }
   DirectoryRollback rollback(command.scratch_directory);
-  ASSIGN_OR_RETURN(state.spec, submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
+  ASSIGN_OR_RETURN(state.spec,
+                   submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
   RETURN_IF_ERROR(write_spec(directory, state.spec));
   rollback.dismiss();
   return start_cluster(launch, state);
@@ -141,7 +144,8 @@ Status create_job(const submit::JobCommand& command, LaunchOptions& launch, Trai
   const std::string directory = get_state_directory(launch.output_directory);
   RETURN_IF_ERROR(remove_pending_nodes(directory));
   RETURN_IF_ERROR(check_is_unused(directory));
-  ASSIGN_OR_RETURN(launch.layout, allocate_layout(launch.layout.coordinator_count, command.job.server_count));
+  ASSIGN_OR_RETURN(launch.layout,
+                   allocate_layout(launch.layout.coordinator_count, command.job.server_count));
   DirectoryRollback state_rollback(directory);
   DirectoryRollback log_rollback(launch.output_directory + "/logs");
   if (Status status = plan_on_starting_cluster(command, launch, state); !status.ok()) {
@@ -163,7 +167,7 @@ Status lock_directory(const std::string& directory, base::Duration timeout, base
 }
 
 Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_options,
-LaunchOptions& launch, TrainState& state) {
+                LaunchOptions& launch, TrainState& state) {
   const std::string directory = get_state_directory(run_options.output_directory);
   ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(run_options));
   ASSIGN_OR_RETURN(run_options.command_identity,
@@ -181,7 +185,8 @@ LaunchOptions& launch, TrainState& state) {
   if (state.is_published) return remove_train_state(run_options.output_directory);
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
   const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};
-  return state.is_resumable ? resume_job(command, launch, state) : create_job(command, launch, state);
+  return state.is_resumable ? resume_job(command, launch, state)
+                            : create_job(command, launch, state);
 }
 
 }  // namespace

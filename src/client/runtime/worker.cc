@@ -13,6 +13,7 @@ Worker::Worker(Worker&& other) noexcept = default;
 Worker& Worker::operator=(Worker&& other) noexcept {
   Worker previous(std::exchange(runtime_, std::move(other.runtime_)));
   previous.input_ = std::exchange(input_, std::move(other.input_));
+  previous.loader_ = std::exchange(loader_, std::move(other.loader_));
   return *this;
 }
 

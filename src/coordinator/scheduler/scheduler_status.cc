@@ -20,11 +20,14 @@ uint32_t count_units(const std::vector<protocol::UnitRange>& ranges) {
   return unit_count;
 }
 
+bool can_load(const std::pair<const WorkerId, WorkerState>& entry) { return entry.second.can_load; }
+
 }  // namespace
 
 void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
   status.set_worker_count(trainer_count_);
   status.set_useful_worker_count(utilization_.estimate_useful_worker_count(trainer_count_));
+  if (is_loading()) status.set_loader_count(std::ranges::count_if(workers_, can_load));
   status.set_wait_reason(describe_wait());
   failure_policy_.fill_status(workers_, now_, status);
   if (!detailed) return;
@@ -79,7 +82,6 @@ uint32_t Scheduler::count_committed_units(protocol::Clock clock) const {
 std::string Scheduler::describe_wait() const {
   if (min_clock_ >= clock_count_ || has_failed_) return "";
   if (!pause_reason_.empty()) return pause_reason_;
-  const auto can_load = [](const auto& entry) { return entry.second.can_load; };
   if (is_loading() ? std::ranges::none_of(workers_, can_load) : trainer_count_ == 0) {
     return fmt::format("waiting for {}: 0 connected, 1 required",
                        is_loading() ? "a loader of the initial model" : "workers");

@@ -2,6 +2,7 @@
 
 #include "client/runtime/unit_state.h"
 #include "models/custom/examples_builder.h"
+#include "models/model_loader.h"
 #include "models/worker_input.h"
 
 namespace spotps {
@@ -10,6 +11,7 @@ namespace spotps {
 Result<Worker> Worker::connect(WorkerOptions options) {
   ASSIGN_OR_RETURN(auto runtime, client::WorkerRuntime::connect(options));
   Worker worker(runtime);
+  if (!options.is_loader) worker.loader_ = models::start_worker_loader(runtime);
   ASSIGN_OR_RETURN(worker.input_, models::start_worker_input(std::move(runtime), options));
   return worker;
 }

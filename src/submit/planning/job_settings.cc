@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/hash.h"
+#include "data/input_files.h"
 #include "models/model.h"
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
@@ -91,7 +92,7 @@ std::string describe_input(const pb::Manifest& manifest) {
   uint64_t hash = base::hash_bytes(manifest.synthetic().SerializeAsString());
   uint64_t byte_count = 0;
   for (const pb::InputFile& stored_file : manifest.files()) {
-    const pb::InputFile& file = stored_file.has_source() ? stored_file.source() : stored_file;
+    const pb::InputFile& file = data::get_source_file(stored_file);
     hash = base::hash_bytes(
         fmt::format("{} {} {}", file.location(), file.byte_count(), file.version()), hash);
     byte_count += file.byte_count();
