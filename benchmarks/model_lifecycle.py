@@ -25,6 +25,7 @@ from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY
 from spotps import _native
 
 PART_HEADER_BYTES = 256
+PART_BLOCK_BYTES = 4 << 20
 TRAINING_ROW_COUNT = 200_000
 PREDICTION_ROW_COUNT = 4_000_000
 THREAD_COUNT = 8
@@ -59,6 +60,16 @@ def make_shard_keys(shard: int, shard_count: int, key_count: int) -> NDArray[np.
     return invert_mix64(hashes >> np.uint64(32) << np.uint64(32) | low_halves)
 
 
+def hash_keys(keys: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Returns protocol::hash_key of each key. Servers export rows in its order."""
+    upper_halves = (keys >> np.uint64(32)).astype(np.uint32)
+    mixed = keys.astype(np.uint32) + upper_halves * np.uint32(0x9e3779b1)
+    for multiplier in (0x85ebca6b, 0xc2b2ae35):
+        mixed = (mixed ^ mixed >> np.uint32(16)) * np.uint32(multiplier)
+    hashes: NDArray[np.uint64] = mixed.astype(np.uint64) << np.uint64(32) | upper_halves
+    return hashes
+
+
 def compute_checksum(records: NDArray[Any]) -> int:
     hash_function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     hash_function.restype = ctypes.c_uint64
@@ -71,6 +82,7 @@ def pad_part(directory: Path, part: dict[str, Any], shard_count: int, row_count:
     padding = np.resize(trained_records, max(row_count - len(trained_records), 0))
     padding["key"] = make_shard_keys(part["shard"], shard_count, len(padding))
     records = np.concatenate([trained_records, padding])
+    records = records[np.argsort(hash_keys(records["key"]))]
     header = path.read_bytes()[:PART_HEADER_BYTES].replace(
         b"'shape':(%d,)" % len(trained_records), b"'shape':(%d,)" % len(records))
     with path.open("wb") as part_file:
@@ -78,7 +90,10 @@ def pad_part(directory: Path, part: dict[str, Any], shard_count: int, row_count:
         records.tofile(part_file)
         part_file.flush()
         os.fsync(part_file.fileno())
-    part.update(row_count=len(records), checksum=str(compute_checksum(records)))
+    block_row_count = PART_BLOCK_BYTES // records.itemsize
+    part.update(row_count=len(records), checksum=str(compute_checksum(records)),
+                block_checksums=[str(compute_checksum(records[index:index + block_row_count]))
+                                 for index in range(0, len(records), block_row_count)])
 
 
 def pad_model(directory: Path, row_count: int) -> int:

@@ -110,6 +110,7 @@ class LocalCluster:
     With worker_command, the cluster runs worker_count copies of it and restarts those that die.
     Without, workers come from connect_worker, or from any process that is given `coordinators`.
     Leaving a `with` block stops the cluster; the same job and output_directory then resume.
+    If they have already published a model, is_published is true and wait returns that model.
     An s3:// URL as output_directory requires work_directory, for the local files.
     """
 
@@ -137,10 +138,14 @@ class LocalCluster:
         except BaseException:
             self.stop()
             raise
-        self.coordinators: str = self._description["coordinators"]
+        self.is_published = not self._description
+        self.coordinators: str = self._description.get("coordinators", "")
 
     def connect_worker(self, **options: Any) -> Worker:
         """Returns a Worker in this process. options go to its constructor."""
+        if self.is_published:
+            raise Error(f"the job has already published its model in {self.output_directory}, so "
+                        "no cluster is running; check is_published first")
         if operator_credentials := self._description.get("credentials"):
             options.setdefault("credentials", Path(operator_credentials).parent / "worker")
         return Worker(self.coordinators, **options)
@@ -175,7 +180,10 @@ class LocalCluster:
         self.stop()
 
     def _wait_for_description(self) -> dict[str, Any]:
-        """Returns cluster.json, once it is that of this run and not of an earlier one."""
+        """Returns cluster.json, once it is that of this run and not of an earlier one.
+
+        Returns {} if the same job has already published its model.
+        """
         path = self._work_directory / "cluster.json"
         while True:
             exit_status = self._process.poll()
@@ -184,5 +192,5 @@ class LocalCluster:
                 return description
             if exit_status is not None:
                 check_exit_status("train", exit_status)
-                raise Error(f"spotps train exited without writing {path}")
+                return {}
             time.sleep(POLL_INTERVAL_SECONDS)

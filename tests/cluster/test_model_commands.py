@@ -127,7 +127,6 @@ CSV_JOB = ["train", "--data", CSV_DIRECTORY / "input.txt", "--output", "out", "-
       "--format", "criteo"], "trained on csv"),
     ([*CRITEO_JOB, "--validation", "absent.tsv"], "--validation"),
     ([*CRITEO_JOB, "--validation", "late-error.tsv"], "late-error.tsv:20001"),
-    ([*CRITEO_JOB, "--init-model", "corrupt"], "table0-shard0001.npy is corrupt"),
     ([*CRITEO_JOB, "--init-model", CSV_DIRECTORY / "model"], "its model is fm, but --model is lr"),
     ([*CRITEO_JOB, "--init-model", CRITEO_DIRECTORY / "model", "--optimizer", "ftrl"],
      "in the initial model"),

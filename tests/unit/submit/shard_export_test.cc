@@ -42,13 +42,15 @@ class ShardExportTest : public DirectoryTest {
     job_.mutable_shard_map()->add_shards();
   }
 
-  // Starts a holder of the only shard, which cannot reach the output directory. Its chunk i has one
-  // row, with key i and the given value.
+  // Starts a holder of the only shard. Its chunk i has one row, with key i and the given value.
   void add_holder(float value, const Fault& fault, pb::ShardMap& map) {
     const auto& server =
         servers_.emplace_back([=, this](const pb::Message& request, client::ServerReply& reply) {
           if (request.has_upload_request()) {
             reply.message.mutable_upload_reply()->set_has_ended(true);
+            if (upload_shard_)
+              *reply.message.mutable_upload_reply()->add_parts() =
+                  upload_shard_(request.upload_request().directory_url());
             return Action::kReply;
           }
           const uint32_t chunk_index = request.snapshot_request().chunk_index();
@@ -82,6 +84,16 @@ class ShardExportTest : public DirectoryTest {
         .status();
   }
 
+  pb::ModelPart write_part(const std::string& directory_path, float value) const {
+    const auto directory = *object_store::open_directory(directory_path);
+    table::ShardWriter writer(*directory, job_.spec().tables(), 0, "-server");
+    for (uint32_t key = 0; key < kChunkCount; ++key) {
+      auto record = models::make_record<float>(table_, key, {value});
+      EXPECT_TRUE(writer.append_records(0, record).ok());
+    }
+    return writer.finish()->front();
+  }
+
   void expect_exported_value(float value) {
     std::string expected_bytes = table::make_part_header(table_, kChunkCount);
     for (uint32_t key = 0; key < kChunkCount; ++key) {
@@ -94,8 +106,27 @@ class ShardExportTest : public DirectoryTest {
 
   const pb::TableSpec table_ = *protocol::parse_table_spec("w:float32:1:add");
   pb::JobReply job_;
+  // Answers an UploadRequest for a directory. If it is null, the upload fails.
+  std::function<pb::ModelPart(const std::string&)> upload_shard_;
   std::list<MockNode> servers_;
 };
+
+TEST_F(ShardExportTest, TakesThePartThatAServerHasWrittenToTheSameDirectory) {
+  upload_shard_ = [this](const std::string& directory) { return write_part(directory, 7); };
+  add_holder(1, cause_no_fault);
+  ASSERT_EQ(run_export(job_).message(), "");
+  expect_exported_value(7);
+  EXPECT_THAT(*base::get_posix_file_system().list_directory(directory_),
+              testing::ElementsAre("table0-shard0000.npy"));
+}
+
+TEST_F(ShardExportTest, CopiesTheShardIfTheServerHasWrittenToAnotherFileSystem) {
+  ASSERT_TRUE(base::get_posix_file_system().create_directories(directory_ + "/other").ok());
+  upload_shard_ = [this](const std::string&) { return write_part(directory_ + "/other", 7); };
+  add_holder(1, cause_no_fault);
+  ASSERT_EQ(run_export(job_).message(), "");
+  expect_exported_value(1);
+}
 
 TEST_F(ShardExportTest, ReadsTheWholeShardAgainFromTheOtherReplica) {
   const struct {

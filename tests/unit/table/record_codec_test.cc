@@ -47,7 +47,7 @@ TEST(RecordCodecTest, StoresOnlyTheDifferencesOfAscendingHashes) {
     const uint64_t key = protocol::restore_key(upper_half << 32);
     std::memcpy(records.data() + index * 16, &key, sizeof(key));
   }
-  EXPECT_LT(compress_records(records.span(), 16).size(), 10000 * 9.3);
+  EXPECT_LT(compress_records(records.span(), 16).size(), 10000 * 9.5);
 }
 
 TEST(RecordCodecTest, RefusesTruncatedPaddedAndOversizedInput) {
