@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -10,7 +11,8 @@
 
 #include "etcd/etcd_executable.h"
 #include "etcd/first_election.h"
-#include "etcd/log_recovery.h"
+#include "etcd/key_transfer.h"
+#include "etcd/log_inspection.h"
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
 #include "etcd/member_process.h"
@@ -110,6 +112,12 @@ class EtcdTest : public testing::Test {
     return {};
   }
 
+  void signal_member(int signal_number) const {
+    pid_t pid = 0;
+    ASSERT_TRUE(std::ifstream(directory_ + kEtcdPidFile) >> pid);
+    ASSERT_EQ(::kill(pid, signal_number), 0);
+  }
+
   // Stops etcd, and passes edit the WAL file, positioned at the first occurrence of text.
   void edit_wal(const std::string& text, const auto& edit) {
     process_.reset();
@@ -159,7 +167,36 @@ TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   EXPECT_TRUE(read_range({"x", "y"}, 1).empty());
 }
 
-TEST_F(EtcdTest, WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered) {
+TEST_F(EtcdTest, SuddenlySlowWriteReturnsItsResult) {
+  read_range({"x", "y"}, 1);
+  signal_member(SIGSTOP);
+  loop_.post_after(1s, [this] { signal_member(SIGCONT); });
+  const Result<TransactionResult> result = try_transaction({{"x", ""}, {{"x", "1"}}});
+  ASSERT_TRUE(result.ok()) << result.status().message();
+  EXPECT_TRUE(result->applied);
+}
+
+TEST_F(EtcdTest, StopRequestFailsAWaitingRequest) {
+  std::stop_source stop_source;
+  store_ =
+      make_etcd_store({.endpoints = {endpoint_}, .stop_token = stop_source.get_token()}, loop_);
+  read_range({"x", "y"}, 1);
+  signal_member(SIGSTOP);
+  std::this_thread::sleep_for(100ms);  // Each thread stops only when it is scheduled.
+  loop_.post_after(50ms, [&] { stop_source.request_stop(); });
+  loop_.post_after(3s, [this] { signal_member(SIGCONT); });
+  EXPECT_FALSE(try_transaction({{"x", ""}, {{"x", "1"}}}).ok());
+}
+
+enum class FlushCause { kOwnResult, kNextTransaction, kFailedTransaction, kRead };
+
+class EtcdFlushTest : public EtcdTest, public testing::WithParamInterface<FlushCause> {};
+
+INSTANTIATE_TEST_SUITE_P(All, EtcdFlushTest,
+                         testing::Values(FlushCause::kOwnResult, FlushCause::kNextTransaction,
+                                         FlushCause::kFailedTransaction, FlushCause::kRead));
+
+TEST_P(EtcdFlushTest, WriteIsBelowTheStoredCommitIndexOfAFollower) {
   MemberOptions follower = member_;
   follower.address.back() = follower.listen_address.back() = '2';
   follower.data_directory = follower.coordinator_directory = directory_ + "/second";
@@ -178,16 +215,28 @@ TEST_F(EtcdTest, WriteIsBelowTheStoredCommitIndexWhileAVoterIsUnregistered) {
       make_process_options(follower, follower_directory, {members_flag, kExistingClusterFlag}));
   ASSERT_TRUE(follower_process.ok()) << follower_process.status().message();
   call_until_ok([&](EtcdClient& client) { return client.promote_member(follower_id); });
+  call_until_ok(
+      [&](EtcdClient& client) { return register_voter(client, follower_url, follower_id); });
 
   store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 2}, loop_);
-  execute_transaction({{"x", ""}, {{"x", "1"}}});
+  read_range({"x", "y"}, 1);  // A connection's first request is always flushed.
+  execute_transaction({.condition = {"x", ""},
+                       .puts = {{"x", "1"}},
+                       .is_provisional = GetParam() != FlushCause::kOwnResult});
+  if (GetParam() == FlushCause::kRead) {
+    read_range({"x", "y"}, 1);
+  } else if (GetParam() != FlushCause::kOwnResult) {
+    execute_transaction({.condition = {"x", GetParam() == FlushCause::kNextTransaction ? "1" : "2"},
+                         .puts = {{"y", "1"}},
+                         .is_provisional = true});
+  }
   follower_process->reset();
   process_.reset();
-  const Result<StoredLog> log = inspect_stored_logs(follower, {});
+  Result<StoredLog> log = inspect_stored_logs(follower, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  EXPECT_EQ(log->summary.member_id(), follower_id);
-  EXPECT_EQ(log->summary.peer_url(), follower_url);
-  EXPECT_EQ(log->summary.revision(), 3);  // The empty state, the registration and the write.
+  const auto entries = export_stored_log(follower, *log, {});
+  ASSERT_TRUE(entries.ok()) << entries.status().message();
+  EXPECT_EQ(std::ranges::count(*entries, "x", &KeyValue::key), 1);
 }
 
 TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
@@ -202,6 +251,7 @@ TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
 }
 
 TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
+  store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 1}, loop_);
   // The large values also fill etcd's first log file of 64 MB.
   const auto make_value = [](int index) {
     return std::string(index < 50 ? 1400 << 10 : 1, static_cast<char>(index));
@@ -210,9 +260,9 @@ TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
     execute_transaction({{"absent", ""}, {{fmt::format("x{:03}", index), make_value(index)}}});
   }
   process_.reset();
-  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  Result<StoredLog> log = inspect_stored_logs(member_, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  const auto entries = export_freshest_log({member_, "", *log}, {}, {.needs_whole_log = true});
+  const auto entries = export_stored_log(member_, *log, {});
   ASSERT_TRUE(entries.ok()) << entries.status().message();
   EXPECT_EQ(entries->size(), 300);
 
