@@ -1,39 +1,33 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <atomic>
-#include <mutex>
-#include <vector>
-
-#include "models/store/table_index.h"
+#include "data/example_batch.h"
+#include "models/workload.pb.h"
+#include "submit/key_set.h"
 #include "submit/run_job.h"
 
 // Reads the values that some rows need from a predictive model, without indexing all of it.
 namespace spotps::submit {
 
-// For each shard, the distinct results of hash_key in ascending order.
-using KeySet = std::vector<std::vector<uint64_t>>;
-
-// Collects distinct keys, the intercept's included.
-class KeyCollector {
+// A model's values for each index of a KeySet. They start as zeros.
+class ModelSubset {
  public:
-  explicit KeyCollector(uint32_t shard_count);
+  ModelSubset(const KeySet& keys, uint32_t dimension);
 
-  // Thread-safe.
-  void add_keys(std::span<const uint64_t> keys);
+  size_t get_value_bytes() const { return value_bytes_; }
 
-  KeySet sort_keys() &&;
+  // Copies the values of indexes[i] from values + i * stride, unless its key is absent. Calls for
+  // different indexes may run concurrently.
+  void set_values(std::span<const uint64_t> indexes, const std::byte* values, size_t stride);
+
+  // Appends one prediction for each row. The keys of batch are results of KeySet::find_indexes.
+  void predict_batch(const pb::ModelSettings& settings, const data::ExampleBatch& batch,
+                     std::vector<float>& predictions) const;
 
  private:
-  struct alignas(64) Shard {
-    std::mutex mutex;
-    absl::flat_hash_set<uint64_t> keys;
-  };
-
-  // A direct-mapped cache of added keys, which spares the frequent ones the lock.
-  std::vector<std::atomic<uint64_t>> frequent_keys_;
-  std::vector<Shard> shards_;
+  uint64_t key_count_;
+  uint64_t intercept_index_;
+  size_t value_bytes_;  // For each key.
+  base::AlignedBuffer values_;
 };
 
 enum class ModelVersion {
@@ -42,11 +36,11 @@ enum class ModelVersion {
 };
 
 // Fetches the values of keys from the servers. job must already have reached that version.
-Result<models::TableIndex> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
-                                              ModelVersion version, const KeySet& keys);
+Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+                                       ModelVersion version, const KeySet& keys);
 
 // Reads the values of keys from the files of the job's warm-start model, in one pass.
-Result<models::TableIndex> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,
-                                             const std::string& location, const KeySet& keys);
+Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,
+                                      const std::string& location, const KeySet& keys);
 
 }  // namespace spotps::submit

@@ -124,7 +124,7 @@ class QualityGate {
       const LossComparison comparison = metrics->get_losses().compare_with_constant();
       evaluation = {metrics->convert_to_json(),
                     describe_excess_loss(comparison, "validation", workload_)};
-      if (input->initial_scorer) {
+      if (input->initial_model) {
         add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
       }
       // If the model looks worse on too few rows to be sure, the training rows decide.
@@ -163,16 +163,10 @@ class QualityGate {
         describe_regression(losses, options_.quality_limits.max_regression, initial_model);
   }
 
-  Result<models::ModelScorer> fetch_scorer(const KeySet& keys) const {
-    ASSIGN_OR_RETURN(models::TableIndex values,
-                     fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
-    return models::ModelScorer(workload_.model(), std::move(values));
-  }
-
   Result<QualityMetrics> score_validation_rows(const ValidationInput& input) const {
-    ASSIGN_OR_RETURN(const models::ModelScorer scorer, fetch_scorer(input.keys));
-    return validate_model(scorer, input.initial_scorer ? &*input.initial_scorer : nullptr,
-                          input.manifest);
+    ASSIGN_OR_RETURN(const ModelSubset model,
+                     fetch_model_subset(options_, job_, ModelVersion::kSealed, input.keys));
+    return validate_model(options_, workload_.model(), model, input);
   }
 
   Result<LossComparison> compare_on_training_rows() const {
@@ -210,14 +204,17 @@ class QualityGate {
       collector.add_keys(batch.keys);
     };
     RETURN_IF_ERROR(models::read_probes(manifest, probe_count, size.rows_per_probe, store_batch));
-    ASSIGN_OR_RETURN(const models::ModelScorer scorer,
-                     fetch_scorer(std::move(collector).sort_keys()));
+    const KeySet keys = std::move(collector).build_set();
+    ASSIGN_OR_RETURN(const ModelSubset model,
+                     fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
     LossAccumulator losses(workload_.model().kind());
     std::vector<float> predictions;
     for (const data::StoredBatch& stored_batch : batches) {
-      const data::ExampleBatch batch = stored_batch.get_batch();
+      data::ExampleBatch batch = stored_batch.get_batch();
+      const std::vector<uint64_t> indexes = keys.find_indexes(batch.keys);
+      batch.keys = indexes;
       predictions.clear();
-      scorer.predict_batch(batch, predictions);
+      model.predict_batch(workload_.model(), batch, predictions);
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
         losses.add_example(predictions[row], batch.labels[row], batch.get_weight(row));
       }

@@ -23,7 +23,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr base::Duration kPollInterval = 20ms;
+// Within these bounds, polling adds at most 0.2% to the job's time.
+constexpr base::Duration kMinPollInterval = 2ms;
+constexpr base::Duration kMaxPollInterval = 20ms;
+constexpr int kPollIntervalDivisor = 500;
 // For requests whose failure does not change the command's outcome.
 constexpr base::Duration kOptionalRequestTimeout = 5s;
 // This process loads the warm start after this long without a worker that can.
@@ -163,7 +166,8 @@ class JobRunner {
       }
       RETURN_IF_ERROR(stop_if_diverged(workload, status));
       display.show_status(status);
-      RETURN_IF_ERROR(client_.sleep_for(kPollInterval));
+      RETURN_IF_ERROR(client_.sleep_for(std::clamp((now - start_time) / kPollIntervalDivisor,
+                                                   kMinPollInterval, kMaxPollInterval)));
     }
   }
 

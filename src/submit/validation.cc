@@ -111,13 +111,15 @@ protocol::Json QualityMetrics::make_calibration_table() const {
   return table;
 }
 
-Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
-                                      const models::ModelScorer* initial_scorer,
-                                      const pb::Manifest& manifest) {
-  QualityMetrics metrics(scorer.get_kind());
-  const auto score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
-    scorer.predict_batch(batch, chunk.predictions);
-    if (initial_scorer != nullptr) initial_scorer->predict_batch(batch, chunk.initial_predictions);
+Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
+                                      const ModelSubset& model, const ValidationInput& input) {
+  QualityMetrics metrics(settings.kind());
+  const auto score_batch = [&](data::ExampleBatch batch, ScoredChunk& chunk) {
+    const std::vector<uint64_t> indexes = input.keys.find_indexes(batch.keys);
+    batch.keys = indexes;
+    model.predict_batch(settings, batch, chunk.predictions);
+    if (input.initial_model)
+      input.initial_model->predict_batch(settings, batch, chunk.initial_predictions);
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       chunk.weights.push_back(batch.get_weight(row));
@@ -126,13 +128,13 @@ Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
   const auto add_chunk = [&](ScoredChunk& chunk) {
     for (size_t index = 0; index < chunk.labels.size(); ++index) {
       std::optional<float> initial_prediction;
-      if (initial_scorer != nullptr) initial_prediction = chunk.initial_predictions[index];
+      if (input.initial_model) initial_prediction = chunk.initial_predictions[index];
       metrics.add_example(chunk.predictions[index], chunk.labels[index], chunk.weights[index],
                           initial_prediction);
     }
-    return Status();
+    return options.check_interrupt();
   };
-  RETURN_IF_ERROR(data::scan_rows<ScoredChunk>(manifest, score_batch, add_chunk).status());
+  RETURN_IF_ERROR(data::scan_rows<ScoredChunk>(input.manifest, score_batch, add_chunk).status());
   if (!metrics.has_weight()) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
   return metrics;
 }

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "models/store/model_scorer.h"
 #include "protocol/message_json.h"
 #include "submit/loss_comparison.h"
+#include "submit/validation_input.h"
 
 namespace spotps::submit {
 
@@ -45,9 +45,8 @@ class QualityMetrics {
   std::vector<Bin> bins_;  // Ascending; empty for mf.
 };
 
-// Scores every row of manifest. initial_scorer is the warm-start model's, or null.
-Result<QualityMetrics> validate_model(const models::ModelScorer& scorer,
-                                      const models::ModelScorer* initial_scorer,
-                                      const pb::Manifest& manifest);
+// Scores every row of input. model has the values of input.keys.
+Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
+                                      const ModelSubset& model, const ValidationInput& input);
 
 }  // namespace spotps::submit

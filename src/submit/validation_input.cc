@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr base::Duration kPollInterval = 10ms;
 constexpr base::Duration kInitialLookupTimeout = 10s;
 
-using SubsetSource = absl::FunctionRef<Result<models::TableIndex>(const ValidationInput&)>;
+using SubsetSource = absl::FunctionRef<Result<ModelSubset>(const ValidationInput&)>;
 
 bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& spec) {
   return has_warm_start(spec) && !std::isinf(options.quality_limits.max_regression);
@@ -30,16 +30,14 @@ Status collect_keys(const RunOptions& options, const pb::JobSpec& spec, Validati
   };
   const auto check_interrupt = [&](bool&) { return options.check_interrupt(); };
   RETURN_IF_ERROR(data::scan_rows<bool>(input.manifest, add_batch, check_interrupt).status());
-  input.keys = std::move(collector).sort_keys();
+  input.keys = std::move(collector).build_set();
   return {};
 }
 
 Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
                          SubsetSource get_initial_values, ValidationInput& input) {
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   ASSIGN_OR_RETURN(input.initial_model_location, locate_planned_init_model(options, spec));
-  ASSIGN_OR_RETURN(models::TableIndex values, get_initial_values(input));
-  input.initial_scorer.emplace(workload.model(), std::move(values));
+  ASSIGN_OR_RETURN(input.initial_model, get_initial_values(input));
   return {};
 }
 
@@ -56,8 +54,7 @@ Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec&
                     status.message());
 }
 
-Result<models::TableIndex> fetch_initial_values(RunOptions options, uint64_t job_id,
-                                                const KeySet& keys) {
+Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, const KeySet& keys) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   while (true) {
@@ -90,7 +87,7 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
   task_.emplace(options, [this, &spec](const RunOptions& options) {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
     return make_input(options, spec, [&](const ValidationInput& input) {
-      Result<models::TableIndex> values = fetch_initial_values(options, spec.job_id(), input.keys);
+      Result<ModelSubset> values = fetch_initial_values(options, spec.job_id(), input.keys);
       needs_initial_rows_ = false;
       if (values.ok() || options.stop_token.stop_requested()) return values;
       spdlog::info("reading {} for the validation: {}", input.initial_model_location,

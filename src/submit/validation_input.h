@@ -3,7 +3,6 @@
 #include <atomic>
 #include <optional>
 
-#include "models/store/model_scorer.h"
 #include "submit/background_task.h"
 #include "submit/model_subset.h"
 
@@ -15,7 +14,7 @@ struct ValidationInput {
   KeySet keys;
   // Both are set if the model is compared with --init-model.
   std::string initial_model_location;
-  std::optional<models::ModelScorer> initial_scorer;
+  std::optional<ModelSubset> initial_model;
 };
 
 // Reads --validation, and the files of the warm-start model. Requires options.validation_paths.

@@ -3,8 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/file_system.h"
+#include "etcd/etcd_executable.h"
 #include "net/certificates.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
@@ -78,7 +80,11 @@ Status check_same_cluster(const ClusterLayout& layout, uint32_t coordinator_coun
                     layout.server_count, layout.coordinator_count, server_count, coordinator_count);
 }
 
-Status start_cluster(const LaunchOptions& launch, TrainState& state) {
+// The caller checks etcd's version before the nodes see a job.
+Status start_cluster(LaunchOptions launch, TrainState& state) {
+  const Result<std::string> etcd_path = base::find_executable("etcd");
+  if (!etcd_path.ok()) return etcd::find_etcd_executable().status();
+  launch.coordinator_environment.merge(etcd::make_checked_etcd_environment(*etcd_path));
   if (launch.uses_tls) {
     // Credentials last for one run.
     const std::string directory = get_credentials_directory(launch, "");
@@ -97,6 +103,7 @@ Status write_spec(const std::string& state_directory, const pb::JobSpec& spec) {
 // The nodes would continue the job, so they start only once the command is known to be its own.
 Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
   const std::string directory = get_state_directory(launch.output_directory);
+  RETURN_IF_ERROR(etcd::find_etcd_executable().status());
   ASSIGN_OR_RETURN(const ClusterLayout layout, read_layout(directory + kLayoutFile));
   RETURN_IF_ERROR(
       check_same_cluster(layout, launch.layout.coordinator_count, command.job.server_count));
@@ -133,7 +140,9 @@ Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchO
   const std::string directory = get_state_directory(launch.output_directory);
   RETURN_IF_ERROR(write_layout(directory + kPendingLayoutFile, launch.layout));
   RETURN_IF_ERROR(start_cluster(launch, state));
+  auto checked_etcd_path = std::async(std::launch::async, etcd::find_etcd_executable);
   ASSIGN_OR_RETURN(state.spec, submit::make_new_spec(command));
+  RETURN_IF_ERROR(checked_etcd_path.get().status());
   RETURN_IF_ERROR(write_spec(directory, state.spec));
   base::FileSystem& file_system = base::get_posix_file_system();
   RETURN_IF_ERROR(file_system.rename_path(directory + kPendingLayoutFile, directory + kLayoutFile));

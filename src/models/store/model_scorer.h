@@ -18,9 +18,6 @@ class ModelScorer {
   // Builds the index. Requires check_predictive.
   explicit ModelScorer(const StoredModel& model);
 
-  ModelScorer(pb::ModelSettings settings, TableIndex index)
-      : settings_(std::move(settings)), index_(std::move(index)) {}
-
   pb::ModelKind get_kind() const { return settings_.kind(); }
 
   // A RowLookup.
