@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps::protocol {
@@ -100,6 +101,7 @@ inline void read_fields(const std::byte* packed, uint64_t bit_count, uint64_t fi
   const auto get_position = [&](size_t index) { return (first_index + index) * bit_count; };
   size_t index = 0;
   for (const std::byte* bytes = packed; index + 8 <= words.size(); index += 8, bytes += bit_count) {
+    base::prefetch_line(bytes + get_position(kMaxReadCount / 2) / 8);
     for (const size_t lane : {0, 4}) {
       const auto load = [&](size_t offset) {
         return load_word(bytes + get_position(lane + offset) / 8);
