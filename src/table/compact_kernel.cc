@@ -11,11 +11,11 @@ namespace {
 using protocol::Bfloat16;
 using protocol::FieldReader;
 using protocol::FieldWriter;
+using protocol::for_each_vector_batch;
+using protocol::get_compact_row_bytes;
 using protocol::kMaxCompactFactorCount;
 using protocol::Operation;
 using protocol::StepParameters;
-using protocol::for_each_vector_batch;
-using protocol::get_compact_row_bytes;
 using protocol::VectorBatch;
 using Settings = CompactKernel::Settings;
 
@@ -43,7 +43,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_replies(const Settings& table, Cou
       address |= std::bit_cast<uintptr_t>(constant_row) & -uintptr_t{address == 0};
     } else if (address == 0) {
       address = std::bit_cast<uintptr_t>(initial_row.data());
-      settings.kernel->initialize_row(protocol::restore_key(hashes[index]), std::bit_cast<std::byte*>(address));
+      settings.kernel->initialize_row(protocol::restore_key(hashes[index]),
+                                      std::bit_cast<std::byte*>(address));
     }
     return std::bit_cast<const float*>(address);
   };
@@ -64,7 +65,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void write_replies(const Settings& table, Cou
       }
     }
     if (factor_count == 0) return;
-    vectors.encode(output + first_index * row_bytes + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
+    vectors.encode(output + first_index * row_bytes + get_compact_row_bytes<Formats>(kOperation, 0),
+                   row_bytes, count);
   });
 }
 
@@ -88,14 +90,18 @@ protocol::ColumnBlock view_group(const protocol::ColumnGroupParameters& group, s
 template <typename Formats, Operation kOperation, typename Count, typename ApplyUpdate>
 void for_each_update(const Settings& settings, Count factor_count, const std::byte* updates,
                      std::span<std::byte* const> rows, ApplyUpdate apply_update) {
-  const size_t row_bytes = get_compact_row_bytes<Formats>(kOperation, factor_count, settings.has_admission);
+  const size_t row_bytes =
+      get_compact_row_bytes<Formats>(kOperation, factor_count, settings.has_admission);
   const bool has_counts = kOperation == Operation::kBlend && settings.has_admission;
   VectorBatch<typename Formats::Level, Count> vectors(factor_count);
   for_each_vector_batch(rows.size(), factor_count, [&](size_t first_index, size_t count) {
-    if (factor_count > 0) vectors.decode(updates + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
+    if (factor_count > 0)
+      vectors.decode(updates + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
     for (size_t index = 0; index < count; ++index, updates += row_bytes) {
       std::byte* const row = rows[first_index + index];
-      const uint16_t occurrence_count = has_counts ? FieldReader(updates + row_bytes - sizeof(uint16_t)).read_code<uint16_t>() : 1;
+      const uint16_t occurrence_count =
+          has_counts ? FieldReader(updates + row_bytes - sizeof(uint16_t)).read_code<uint16_t>()
+                     : 1;
       if (!record_occurrences(settings.layout, occurrence_count, row)) continue;
       apply_update(row, FieldReader(updates), vectors.get_values(index));
     }
@@ -105,13 +111,15 @@ void for_each_update(const Settings& settings, Count factor_count, const std::by
 // As protocol::blend_update, with multiplier times changes as u.
 template <typename Rule, typename Count>
 void blend_factors(const protocol::ColumnGroupParameters& group, Count factor_count, std::byte* row,
-                   const float* __restrict changes, float multiplier, float square_sum, float contraction) {
+                   const float* __restrict changes, float multiplier, float square_sum,
+                   float contraction) {
   const struct {
     float operator[](size_t index) const { return values[index] * scale; }
     const float* values;
     float scale;
   } updates = {changes, multiplier};
-  protocol::blend_update<Rule>(group, view_group(group, factor_count, row), updates, square_sum, contraction);
+  protocol::blend_update<Rule>(group, view_group(group, factor_count, row), updates, square_sum,
+                               contraction);
 }
 
 template <typename Formats, typename Rule, typename Count>
@@ -127,7 +135,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void blend_rows(const Settings& table, Count 
     if (factor_count == 0) return;
     reader.skip_vector<typename Formats::Level>(factor_count);
     square_sum = reader.read_number<Bfloat16>();
-    blend_factors<Rule>(settings.factors, factor_count, row, factor_changes, 1, square_sum, reader.read_number<Bfloat16>());
+    blend_factors<Rule>(settings.factors, factor_count, row, factor_changes, 1, square_sum,
+                        reader.read_number<Bfloat16>());
   };
   for_each_update<Formats, Operation::kBlend>(settings, factor_count, updates, rows, blend_row);
 }
@@ -155,11 +164,13 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void step_rows(const Settings& table, Count f
     if (factor_count == 0) return;
     const protocol::ColumnBlock factors = view_group(settings.factors, factor_count, row);
     if (step.factors.initial_value_scale != 1 && *factors.accumulator == 0) {
-      for (float& value : std::span(factors.values, factors.column_count)) value *= step.factors.initial_value_scale;
+      for (float& value : std::span(factors.values, factors.column_count))
+        value *= step.factors.initial_value_scale;
     }
     const float mean_square = protocol::compute_mean_square(factor_gradients, factor_count);
     const float step_size = compute_step_size(step.factors, *factors.accumulator, mean_square);
-    blend_factors<Rule>(settings.factors, factor_count, row, factor_gradients, -step_size, mean_square + kMinSquareSum,
+    blend_factors<Rule>(settings.factors, factor_count, row, factor_gradients, -step_size,
+                        mean_square + kMinSquareSum,
                         std::min(step_size * step.factors.decay, 1.0F));
   };
   for_each_update<Formats, Operation::kStep>(settings, factor_count, updates, rows, step_row);
@@ -186,10 +197,14 @@ bool are_fields_finite(const protocol::Block& block, size_t factor_count) {
   // Returns the offset of the next field.
   const auto check_field = [&]<typename Format>(Format, size_t offset, float multiplier = 1) {
     if (sizeof(typename Format::Code) == 1) return offset + 1;
+    // Magnitudes are ordered as their bits are, with NaN above all.
+    uint32_t max_bits = 0;
+#pragma GCC unroll 4
     for (size_t index = 0; index < block.key_count; ++index) {
       FieldReader reader(block.values + index * block.row_bytes + offset);
-      is_finite &= std::isfinite(reader.read_number<Format>() * multiplier);
+      max_bits = std::max(max_bits, std::bit_cast<uint32_t>(reader.read_number<Format>()) << 1);
     }
+    is_finite &= std::isfinite(std::bit_cast<float>(max_bits >> 1) * multiplier);
     return offset + sizeof(typename Format::Code);
   };
   const bool is_step = block.operation == Operation::kStep;
@@ -199,7 +214,8 @@ bool are_fields_finite(const protocol::Block& block, size_t factor_count) {
   if (!is_step) offset = check_field(typename Formats::Contraction(), offset);
   if (factor_count == 0) return is_finite;
   using Level = typename Formats::Level;
-  offset = check_field(Bfloat16(), offset, std::numeric_limits<Level>::min()) + factor_count * sizeof(Level);
+  offset = check_field(Bfloat16(), offset, std::numeric_limits<Level>::min()) +
+           factor_count * sizeof(Level);
   if (!is_step) check_field(Bfloat16(), check_field(Bfloat16(), offset));
   return is_finite;
 }

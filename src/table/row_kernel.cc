@@ -152,13 +152,13 @@ class FloatKernel final : public RowKernel {
            admission_count_ == 0;
   }
 
-  void initialize_row(uint64_t key, std::byte* row) const override {
+  void initialize_row(uint64_t key, std::byte* row) const override { write_initial_row(key, row); }
+
+  SPOTPS_VECTORIZED [[gnu::flatten]] void write_initial_row(uint64_t key, std::byte* row) const {
     std::memset(row, 0, get_layout().row_bytes);
     protocol::write_row_metadata(get_layout(), {.missing_occurrence_count = admission_count_}, row);
     auto* const values = reinterpret_cast<float*>(row);
-    generate_initial_values(key, [&](const auto& group, size_t index, float value) {
-      values[group.first_column + index] = value;
-    });
+    generate_initial_values(key, [&](size_t column, float value) { values[column] = value; });
   }
 
   void read_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
@@ -234,8 +234,8 @@ class FloatKernel final : public RowKernel {
       const auto* const values = reinterpret_cast<const float*>(rows[row_index]);
       if (values == nullptr) {
         std::memset(output, 0, dimension * sizeof(Element));
-        generate_initial_values(keys[row_index], [&](const auto& group, size_t index, float value) {
-          write_wire_value(value, output, group.first_column + index);
+        generate_initial_values(keys[row_index], [&](size_t column, float value) {
+          write_wire_value(value, output, column);
         });
         continue;
       }
@@ -249,24 +249,38 @@ class FloatKernel final : public RowKernel {
     }
   }
 
-  // Calls consume(group, index in the group, value) for each column whose initial value is not 0.
+  // Calls consume(column, value) for each column whose initial value is not 0.
   template <typename Consumer>
   void generate_initial_values(uint64_t key, Consumer consume) const {
     constexpr size_t kValuesPerHash = 4;
     constexpr float kUnitScale = 1.7320508F / 32768;  // Gives an int16_t standard deviation 1.
     if (key == intercept_key_ && intercept_value_ != 0) {
-      return consume(groups_[0], 0, intercept_value_);
+      return consume(0, intercept_value_);
     }
     if (!has_random_values_) return;
     uint64_t hash_input = base::mix64(table_seed_ ^ key);
     for (const protocol::ColumnGroupParameters& group : groups_) {
       if (group.initial_stddev == 0) continue;
       const float scale = group.initial_stddev * kUnitScale;
-      uint64_t bits = 0;
-      for (size_t index = 0; index < group.column_count; ++index, bits >>= 16) {
-        if (index % kValuesPerHash == 0) bits = base::mix64(hash_input++);
-        consume(group, index, (static_cast<int16_t>(bits) + 0.5F) * scale);
+      using Integers [[gnu::vector_size(8)]] = int16_t;
+      using Floats [[gnu::vector_size(16)]] = float;
+      using WideIntegers [[gnu::vector_size(16)]] = int32_t;
+      const auto generate_values = [&] {
+        const auto integers = std::bit_cast<Integers>(base::mix64(hash_input++));
+        return (__builtin_convertvector(__builtin_convertvector(integers, WideIntegers), Floats) +
+                0.5F) *
+               scale;
+      };
+      size_t column = group.first_column;
+      const size_t end_column = column + group.column_count;
+      for (; column + kValuesPerHash <= end_column; column += kValuesPerHash) {
+        const Floats values = generate_values();
+        for (size_t lane = 0; lane < kValuesPerHash; ++lane) consume(column + lane, values[lane]);
       }
+      if (column == end_column) continue;
+      const Floats values = generate_values();
+      for (size_t lane = 0; column + lane < end_column; ++lane)
+        consume(column + lane, values[lane]);
     }
   }
 

@@ -17,7 +17,7 @@ SumUpdate::SumUpdate(protocol::UnitId unit) {
   constexpr uint64_t kNewKeysPerClock = 4;
   if (unit.clock == protocol::kLoadClock) return;
   for (uint64_t index = 0; index < kKeyCount; ++index) {
-    // The order of the keys, and so their row IDs, depend on the partition that commits first.
+    // The order in which the keys are inserted depends on the partition that commits first.
     keys.push_back(kNewKeysPerClock * unit.clock + (index + unit.partition + 8) % kKeyCount);
     values.push_back(static_cast<int64_t>(base::mix64(keys.back() << 32 | unit.partition) >> 32));
   }
@@ -98,7 +98,7 @@ void PromiseChecker::check_sums(const Model& model) {
   for (const auto& [key, row] : model[kSumTable])
     std::memcpy(&sums[key], row.data(), sizeof(int64_t));
   if (sums != expected_sums) {
-    simulator_.report_violation("P5: the rows updated by row ID differ from the sums of all units");
+    simulator_.report_violation("P5: the shared rows differ from the sums of all units");
   }
 }
 

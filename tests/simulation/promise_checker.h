@@ -11,7 +11,7 @@ namespace spotps::simulation {
 // The simulated job's tables. Each unit adds (1, attempt ID) to its own few rows of kMarkerTable,
 // so the values of a read show which attempts it includes. kWeightTable has a few contended rows
 // whose values depend on the order of application. The units of nearby clocks share rows of
-// kSumTable, which they update by row ID. kWindowTable is optional and has a windowed optimizer:
+// kSumTable, which they update after a pull. kWindowTable is optional and has a windowed optimizer:
 // the row of a training unit's first marker key is zero until its window closes, and row 0 is
 // contended.
 constexpr TableId kMarkerTable = 0;

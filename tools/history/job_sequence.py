@@ -90,7 +90,7 @@ class JobSequence:
             self._pause_and_resume(job, kills_everything=False)
         self._train_until(job, 0.6)
         if self._has_runs:
-            self._restart_from_key_files(job)
+            self._restart_from_checkpoints(job)
         else:
             self._pause_and_resume(job, kills_everything=True)
         self._finish_training(job)
@@ -201,10 +201,10 @@ class JobSequence:
         job.stop_intervals.append((pause_time, time.monotonic()))
         self._resume_job(job, outage_start_time)
 
-    def _restart_from_key_files(self, job: Job) -> None:
+    def _restart_from_checkpoints(self, job: Job) -> None:
         self._cluster.kill_all_processes()
-        if not list(self._directory.glob("server-*/job-*/*.keys")):
-            self.violations.append(Violation("missing_coverage", "no server has a key file"))
+        if not list(self._directory.glob("server-*/job-*/*.checkpoint")):
+            self.violations.append(Violation("missing_coverage", "no server has a checkpoint"))
         self._resume_job(job, time.monotonic())
         self._wait_until(self._cluster.has_recovered, "two replicas of every shard")
         self._compare_replicas()

@@ -16,7 +16,7 @@ from .records import Attempt, History, Violation
 PARTITION_COUNT = 400
 KEY_COUNT = 4_000_000
 KEYS_PER_UNIT = 1000
-# With so few shards, each has enough rows for a key file.
+# With so few shards, each has enough rows for a checkpoint of several chunks.
 SHARD_COUNT = 8
 JOB_OPTIONS = ["--model=integer", f"--partitions={PARTITION_COUNT}", f"--keys={KEY_COUNT}",
                f"--keys-per-unit={KEYS_PER_UNIT}", f"--shards={SHARD_COUNT}"]

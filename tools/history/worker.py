@@ -20,7 +20,7 @@ from .records import Recorder, Rows
 
 PIPELINED_PUSH_PROBABILITY = 0.5
 SPARSE_UPDATE_PROBABILITY = 0.1
-# The client sends a subsequence of the pulled keys as row IDs, and other keys as they are.
+# The client reuses a pull's sorted keys for an update of those keys, and sorts any others.
 PULLED_KEYS_PROBABILITY = 0.7
 RELEASE_PROBABILITY = 0.01
 # A slow unit makes other workers reach the staleness bound, and provokes backup attempts.
