@@ -14,6 +14,7 @@ using protocol::FieldWriter;
 using protocol::for_each_vector_batch;
 using protocol::get_compact_row_bytes;
 using protocol::kMaxCompactFactorCount;
+using protocol::kVectorBatchSize;
 using protocol::Operation;
 using protocol::StepParameters;
 using protocol::VectorBatch;
@@ -86,28 +87,6 @@ protocol::ColumnBlock view_group(const protocol::ColumnGroupParameters& group, s
   return {values + group.first_column, state, state + 1, column_count};
 }
 
-// Calls apply_update(row, reader of its update, the update's vector) for each admitted row.
-template <typename Formats, Operation kOperation, typename Count, typename ApplyUpdate>
-void for_each_update(const Settings& settings, Count factor_count, const std::byte* updates,
-                     std::span<std::byte* const> rows, ApplyUpdate apply_update) {
-  const size_t row_bytes =
-      get_compact_row_bytes<Formats>(kOperation, factor_count, settings.has_admission);
-  const bool has_counts = kOperation == Operation::kBlend && settings.has_admission;
-  VectorBatch<typename Formats::Level, Count> vectors(factor_count);
-  for_each_vector_batch(rows.size(), factor_count, [&](size_t first_index, size_t count) {
-    if (factor_count > 0)
-      vectors.decode(updates + get_compact_row_bytes<Formats>(kOperation, 0), row_bytes, count);
-    for (size_t index = 0; index < count; ++index, updates += row_bytes) {
-      std::byte* const row = rows[first_index + index];
-      const uint16_t occurrence_count =
-          has_counts ? FieldReader(updates + row_bytes - sizeof(uint16_t)).read_code<uint16_t>()
-                     : 1;
-      if (!record_occurrences(settings.layout, occurrence_count, row)) continue;
-      apply_update(row, FieldReader(updates), vectors.get_values(index));
-    }
-  });
-}
-
 // As protocol::blend_update, with multiplier times changes as u.
 template <typename Rule, typename Count>
 void blend_factors(const protocol::ColumnGroupParameters& group, Count factor_count, std::byte* row,
@@ -138,15 +117,43 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void blend_rows(const Settings& table, Count 
     blend_factors<Rule>(settings.factors, factor_count, row, factor_changes, 1, square_sum,
                         reader.read_number<Bfloat16>());
   };
-  for_each_update<Formats, Operation::kBlend>(settings, factor_count, updates, rows, blend_row);
+  const size_t row_bytes =
+      get_compact_row_bytes<Formats>(Operation::kBlend, factor_count, settings.has_admission);
+  VectorBatch<typename Formats::Level, Count> vectors(factor_count);
+  for_each_vector_batch(rows.size(), factor_count, [&](size_t first_index, size_t count) {
+    if (factor_count > 0) {
+      vectors.decode(updates + get_compact_row_bytes<Formats>(Operation::kBlend, 0), row_bytes,
+                     count);
+    }
+    for (size_t index = 0; index < count; ++index, updates += row_bytes) {
+      std::byte* const row = rows[first_index + index];
+      const uint16_t occurrence_count =
+          settings.has_admission
+              ? FieldReader(updates + row_bytes - sizeof(uint16_t)).read_code<uint16_t>()
+              : 1;
+      if (!record_occurrences(settings.layout, occurrence_count, row)) continue;
+      blend_row(row, FieldReader(updates), vectors.get_values(index));
+    }
+  });
 }
 
-// step.damping must include the learning rate and the staleness fraction.
-float compute_step_size(const StepParameters::Group& step, float accumulator, float square_sum) {
-  return step.learning_rate /
-         std::max(std::sqrt(step.initial_accumulator + accumulator + square_sum),
-                  step.damping * accumulator);
-}
+// One column group in a batch of rows. Its square roots and divisions form a loop that vectorizes.
+struct StepBatch {
+  // step.damping must include the learning rate and the staleness fraction.
+  void compute_step_sizes(const StepParameters::Group& step) {
+#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
+    for (size_t index = 0; index < kVectorBatchSize; ++index) {
+      step_sizes[index] =
+          step.learning_rate /
+          std::max(std::sqrt(step.initial_accumulator + accumulators[index] + square_sums[index]),
+                   step.damping * accumulators[index]);
+    }
+  }
+
+  std::array<float, kVectorBatchSize> accumulators = {};
+  std::array<float, kVectorBatchSize> square_sums = {};
+  std::array<float, kVectorBatchSize> step_sizes = {};
+};
 
 template <typename Formats, typename Rule, typename Count>
 SPOTPS_VECTORIZED [[gnu::flatten]] void step_rows(const Settings& table, Count factor_count,
@@ -155,25 +162,56 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void step_rows(const Settings& table, Count f
   // Marks the factors as scaled even if their gradient is 0.
   constexpr float kMinSquareSum = 1e-30F;
   const Settings settings = table;
-  const auto step_row = [&](std::byte* row, FieldReader reader, const float* factor_gradients) {
-    const float gradient = reader.read_number<typename Formats::Gradient>();
-    const protocol::ColumnBlock weight = view_group(settings.weight, 1, row);
-    const std::array change = {
-        -gradient * compute_step_size(step.weight, *weight.accumulator, gradient * gradient)};
-    protocol::blend_update<Rule>(settings.weight, weight, change, gradient * gradient, 0);
-    if (factor_count == 0) return;
-    const protocol::ColumnBlock factors = view_group(settings.factors, factor_count, row);
-    if (step.factors.initial_value_scale != 1 && *factors.accumulator == 0) {
-      for (float& value : std::span(factors.values, factors.column_count))
-        value *= step.factors.initial_value_scale;
+  const size_t row_bytes = get_compact_row_bytes<Formats>(Operation::kStep, factor_count);
+  VectorBatch<typename Formats::Level, Count> vectors(factor_count);
+  std::array<float, kVectorBatchSize> gradients;
+  StepBatch weights;
+  StepBatch factors;
+  const auto step_batch = [&](size_t count) {
+#pragma GCC unroll 1
+    for (size_t index = 0; index < count; ++index) {
+      gradients[index] =
+          FieldReader(updates + index * row_bytes).read_number<typename Formats::Gradient>();
+      weights.square_sums[index] = gradients[index] * gradients[index];
     }
-    const float mean_square = protocol::compute_mean_square(factor_gradients, factor_count);
-    const float step_size = compute_step_size(step.factors, *factors.accumulator, mean_square);
-    blend_factors<Rule>(settings.factors, factor_count, row, factor_gradients, -step_size,
-                        mean_square + kMinSquareSum,
-                        std::min(step_size * step.factors.decay, 1.0F));
+    for (size_t index = 0; index < count; ++index) {
+      weights.accumulators[index] = *view_group(settings.weight, 1, rows[index]).accumulator;
+    }
+    if (factor_count > 0) {
+      vectors.decode(updates + get_compact_row_bytes<Formats>(Operation::kStep, 0), row_bytes,
+                     count);
+      for (size_t index = 0; index < count; ++index) {
+        factors.accumulators[index] =
+            *view_group(settings.factors, factor_count, rows[index]).accumulator;
+        factors.square_sums[index] =
+            protocol::compute_mean_square(vectors.get_values(index), factor_count);
+      }
+      factors.compute_step_sizes(step.factors);
+    }
+    weights.compute_step_sizes(step.weight);
+    for (size_t index = 0; index < count; ++index) {
+      std::byte* const row = rows[index];
+      if (!record_occurrences(settings.layout, 1, row)) continue;
+      protocol::blend_update<Rule>(settings.weight, view_group(settings.weight, 1, row),
+                                   std::array{-gradients[index] * weights.step_sizes[index]},
+                                   weights.square_sums[index], 0);
+      if (factor_count == 0) continue;
+      if (step.factors.initial_value_scale != 1 && factors.accumulators[index] == 0) {
+        for (float& value : std::span(view_group(settings.factors, factor_count, row).values,
+                                      size_t{factor_count})) {
+          value *= step.factors.initial_value_scale;
+        }
+      }
+      const float step_size = factors.step_sizes[index];
+      blend_factors<Rule>(settings.factors, factor_count, row, vectors.get_values(index),
+                          -step_size, factors.square_sums[index] + kMinSquareSum,
+                          std::min(step_size * step.factors.decay, 1.0F));
+    }
+    updates += count * row_bytes;
+    rows = rows.subspan(count);
   };
-  for_each_update<Formats, Operation::kStep>(settings, factor_count, updates, rows, step_row);
+  while (rows.size() >= kVectorBatchSize) step_batch(kVectorBatchSize);
+  step_batch(rows.size());
 }
 
 // Returns visit(rule), with the rule of update_rules.h that has the optimizer's state.

@@ -39,7 +39,8 @@ class CompactKernel {
   void read_rows(const protocol::BlockHeader& header, std::span<const uint64_t> hashes,
                  std::span<const std::byte* const> rows, std::byte* output) const;
 
-  // Applies the block's updates from first_index on to rows. Requires are_updates_valid(block).
+  // Applies the block's updates from first_index on to rows. Requires are_updates_valid(block) and
+  // distinct rows.
   void apply_updates(const protocol::Block& block, size_t first_index,
                      std::span<std::byte* const> rows, float staleness_fraction) const;
 

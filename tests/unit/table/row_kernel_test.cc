@@ -178,6 +178,18 @@ TEST(RowKernelTest, InitialValuesHaveTheRequestedDeviation) {
   EXPECT_NEAR(std::sqrt(square_sum / 10000), 0.5, 0.01);
 }
 
+// A stored job's absent rows depend on these bits.
+TEST(RowKernelTest, InitialValuesAreConsecutiveFieldsOfTheKeysHashes) {
+  const uint64_t first_input = base::mix64(base::mix64(base::mix64(/*seed*/ 1)) ^ /*key*/ 5);
+  const std::vector<float> values =
+      TestRow(*protocol::parse_table_spec("t:float32:19:add:initial_stddev=0.5"), 5).get_values();
+  for (size_t column = 0; column < values.size(); ++column) {
+    const auto field =
+        static_cast<int16_t>(base::mix64(first_input + column / 4) >> (column % 4 * 16));
+    EXPECT_EQ(values[column], (field + 0.5F) * (0.5F * (1.7320508F / 32768))) << column;
+  }
+}
+
 TEST(RowKernelTest, IntegersWrapAndRepeatedRowsAccumulate) {
   const auto kernel = make_row_kernel(*protocol::parse_table_spec("t:int64:2:add"), 1, 0);
   int64_t row[] = {INT64_MAX, 5};
