@@ -89,7 +89,7 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
   const int64_t window_size = get_window_end(oldest_index) - oldest_index;
   return static_cast<double>(read_count_) < read_limit_.get_limit() &&
          (index < oldest_index + 2 * window_size ||
-          static_cast<double>(open_units_.get_assignees().size()) < 2 * read_limit_.get_limit());
+          static_cast<double>(open_units_.get_assignees().size()) < 2 * read_limit_.get_min_limit());
 }
 
 void Scheduler::assign_units() {

@@ -19,6 +19,7 @@ class ConcurrencyLimit {
   void add_sample(base::Duration latency, size_t request_count);
 
   double get_limit() const { return limit_; }
+  double get_min_limit() const { return min_limit_; }
   // The mean of the last few samples.
   base::Duration get_latency() const { return latency_; }
 
