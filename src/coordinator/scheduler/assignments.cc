@@ -24,8 +24,7 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
   if (worker.read_depth == 0 || !is_available(worker) || worker.has_hung_reader()) {
     return std::nullopt;
   }
-  if (!has_free_reader(worker, protocol::kAllUnits.end) ||
-      has_backlog(worker, protocol::kAllUnits.end)) {
+  if (!has_read_capacity(worker, protocol::kAllUnits.end)) {
     const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
     return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
   }
@@ -39,26 +38,25 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
 
 // A worker does its oldest units first, so only those before index delay an assignment there. The
 // oldest open unit can therefore always be assigned.
-bool Scheduler::has_free_reader(const WorkerState& worker, UnitIndex index) const {
-  const size_t read_count = std::ranges::count_if(
-      worker.reads, [index](const ReadState& read) { return read.units.end <= index; });
+bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) const {
   const size_t assignment_count =
       std::ranges::count_if(open_units_.get_ranges(worker.id),
                             [index](const auto& entry) { return entry.first <= index; });
-  return read_count < (worker.is_waiting_for_memory ? 1 : worker.read_depth) &&
-         assignment_count < kMaxAssignmentsPerRead * worker.read_depth;
-}
-
-// Returns whether units at index would be ready long before the worker could compute them.
-bool Scheduler::has_backlog(const WorkerState& worker, UnitIndex index) const {
-  return estimate_backlog(worker, index) > 2 * timing_.get_read_time() + rpc::kHeartbeatInterval;
-}
-
-// Units that a fault has interrupted do not wait long for a worker without a backlog.
-bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) const {
-  const auto interrupted_at = open_units_.get_ranges(kNoWorker).find(index)->value.interrupted_at;
-  const bool is_overdue = interrupted_at && now_ - *interrupted_at > rpc::kReassignmentDeadline / 2;
-  return has_free_reader(worker, index) && (is_overdue || !has_backlog(worker, index));
+  if (assignment_count >= kMaxAssignmentsPerRead * worker.read_depth) return false;
+  // Units that a fault has interrupted do not wait long for an idle reader.
+  const auto* entry = open_units_.get_ranges(kNoWorker).find(index);
+  if (entry != nullptr &&
+      now_ - entry->value.interrupted_at.value_or(now_) > rpc::kReassignmentDeadline / 2) {
+    return true;
+  }
+  // A new worker gains one split each tick, or the first to join would take those of the others.
+  const int64_t start_depth =
+      split_ends_.empty() ? INT64_MAX : 1 + (now_ - worker.reading_since) / options_.tick_interval;
+  const int64_t read_count = std::ranges::count_if(
+      worker.reads, [index](const ReadState& read) { return read.units.end <= index; });
+  return read_count <
+             std::min<int64_t>(worker.is_waiting_for_memory ? 1 : worker.read_depth, start_depth) &&
+         estimate_backlog(worker, index) <= 2 * timing_.get_read_time() + rpc::kHeartbeatInterval;
 }
 
 // Returns the time in which the worker computes its attempts and its assigned units before end.
@@ -89,7 +87,8 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
   const int64_t window_size = get_window_end(oldest_index) - oldest_index;
   return static_cast<double>(read_count_) < read_limit_.get_limit() &&
          (index < oldest_index + 2 * window_size ||
-          static_cast<double>(open_units_.get_assignees().size()) < 2 * read_limit_.get_min_limit());
+          static_cast<double>(open_units_.get_assignees().size()) <
+              2 * read_limit_.get_min_limit());
 }
 
 void Scheduler::assign_units() {
@@ -112,9 +111,9 @@ void Scheduler::assign_units() {
 // Assigns the first split, part of a split or run of the unassigned units.
 void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   const OpenUnits::Ranges& ranges = open_units_.get_ranges(kNoWorker);
-  const bool is_retried_singly = ranges.find(units.begin)->value.is_retried_singly;
-  const bool is_suspect =
-      ranges.find(units.begin)->value.is_retry && failure_policy_.has_suspect(units);
+  const RetryState& first_retry = ranges.find(units.begin)->value;
+  const bool is_retried_singly = first_retry.is_retried_singly;
+  const bool is_suspect = first_retry.is_retry && failure_policy_.has_suspect(units);
   const std::optional<UnitIndex> split_end = find_split_end(units.begin);
   if (split_end) {
     // A lost worker leaves adjacent ranges, which one read serves.
@@ -134,12 +133,14 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
     units = numbering_.get_first_run(units, is_suspect ? 1 : units.size());
   }
   const UnitIndex middle_index = units.begin + (split_end ? units.size() / 2 : 0);
-  const int64_t run_length =
-      is_retried_singly ? 1
-                        : get_even_length(units.size(), choose_run_length(worker, middle_index));
-  if (!split_end) units.end = units.begin + run_length;
+  int64_t run_length = get_even_length(units.size(), choose_run_length(worker, middle_index));
+  // Runs that two workers cut differently would invalidate each other.
+  if (first_retry.is_retry && first_retry.run_length > 0) run_length = first_retry.run_length;
+  if (is_retried_singly) run_length = 1;
+  if (!split_end) units = numbering_.get_first_run(units, run_length);
 
   RetryState retry = open_units_.erase_units(units);
+  retry.run_length = run_length;
   record_reassignment_time(retry);
   open_units_.insert_units(units, worker.id, std::move(retry));
   send_assignment(worker, units, run_length);

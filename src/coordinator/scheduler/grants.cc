@@ -30,7 +30,10 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
 // Another worker may have cut the same units differently, and leased or committed some of them.
 std::optional<protocol::UnitRange> Scheduler::find_ready_run(const WorkerState& worker) const {
   for (const auto& [end, run] : worker.ready_runs) {
-    if (open_units_.get_assignees().covers(run.units)) return run.units;
+    if (!open_units_.get_assignees().covers(run.units)) continue;
+    // A faulty worker does not compete with the one that has replaced it.
+    const WorkerId assignee = open_units_.get_assignees().find(run.units.begin)->value;
+    if (worker.fault_count == 0 || assignee == worker.id || assignee == kNoWorker) return run.units;
   }
   return std::nullopt;
 }

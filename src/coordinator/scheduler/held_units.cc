@@ -29,6 +29,7 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& inpu
     return;
   }
   worker.input_sent_at.reset();
+  if (worker.read_depth == 0) worker.reading_since = now_;
   worker.read_depth = std::min(input.read_depth(), kMaxReadDepth);
   worker.is_waiting_for_memory = input.is_waiting_for_memory();
   worker.reader_inactive_time =

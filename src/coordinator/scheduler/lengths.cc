@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinRunCount = 8;
 // A run that is this much shorter than the longest takes hardly less time than a longer one.
 constexpr double kMaxLengthRatio = 16;
+// Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
+constexpr base::Duration kMinRunTime = std::chrono::milliseconds(40);
 // The least compute time for which part of a split is worth a read of its own.
 constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
 // The window holds this many parts for each worker, so that a slow one does not block it.
@@ -78,7 +80,7 @@ int64_t Scheduler::choose_run_length(const WorkerState& worker, UnitIndex index)
                : base::to_seconds(time) / base::to_seconds(unit_time);
   };
   const double server_length =
-      std::min(count_units_within(timing_.get_exchange_time()),
+      std::min(count_units_within(std::max(timing_.get_exchange_time(), kMinRunTime)),
                std::max(open_count / kMinRunCount, worker.max_run_length / kMaxLengthRatio));
   const double length =
       std::min(std::max(share * open_count, server_length), count_units_within(options_.run_time));

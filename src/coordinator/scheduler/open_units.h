@@ -20,6 +20,8 @@ struct RetryState {
   bool is_retried_singly = false;
   // Each move doubles the timeouts, so that units which are slow everywhere move seldom.
   uint32_t move_count = 0;
+  // Of the last assignment, whose worker may still hold runs; 0 if there was none.
+  int64_t run_length = 0;
 
   bool avoids_worker(WorkerId worker_id) const {
     return std::ranges::count(avoided_worker_ids, worker_id) > 0;

@@ -373,10 +373,13 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
       worker.add_compute_time(2 * compute_time);
     }
   }
-  if (attempt.is_late && attempt.isolated_since &&
+  // Other workers got through to the servers while this one waited for them.
+  if (attempt.is_late && attempt.is_blocked() && servers_verified_at_ > attempt.blocked_since &&
+      attempt.listed_at - attempt.blocked_since > rpc::kHeartbeatInterval &&
       now_ - attempt.blocked_since > rpc::kWorkerHeartbeatInterval &&
       now_ >= worker.suspended_until) {
     suspend_worker(worker);
+    unassign_units(worker, protocol::kAllUnits, {.avoided_worker_ids = {worker.id}});
   }
   effects_.updates[worker.id].add_revoked_attempt_ids(attempt_id);
   abort_attempt(worker, attempt_id, interrupted_at);

@@ -168,8 +168,6 @@ class Scheduler {
 
   // assignments.cc: which worker reads what.
   std::optional<WorkerQueue::Priority> get_read_priority(const WorkerState& worker) const;
-  bool has_free_reader(const WorkerState& worker, UnitIndex index) const;
-  bool has_backlog(const WorkerState& worker, UnitIndex index) const;
   bool has_read_capacity(const WorkerState& worker, UnitIndex index) const;
   base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
   bool may_read_ahead(UnitIndex index) const;
@@ -201,6 +199,7 @@ class Scheduler {
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                             const Prediction& prediction);
   void check_running_attempt(AttemptState& attempt, const Prediction& prediction);
+  bool is_delaying_grants(const WorkerState& worker) const;
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
   bool has_idle_worker() const;

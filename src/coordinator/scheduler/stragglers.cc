@@ -154,6 +154,12 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   backup_requests_.insert(units.begin);
 }
 
+// Returns whether a ready run waits for nothing but a slot of its worker.
+bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
+  const std::optional<UnitRange> run = find_ready_run(worker);
+  return run && !count_busy_slots(worker) && !find_constraint(*run);
+}
+
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
 // Assignments run ahead of the window, so any delay may block it.
 void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
@@ -162,7 +168,10 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   const ReadState* read = worker.find_read(units);
   Prediction prediction;
   if (read != nullptr) prediction = timing_.predict_finish(worker, *read, move_count, now_);
-  const base::Duration backlog = estimate_backlog(worker, units.end);
+  const bool is_in_window = units.begin < get_window_end(get_oldest_index());
+  const base::Duration backlog = is_in_window && is_delaying_grants(worker)
+                                     ? estimate_backlog(worker, units.end)
+                                     : base::Duration{0};
   const bool is_read_slow = prediction.remaining_time > backlog;
   prediction.remaining_time = std::max(prediction.remaining_time, backlog);
 

@@ -81,6 +81,7 @@ struct WorkerState {
   // What it holds, as of its last report that acknowledged input_sequence. That can include units
   // which are assigned to another worker.
   uint32_t read_depth = 0;
+  base::TimePoint reading_since;  // Its first report of a read_depth.
   protocol::RangeSet unprepared_units;
   protocol::RangeSet ready_runs;
   bool is_waiting_for_memory = false;

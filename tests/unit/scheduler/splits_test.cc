@@ -92,13 +92,14 @@ TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
 
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
+  constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
   Worker& slow_worker = fleet.get_worker(0);
   slow_worker.speed = 0.3;
   fleet.on_read = [&](Worker& worker, UnitRange) {
-    EXPECT_TRUE(&worker != &slow_worker || worker.committed_unit_count < kSplitLength);
+    EXPECT_TRUE(&worker != &slow_worker || worker.committed_unit_count < kMeasuredUnitCount);
   };
   fleet.run_for(30s);
-  EXPECT_GE(slow_worker.committed_unit_count, kSplitLength);
+  EXPECT_GE(slow_worker.committed_unit_count, kMeasuredUnitCount);
 }
 
 TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
