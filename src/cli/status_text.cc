@@ -167,12 +167,13 @@ Table make_server_table(const pb::JobStatus& status) {
   Table table = {{"SERVER", "ADDRESS", "MACHINE", "STATE", "SYNCED", "APPLIED", "ROWS", "MEMORY",
                   "STAGED", "FREE MEMORY", "FREE DISK", "SHARE", "MS/PUSH"}};
   for (const pb::ServerStatus& server : status.servers()) {
+    const bool is_measured = server.free_memory_bytes() + server.free_disk_bytes() > 0;
     table.push_back({server.name(), server.address(), server.machine(), server.state(),
                      fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
                      std::to_string(server.applied_index()), base::format_count(server.row_count()),
                      format_bytes(server.table_bytes()), format_bytes(server.staged_bytes()),
-                     format_bytes(server.free_memory_bytes()),
-                     format_bytes(server.free_disk_bytes()),
+                     is_measured ? format_bytes(server.free_memory_bytes()) : "-",
+                     is_measured ? format_bytes(server.free_disk_bytes()) : "-",
                      fmt::format("{:.0f}%", 100 * server.share()),
                      fmt::format("{:.1f}", 1000 * server.push_latency_seconds())});
   }

@@ -33,7 +33,8 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
   constexpr int64_t kLoadScale = 1 << 16;
   const int64_t load = kLoadScale * (std::ssize(open_units_.get_ranges(worker.id)) + 1) *
                        (is_fast ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
-  return WorkerQueue::Priority{0, load};
+  // Among equals, a worker of unknown speed comes last, so that surplus ones stay standbys.
+  return WorkerQueue::Priority{0, load + (worker.committed_unit_count == 0 ? 1 : 0)};
 }
 
 // A worker does its oldest units first, so only those before index delay an assignment there. The
@@ -85,7 +86,7 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
   if (!options_.enable_concurrency_limits) return true;
   const UnitIndex oldest_index = std::max<UnitIndex>(get_oldest_index(), 0);
   const int64_t window_size = get_window_end(oldest_index) - oldest_index;
-  return static_cast<double>(read_count_) < read_limit_.get_limit() &&
+  return read_limit_.allows_request(read_count_, now_) &&
          (index < oldest_index + 2 * window_size ||
           static_cast<double>(open_units_.get_assignees().size()) <
               2 * read_limit_.get_min_limit());
@@ -143,6 +144,7 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   retry.run_length = run_length;
   record_reassignment_time(retry);
   open_units_.insert_units(units, worker.id, std::move(retry));
+  read_limit_.record_request(read_count_, now_);
   send_assignment(worker, units, run_length);
 }
 

@@ -9,6 +9,8 @@ constexpr int64_t kSampleSpan = 16;
 constexpr double kMaxLatencyRatio = 1.5;
 // For each sample, so that the limit changes by up to half in one latency.
 constexpr double kStep = 0.5;
+// Between requests while the latency is unknown. Callers try again at least this often.
+constexpr base::Duration kDefaultInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -26,6 +28,19 @@ void ConcurrencyLimit::add_sample(base::Duration latency, size_t request_count) 
   } else if (limit_ < 2 * count) {
     limit_ += kStep;
   }
+}
+
+bool ConcurrencyLimit::allows_request(size_t request_count, base::TimePoint now) const {
+  const auto count = static_cast<double>(request_count);
+  return count < min_limit_ / 2 || (count < limit_ && now >= next_request_at_);
+}
+
+// The interval allows twice the rate at which requests finish.
+void ConcurrencyLimit::record_request(size_t request_count, base::TimePoint now) {
+  if (static_cast<double>(request_count) < min_limit_ / 2) return;
+  next_request_at_ =
+      std::max(next_request_at_, now - kDefaultInterval) +
+      (sample_count_ == 0 ? kDefaultInterval : base::scale_duration(latency_, 0.5 / limit_));
 }
 
 }  // namespace spotps::coordinator

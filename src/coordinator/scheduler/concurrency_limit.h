@@ -18,6 +18,11 @@ class ConcurrencyLimit {
   // request_count is the number of requests in progress.
   void add_sample(base::Duration latency, size_t request_count);
 
+  // Spaces out all but the first requests. Those that start together would finish together, and
+  // leave the resource idle while their results are processed.
+  bool allows_request(size_t request_count, base::TimePoint now) const;
+  void record_request(size_t request_count, base::TimePoint now);
+
   double get_limit() const { return limit_; }
   double get_min_limit() const { return min_limit_; }
   // The mean of the last few samples.
@@ -30,6 +35,7 @@ class ConcurrencyLimit {
   int64_t sample_count_ = 0;
   base::Duration latency_{0};
   base::Duration unloaded_latency_{0};
+  base::TimePoint next_request_at_;
 };
 
 }  // namespace spotps::coordinator

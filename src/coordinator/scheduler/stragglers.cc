@@ -193,7 +193,9 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   // When many reads are slow, the store is, and repeating them would add to its load.
-  if (is_read_slow && prediction.remaining_time != Prediction::kInfinite) {
+  const bool is_urgent = prediction.remaining_time == Prediction::kInfinite ||
+                         (prediction.misses_deadline && units.contains(get_oldest_index()));
+  if (is_read_slow && !is_urgent) {
     if (!move_budget_.allows_backup({}, now_)) return;
     move_budget_.charge_backup({}, move_time, now_);
   }
