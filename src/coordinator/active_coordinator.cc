@@ -149,7 +149,11 @@ void ActiveCoordinator::update_events() {
   const protocol::JobState& state = log_.get_durable_state();
   const base::TimePoint now = context_.executor.now();
   if (events_.needs_update(state.get_phase(), now)) {
-    events_.update(make_cluster_status(), state.get_shard_map(), now);
+    pb::JobStatus status = make_cluster_status();
+    if (events_.is_worker_event_due(status, now)) {
+      *status.mutable_workers() = get_status(/*detailed=*/true).workers();
+    }
+    events_.update(std::move(status), state.get_shard_map(), now);
   }
 }
 

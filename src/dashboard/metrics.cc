@@ -137,14 +137,15 @@ void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {
   add_for_servers("server_slowest", "1 for the highest push latency.",
                   [&](const Server& server) { return server.name() == status.slowest_server(); });
   add_for_servers("server_cpu_seconds_total", "CPU time of the process.", &Server::cpu_seconds);
-  for (const Server& server : status.servers()) {
-    // A server without a job has not measured them.
-    if (server.free_memory_bytes() + server.free_disk_bytes() == 0) continue;
-    metrics.add_series("server_free_memory_bytes", "Free memory.", server.free_memory_bytes(),
-                       {{"server", server.name()}});
-    metrics.add_series("server_free_disk_bytes", "Free disk space.", server.free_disk_bytes(),
-                       {{"server", server.name()}});
-  }
+  // A server without a job has measured neither.
+  const auto add_free_space = [&](const char* name, const char* help, auto get_value) {
+    for (const Server& server : status.servers()) {
+      if (server.free_memory_bytes() + server.free_disk_bytes() == 0) continue;
+      metrics.add_series(name, help, std::invoke(get_value, server), {{"server", server.name()}});
+    }
+  };
+  add_free_space("server_free_memory_bytes", "Free memory.", &Server::free_memory_bytes);
+  add_free_space("server_free_disk_bytes", "Free disk space.", &Server::free_disk_bytes);
   add_for_servers("server_exhausted", "1 if it is out of memory, disk space or file descriptors.",
                   [](const Server& server) { return !server.exhausted_resource().empty(); });
   add_for_servers("server_has_error", "1 if it was lost or evicted in this term.",

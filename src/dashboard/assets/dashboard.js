@@ -138,7 +138,8 @@ function renderFigures(status) {
         createRateFigure("Units", status.units_per_second, status.committed_unit_count),
     ["Training loss", loss ? formatLoss(loss) : "–", isFinal ? "of the whole job" : "of recent units"],
     ["Workers", formatInteger(status.worker_count),
-      `${formatInteger(status.partition_count)} partitions`],
+      status.useful_worker_count ? `the job can use ${formatInteger(status.useful_worker_count)}` :
+        `${formatInteger(status.partition_count)} partitions`],
     ["Revocations", formatInteger(counters.revocation_count),
       `${formatInteger(counters.rejected_push_count)} late pushes rejected`],
     ["Reassignments", formatInteger(counters.reassignment_count),
