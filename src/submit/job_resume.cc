@@ -193,8 +193,7 @@ Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSp
       spec.status().message(), stored_spec.job_id(), command.run.discard_instruction);
 }
 
-Status check_input_is_unchanged(const pb::JobSpec& spec, bool is_sealed) {
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+Status check_input_is_unchanged(const pb::Workload& workload, bool is_sealed) {
   const auto& files = workload.manifest().files();
   std::atomic_flag has_warned;
   const auto warn_once = [&](const Status& error) {

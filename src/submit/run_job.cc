@@ -66,17 +66,18 @@ class JobRunner {
         options_.output_url.empty()
             ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
             : options_.output_url;
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
     ASSIGN_OR_RETURN(*requested_spec.mutable_workload(),
                      models::pack_workload(requested_spec.workload(), output));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
-    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-    ValidationPrefetch validation(options_, spec, workload);
-    RETURN_IF_ERROR(wait_until_sealed(spec, workload, validation));
+    ValidationPrefetch validation(options_, spec, workload_);
+    RETURN_IF_ERROR(wait_until_sealed(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
     job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
-    RETURN_IF_ERROR(write_job_results(options_, client_, job, workload, validation, measurements_));
+    RETURN_IF_ERROR(
+        write_job_results(options_, client_, job, workload_, validation, measurements_));
     static_cast<void>(models::remove_workload_file(spec.workload()));
     warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
     return {};
@@ -104,11 +105,14 @@ class JobRunner {
 
   Result<pb::JobSpec> resume_job(const pb::JobReply& job, const pb::JobSpec& requested_spec) {
     const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
-    if (!has_same_id) RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
+    if (!has_same_id) {
+      RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
+      ASSIGN_OR_RETURN(workload_, models::parse_workload(job.spec().workload()));
+    }
     const pb::JobSpec& spec = has_same_id ? requested_spec : job.spec();
     // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
     const bool is_sealed = job.sealed_index() != 0;
-    if (const Status error = check_input_is_unchanged(spec, is_sealed); !error.ok()) {
+    if (const Status error = check_input_is_unchanged(workload_, is_sealed); !error.ok()) {
       if (error.code() != ErrorCode::kFailedPrecondition)
         return make_unverified_input_error(spec, error);
       return make_error(kOtherJobUnfinished,
@@ -137,9 +141,8 @@ class JobRunner {
     return spec;
   }
 
-  Status wait_until_sealed(const pb::JobSpec& spec, const pb::Workload& workload,
-                           const ValidationPrefetch& validation) {
-    log_input_order(workload);
+  Status wait_until_sealed(const pb::JobSpec& spec, const ValidationPrefetch& validation) {
+    log_input_order(workload_);
     ProgressDisplay display;
     std::optional<BackgroundTask<Status>> loader;
     const base::TimePoint start_time = std::chrono::steady_clock::now();
@@ -164,7 +167,7 @@ class JobRunner {
           RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
         }
       }
-      RETURN_IF_ERROR(stop_if_diverged(workload, status));
+      RETURN_IF_ERROR(stop_if_diverged(status));
       display.show_status(status);
       RETURN_IF_ERROR(client_.sleep_for(std::clamp((now - start_time) / kPollIntervalDivisor,
                                                    kMinPollInterval, kMaxPollInterval)));
@@ -183,8 +186,8 @@ class JobRunner {
     return status;
   }
 
-  Status stop_if_diverged(const pb::Workload& workload, const pb::JobStatus& status) {
-    const std::string reason = find_stop_reason(options_.quality_limits, workload, status);
+  Status stop_if_diverged(const pb::JobStatus& status) {
+    const std::string reason = find_stop_reason(options_.quality_limits, workload_, status);
     if (reason.empty()) return {};
     const auto request = client::make_control_request(pb::ControlRequest::SEAL, reason);
     return client_.control_job(status.job_id(), request, options_.outage_timeout).status();
@@ -234,6 +237,7 @@ class JobRunner {
 
   const RunOptions& options_;
   client::OperatorClient& client_;
+  pb::Workload workload_;  // Of the job in force.
   RunMeasurements measurements_;
   bool is_training_delayed_ = false;
 };

@@ -162,6 +162,22 @@ with spotps.Worker("{cluster.coordinators}", pipeline_depth={pipeline_depth}) as
     assert "the job is paused" in process.read_log() and "without a push" in process.read_log()
 
 
+def test_a_repeated_job_returns_its_published_model(start_cluster):
+    job = spotps.Job([spotps.Table("counts", "int64")], 1, 1, server_count=2)
+    cluster = start_cluster(job)
+    assert not cluster.is_published
+    with cluster.connect_worker() as worker:
+        for unit in worker.units():
+            unit.update("counts", [7], [[1]])
+            unit.push()
+    cluster.wait()
+    repetition = start_cluster(job)
+    assert repetition.is_published
+    assert repetition.wait()["counts"].lookup([7]).tolist() == [[1]]
+    with pytest.raises(spotps.Error, match="already published"):
+        repetition.connect_worker()
+
+
 def test_invalid_job_and_unreachable_coordinators_raise(tmp_path, monkeypatch):
     with pytest.raises(spotps.Error, match="spotps train exited"):
         spotps.LocalCluster(spotps.Job([spotps.Table("t", "float16")], 1, 1), tmp_path / "out")

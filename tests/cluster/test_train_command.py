@@ -204,3 +204,17 @@ def test_foreign_cluster_directory_is_not_deleted(tmp_path):
     result = run_spotps("train", *make_job_arguments(1), "--output", tmp_path, check=False)
     assert result.returncode == 1 and "notes.txt" in result.stderr
     assert user_file.read_text() == "keep"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_command_that_ends_during_planning_can_be_repeated(start_train, tmp_path, signal_number):
+    marker = str(uuid.uuid4())
+    # The planning reads every validation row.
+    train = start_train("--data", "synthetic:rows=100", "--validation", f"synthetic:rows={10**10}",
+                        environment={"TEST_MARKER": marker})
+    train.wait_until((tmp_path / "out" / "cluster" / "etcd-0").exists, "the start of the nodes")
+    train.send_signal(signal_number)
+    assert train.wait_for_exit() == -signal_number
+    wait_until(lambda: not find_marked_processes(marker), "the end of the nodes")
+    start_train(*make_job_arguments(clock_count=2)).wait_for_success()
+    check_job_result(tmp_path / "out", clock_count=2)
