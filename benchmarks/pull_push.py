@@ -70,6 +70,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
                          worker_count=24, server_count=4)
     parser.add_argument("--language", choices=WORKER_COMMANDS, default="cpp")
     parser.add_argument("--dimension", type=int, default=1)
+    parser.add_argument("--keys-per-unit", type=int, default=KEYS_PER_UNIT,
+                        choices=[100, 1000, 5000, KEYS_PER_UNIT])
     parser.add_argument("--wire", choices=["float32", "bfloat16"], default="float32")
     parser.add_argument("--units", type=int, help="default: 24,000 / dimension ** 0.25")
     parser.add_argument("--pipeline-depth", type=int, default=2, help="pulls in flight per worker")
@@ -93,7 +95,7 @@ def main() -> None:
     job = make_job(arguments)
     assert job.partition_count is not None and job.clock_count is not None
     unit_count = job.partition_count * job.clock_count
-    command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(KEYS_PER_UNIT),
+    command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(arguments.keys_per_unit),
                str(arguments.pipeline_depth)]
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as run_directory:
         output_directory = Path(run_directory) / "out"
@@ -101,15 +103,16 @@ def main() -> None:
                                  worker_count=arguments.workers,
                                  arguments=train_arguments) as cluster:
             model = cluster.wait()
-        check_answer(model, output_directory / "model", key_path, unit_count)
+        check_answer(model, output_directory / "model", key_path, unit_count,
+                     arguments.keys_per_unit)
         report = json.loads((output_directory / "report.json").read_text())
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    key_count = unit_count * KEYS_PER_UNIT
+    key_count = unit_count * arguments.keys_per_unit
     print(f"{unit_count} units, {report['row_count']} rows, exact; "
           f"{report['training_seconds']:.2f} s on {core_count} cores")
     print(f"{(usage.ru_utime + usage.ru_stime) / key_count * 1e9:.0f} CPU ns per key, start-up and "
           f"export included; {usage.ru_oublock * 512 / key_count:.1f} disk bytes per key")
-    print(f"{key_count / report['training_seconds'] / 1e6:.1f}M keys/s")
+    print(f"{key_count / report['training_seconds'] / 1e6:.2f}M keys/s")
 
 
 if __name__ == "__main__":

@@ -27,19 +27,15 @@ class ScratchArray {
 
   // Keeps the first min(size, size()) elements, and never frees memory.
   void resize(size_t size) {
-    if (size * sizeof(T) > memory_.size()) {
-      // Memory that is never touched costs nothing.
-      AlignedBuffer memory = allocate_for_random_access(2 * size * sizeof(T));
-      std::copy_n(memory_.data(), size_ * sizeof(T), memory.data());
-      memory_ = std::move(memory);
-    }
+    if (size * sizeof(T) > memory_.size()) reallocate(2 * size);
     size_ = size;
   }
 
-  // Like resize, but keeps no element.
+  // Like resize, but keeps no element, and expects little further growth.
   void reset(size_t size) {
     clear();
-    resize(size);
+    if (size * sizeof(T) > memory_.size()) reallocate(size + size / 8);
+    size_ = size;
   }
 
   // Adds count elements, and returns the first.
@@ -59,6 +55,13 @@ class ScratchArray {
   T& operator[](size_t index) const { return data()[index]; }
 
  private:
+  void reallocate(size_t capacity) {
+    if (empty()) memory_ = {};
+    AlignedBuffer memory = allocate_for_random_access(capacity * sizeof(T));
+    std::copy_n(memory_.data(), size_ * sizeof(T), memory.data());
+    memory_ = std::move(memory);
+  }
+
   AlignedBuffer memory_;
   size_t size_ = 0;
 };

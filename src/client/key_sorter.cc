@@ -73,8 +73,8 @@ void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
       keys.size() <= kMaxUnpartitionedKeyCount
           ? 0
           : std::min<int>(std::bit_width(keys.size() / kPartitionKeyCount), kMaxPartitionBitCount);
-  keys_.clear();
-  SortedKey* const output = keys_.extend(keys.size());
+  keys_.reset(keys.size());
+  SortedKey* const output = keys_.data();
   partition_offsets_.assign(size_t{1} << partition_bit_count, 0);
   uint32_t* const offsets = partition_offsets_.data();
   if (partition_bit_count == 0) {
