@@ -17,10 +17,13 @@ namespace {
 constexpr size_t kMaxUnpartitionedKeyCount = 28'000;
 constexpr size_t kPartitionKeyCount = 8192;
 constexpr int kMaxPartitionBitCount = 10;
+constexpr int kMinDigitBitCount = 6;  // Two digits cover the shard.
 constexpr int kMaxDigitBitCount = 11;
 // Two digits have about 2^this times as many values as a partition has keys.
 constexpr int kSpareBitCount = 5;
 constexpr size_t kChunkSize = 256;
+
+static_assert(1U << 2 * kMinDigitBitCount >= protocol::kMaxShardCount);
 
 // AVX-512 has the 64-bit multiplication that vectorizes get_shard.
 SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint32_t shard_count,
@@ -48,21 +51,53 @@ void visit_hashed_keys(std::span<const uint64_t> keys, uint32_t shard_count, Vis
   }
 }
 
-// Requires keys in the order of rank >> shift. Sorts the few groups that this leaves out of order.
+// Requires keys in the order of rank >> shift, which includes the shard. Sorts the few groups that
+// this leaves out of order.
 void sort_equal_digits(std::span<SortedKey> keys, int shift) {
-  for (size_t index = 1; index < keys.size(); ++index) {
-    if ((keys[index].hash >= keys[index - 1].hash) & (keys[index].rank >= keys[index - 1].rank)) {
-      continue;
-    }
-    const uint32_t digits = keys[index].rank >> shift;
-    size_t first_index = index;
-    while (first_index > 0 && keys[first_index - 1].rank >> shift == digits) --first_index;
-    while (index + 1 < keys.size() && keys[index + 1].rank >> shift == digits) ++index;
-    std::sort(&keys[first_index], &keys[index] + 1, [](const auto& left, const auto& right) {
-      return std::tie(left.rank, left.hash, left.index) <
-             std::tie(right.rank, right.hash, right.index);
+  const auto is_inversion = [](const auto& left, const auto& right) {
+    return right.hash < left.hash;
+  };
+  for (auto end = keys.begin();
+       (end = std::adjacent_find(end, keys.end(), is_inversion)) != keys.end();) {
+    const uint32_t digits = end->rank >> shift;
+    auto begin = end;
+    while (begin != keys.begin() && begin[-1].rank >> shift == digits) --begin;
+    while (end != keys.end() && end->rank >> shift == digits) ++end;
+    std::sort(begin, end, [](const auto& left, const auto& right) {
+      return std::tie(left.hash, left.index) < std::tie(right.hash, right.index);
     });
   }
+}
+
+SPOTPS_VECTORIZED void sort_partition(std::span<SortedKey> keys, int partition_bit_count,
+                                      SortedKey* copy) {
+  const int digit_bit_count = std::clamp<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2,
+                                              kMinDigitBitCount, kMaxDigitBitCount);
+  const uint32_t mask = (1U << digit_bit_count) - 1;
+  const int high_shift = 32 - partition_bit_count - digit_bit_count;
+  const int low_shift = high_shift - digit_bit_count;
+  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> low_offsets;
+  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> high_offsets;
+  std::fill_n(low_offsets.begin(), mask + 1, 0);
+  std::fill_n(high_offsets.begin(), mask + 1, 0);
+#pragma GCC unroll 4
+  for (const SortedKey& key : keys) {
+    ++low_offsets[key.rank >> low_shift & mask];
+    ++high_offsets[key.rank >> high_shift & mask];
+  }
+  uint32_t low_sum = 0;
+  uint32_t high_sum = 0;
+  for (uint32_t digit = 0; digit <= mask; ++digit) {
+    low_sum += std::exchange(low_offsets[digit], low_sum);
+    high_sum += std::exchange(high_offsets[digit], high_sum);
+  }
+#pragma GCC unroll 4
+  for (const SortedKey& key : keys) copy[low_offsets[key.rank >> low_shift & mask]++] = key;
+#pragma GCC unroll 4
+  for (const SortedKey& key : std::span(copy, keys.size())) {
+    keys[high_offsets[key.rank >> high_shift & mask]++] = key;
+  }
+  sort_equal_digits(keys, low_shift);
 }
 
 }  // namespace
@@ -97,7 +132,8 @@ void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
   SortedKey* next_key = output;
   for (const uint32_t end_offset : partition_offsets_) {
     SortedKey* const end = output + end_offset;
-    sort_partition({next_key, end}, partition_bit_count);
+    partition_copy_.reset(end - next_key);
+    sort_partition({next_key, end}, partition_bit_count, partition_copy_.data());
     while (next_key != end) {
       const uint64_t shard = get_shard(*next_key);
       SortedKey* const shard_end =
@@ -108,35 +144,6 @@ void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
       next_key = shard_end;
     }
   }
-}
-
-void KeySorter::sort_partition(std::span<SortedKey> keys, int partition_bit_count) {
-  const int digit_bit_count =
-      std::min<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2, kMaxDigitBitCount);
-  const uint32_t mask = (1U << digit_bit_count) - 1;
-  const int high_shift = 32 - partition_bit_count - digit_bit_count;
-  const int low_shift = high_shift - digit_bit_count;
-  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> low_offsets;
-  std::array<uint32_t, size_t{1} << kMaxDigitBitCount> high_offsets;
-  std::fill_n(low_offsets.begin(), mask + 1, 0);
-  std::fill_n(high_offsets.begin(), mask + 1, 0);
-  for (const SortedKey& key : keys) {
-    ++low_offsets[key.rank >> low_shift & mask];
-    ++high_offsets[key.rank >> high_shift & mask];
-  }
-  uint32_t low_sum = 0;
-  uint32_t high_sum = 0;
-  for (uint32_t digit = 0; digit <= mask; ++digit) {
-    low_sum += std::exchange(low_offsets[digit], low_sum);
-    high_sum += std::exchange(high_offsets[digit], high_sum);
-  }
-  partition_copy_.clear();
-  SortedKey* const copy = partition_copy_.extend(keys.size());
-  for (const SortedKey& key : keys) copy[low_offsets[key.rank >> low_shift & mask]++] = key;
-  for (const SortedKey& key : std::span(copy, keys.size())) {
-    keys[high_offsets[key.rank >> high_shift & mask]++] = key;
-  }
-  sort_equal_digits(keys, low_shift);
 }
 
 }  // namespace spotps::client

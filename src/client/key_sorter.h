@@ -28,8 +28,6 @@ class KeySorter {
   void sort_keys(std::span<const uint64_t> keys, uint32_t shard_count, Consumer consume_keys);
 
  private:
-  void sort_partition(std::span<SortedKey> keys, int partition_bit_count);
-
   base::ScratchArray<SortedKey> keys_;
   base::ScratchArray<SortedKey> partition_copy_;
   std::vector<uint32_t> partition_offsets_;

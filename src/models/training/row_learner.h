@@ -3,7 +3,9 @@
 // The inner loops of LocalModel. Only local_model.cc includes this file.
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 #include <vector>
 
@@ -38,18 +40,51 @@ struct PassTotals {
   double decay_sum = 0;
 };
 
+// Adds weighted losses. Their logarithms are taken in batches, which vectorize.
+class LossSum {
+ public:
+  // Adds weight * (linear_loss + log(1 + odds)). Requires odds in [0, 1].
+  void add_loss(float weight, float linear_loss, float odds) {
+    sum_ += weight * linear_loss;
+    weights_[count_] = weight;
+    odds_[count_] = odds;
+    if (++count_ == kBatchSize) compute_sum();
+  }
+
+  double compute_sum() {
+    for (size_t index = 0; index < count_; ++index) {
+      const float ratio = odds_[index] / (2 + odds_[index]);
+      float series = 2.0F / 11;  // Of 2 * atanh(ratio) / ratio.
+      for (const float coefficient : {2.0F / 9, 2.0F / 7, 2.0F / 5, 2.0F / 3, 2.0F}) {
+        series = series * (ratio * ratio) + coefficient;
+      }
+      weights_[index] *= series * ratio;
+    }
+    return sum_ += std::reduce(weights_.begin(), weights_.begin() + std::exchange(count_, 0));
+  }
+
+ private:
+  static constexpr size_t kBatchSize = 64;
+
+  std::array<float, kBatchSize> weights_ = {};
+  std::array<float, kBatchSize> odds_ = {};
+  size_t count_ = 0;
+  double sum_ = 0;
+};
+
 // Every change is additive, so a key may repeat within a row.
 template <bool kHasValues, typename Shape, bool kHasDisplacements>
 class RowLearner {
  public:
-  RowLearner(const LearnerSettings& settings, const ModelArrays& model, const UnitExamples& examples)
+  RowLearner(const LearnerSettings& settings, const ModelArrays& model,
+             const UnitExamples& examples)
       : settings_(settings),
         model_(model),
         examples_(examples),
         intercept_(*model.get_states(examples.keys.size() - 1)),
         weight_steps_(find_max_row_length(examples)),
         factor_steps_(weight_steps_),
- decay_fractions_(weight_steps_.step_sizes) {}
+        decay_fractions_(weight_steps_.step_sizes) {}
 
   // Only evaluates if schedule is nullptr.
   PassTotals run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
@@ -67,12 +102,13 @@ class RowLearner {
       LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
       // The prefetches overlap a long dependency chain.
       if (!kHasFactors || schedule == nullptr) prefetch_rows(rows.subspan(index));
-      totals.loss_sum += weight * terms.loss;
+      losses_.add_loss(weight, terms.linear_loss, terms.odds);
       if (schedule == nullptr) continue;
       const float decay = kHasFactors ? compute_decay(terms.residual, weight) : 0;
       totals.decay_sum += decay;
       if constexpr (kHasFactors) compute_factor_slopes(row, factor_sums);
-      terms.residual += std::clamp(terms.curvature * score.displacement, -max_correction, max_correction);
+      terms.residual +=
+          std::clamp(terms.curvature * score.displacement, -max_correction, max_correction);
       const StepTerms step = make_step_terms(
           row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
       compute_steps(row, step, decay);
@@ -84,6 +120,7 @@ class RowLearner {
         get_vectors(model_.row_factor_sums, row.index)[vector] = factor_sums[vector];
       }
     }
+    totals.loss_sum = losses_.compute_sum();
     return totals;
   }
 
@@ -95,19 +132,22 @@ class RowLearner {
     for (size_t index = 0; index < sample_size; ++index) {
       const Row row = get_row(rows[index * rows.size() / sample_size]);
       FactorVectors factor_sums;
-      const float curvature = compute_loss_terms(compute_score(row, factor_sums).value, 0).curvature *
-                              examples_.get_weight(row.index) * get_length_weight(row) /
-                              static_cast<float>(sample_size);
+      const float curvature =
+          compute_loss_terms(compute_score(row, factor_sums).value, 0).curvature *
+          examples_.get_weight(row.index) * get_length_weight(row) /
+          static_cast<float>(sample_size);
       // A singleton's normalized value is about 1, and its own factors are small.
       const float singleton_count = get_full_length(row) - static_cast<float>(row.length + 1);
-      means.weights += curvature * (weight_steps_.sum_squared_slopes(row.length + 1) + singleton_count);
+      means.weights +=
+          curvature * (weight_steps_.sum_squared_slopes(row.length + 1) + singleton_count);
       if constexpr (kHasFactors) {
         compute_factor_slopes(row, factor_sums);
         Vector squares = {};
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
           squares += factor_sums[vector] * factor_sums[vector];
         }
-        means.factors += curvature * (factor_steps_.sum_squared_slopes(row.length) + singleton_count * sum_lanes(squares));
+        means.factors += curvature * (factor_steps_.sum_squared_slopes(row.length) +
+                                      singleton_count * sum_lanes(squares));
       }
     }
     return means;
@@ -139,7 +179,8 @@ class RowLearner {
 
   // The loss of one row and its derivatives by the score.
   struct LossTerms {
-    float loss;
+    float linear_loss;  // The loss is this plus log(1 + odds).
+    float odds;
     float residual;
     float curvature;
   };
@@ -148,9 +189,9 @@ class RowLearner {
   struct StepTerms {
     float residual;   // Times the row's weight.
     float curvature;  // Times the row's weight and length.
-    float square;  // What the accumulators get of the residual.
+    float square;     // What the accumulators get of the residual.
     float factor_square;
-    float slowdown;   // A step size is learning_rate / (sqrt(H) + slowdown * H).
+    float slowdown;  // A step size is learning_rate / (sqrt(H) + slowdown * H).
   };
 
   // One group's quantities for each feature of the current row.
@@ -161,7 +202,8 @@ class RowLearner {
           step_sizes(squared_slopes) {}
 
     template <bool kHasSlopes>
-    void compute_step_sizes(size_t index, float learning_rate, float squared_residual, float slowdown) {
+    void compute_step_sizes(size_t index, float learning_rate, float squared_residual,
+                            float slowdown) {
       Lanes steps = view_lanes(accumulators[index]);
       if constexpr (kHasSlopes) {
         steps += squared_residual * view_lanes(squared_slopes[index]);
@@ -194,7 +236,8 @@ class RowLearner {
 
   static void add_to_state(const Lanes& terms, GroupState& state) {
     const Lanes lanes = view_state(state);
-    view_state(state) = lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
+    view_state(state) =
+        lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
   }
 
   Row get_row(size_t row) const {
@@ -213,11 +256,13 @@ class RowLearner {
   // Includes the singletons and the intercept.
   float get_full_length(Row row) const {
     const std::vector<uint32_t>& lengths = examples_.full_row_lengths;
-    return static_cast<float>(1 + (lengths.empty() ? static_cast<uint32_t>(row.length) : lengths[row.index]));
+    return static_cast<float>(
+        1 + (lengths.empty() ? static_cast<uint32_t>(row.length) : lengths[row.index]));
   }
   // The errors of a long row's many weights add up in its residual, so it counts less.
   float get_length_weight(Row row) const {
-    return std::min(kFullWeightLengthRatio * (settings_.mean_row_length + 1) / get_full_length(row), 1.0F);
+    const float max_length = kFullWeightLengthRatio * (settings_.mean_row_length + 1);
+    return get_full_length(row) <= max_length ? 1 : max_length / get_full_length(row);
   }
 
   // Prefetches the features of one later row, and the parameters of a nearer one.
@@ -241,7 +286,8 @@ class RowLearner {
       const size_t key = near_row.key_indexes[index];
       base::prefetch_line(get_states(key));
       if constexpr (kHasFactors) base::prefetch_line(get_vectors(model_.factors, key));
-      if constexpr (kHasDisplacements) base::prefetch_line(get_vectors(model_.factor_displacements, key));
+      if constexpr (kHasDisplacements)
+        base::prefetch_line(get_vectors(model_.factor_displacements, key));
     }
   }
 
@@ -254,7 +300,8 @@ class RowLearner {
     FactorVectors displacement_sums;
     for (size_t vector = 0; vector < get_vector_count(); ++vector) {
       factor_sums[vector] = displacement_sums[vector] = Vector{};
-      if (has_row_terms) factor_sums[vector] = get_vectors(model_.row_factor_sums, row.index)[vector];
+      if (has_row_terms)
+        factor_sums[vector] = get_vectors(model_.row_factor_sums, row.index)[vector];
     }
     // Two sums halve the dependency chain.
     Lanes sums[2] = {view_state(intercept_)};
@@ -276,8 +323,10 @@ class RowLearner {
           products = vector == 0 ? term * factor_sums[0] : products + term * factor_sums[vector];
           factor_sums[vector] += term;
           if constexpr (kHasDisplacements) {
-            const Vector displacement = get_vectors(model_.factor_displacements, key)[vector] * value;
-            own_displacements = vector == 0 ? term * displacement : own_displacements + term * displacement;
+            const Vector displacement =
+                get_vectors(model_.factor_displacements, key)[vector] * value;
+            own_displacements =
+                vector == 0 ? term * displacement : own_displacements + term * displacement;
             displacement_sums[vector] += displacement;
           }
         }
@@ -296,7 +345,8 @@ class RowLearner {
     if constexpr (kHasValues) squared_slopes[row.length] = 1;
 
     const Lanes total = sums[0] + sums[1];
-    Score score = {total[0] + total[1] + (has_row_terms ? model_.row_scalars[row.index] : 0), total[4] - total[0]};
+    Score score = {total[0] + total[1] + (has_row_terms ? model_.row_scalars[row.index] : 0),
+                   total[4] - total[0]};
     if constexpr (kHasFactors) score.value += sum_lanes(interactions);
     if constexpr (kHasDisplacements) {
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
@@ -307,7 +357,7 @@ class RowLearner {
     return score;
   }
 
-  // These two have a relative error below 1e-5. Calls to the math library would save and restore
+  // The relative error is below 1e-5. A call to the math library would save and restore
   // every vector register.
   static float compute_negative_exp(float magnitude) {
     constexpr float kRoundingOffset = 0x1.8p23F;  // A sum with it has an integer in its low bits.
@@ -315,26 +365,18 @@ class RowLearner {
     const float rounded = exponent * std::numbers::log2e_v<float> + kRoundingOffset;
     const float rest = exponent - (rounded - kRoundingOffset) * std::numbers::ln2_v<float>;
     const float square = rest * rest;
-    const float series = (1 + rest) + square * (1.0F / 2 + rest * (1.0F / 6)) +
-                         square * square * (1.0F / 24 + rest * (1.0F / 120) + square * (1.0F / 720));
+    const float series =
+        (1 + rest) + square * (1.0F / 2 + rest * (1.0F / 6)) +
+        square * square * (1.0F / 24 + rest * (1.0F / 120) + square * (1.0F / 720));
     return series * std::bit_cast<float>((std::bit_cast<uint32_t>(rounded) + 127) << 23);
   }
 
-  // Requires a value in [0, 1].
-  static float compute_log1p(float value) {
-    const float ratio = value / (2 + value);
-    float series = 2.0F / 11;
-    for (const float coefficient : {2.0F / 9, 2.0F / 7, 2.0F / 5, 2.0F / 3, 2.0F}) {
-      series = series * (ratio * ratio) + coefficient;
-    }
-    return series * ratio;
-  }
-
   LossTerms compute_loss_terms(float score, float label) const {
-    if (settings_.has_squared_loss) return {(score - label) * (score - label), score - label, 1};
+    if (settings_.has_squared_loss) return {(score - label) * (score - label), 0, score - label, 1};
     const float odds = compute_negative_exp(std::abs(score));
     const float larger_probability = 1 / (1 + odds);
-    return {.loss = compute_log1p(odds) + 0.5F * std::abs(score) + (0.5F - label) * score,
+    return {.linear_loss = 0.5F * std::abs(score) + (0.5F - label) * score,
+            .odds = odds,
             .residual = (0.5F - label) + std::copysign(larger_probability - 0.5F, score),
             .curvature = odds * larger_probability * larger_probability};
   }
@@ -358,7 +400,8 @@ class RowLearner {
     }
   }
 
-  StepTerms make_step_terms(Row row, LossTerms terms, float weight, float remaining_row_count) const {
+  StepTerms make_step_terms(Row row, LossTerms terms, float weight,
+                            float remaining_row_count) const {
     weight *= get_length_weight(row);
     const float residual = weight * terms.residual;
     const float square = settings_.has_accumulators ? residual * residual : 0;
@@ -378,14 +421,17 @@ class RowLearner {
     if (settings_.factor_decay == 0) return 0;
     weight_sum_ += weight;
     squared_residual_sum_ += weight * residual * residual;
-    return weight * settings_.factor_decay * static_cast<float>(squared_residual_sum_ / weight_sum_);
+    return weight * settings_.factor_decay *
+           static_cast<float>(squared_residual_sum_ / weight_sum_);
   }
 
   void compute_steps(Row row, StepTerms step, float decay) {
     for (size_t index = 0; index <= row.length; index += kLaneCount) {
-      weight_steps_.template compute_step_sizes<kHasValues>(index, settings_.learning_rate, step.square, step.slowdown);
+      weight_steps_.template compute_step_sizes<kHasValues>(index, settings_.learning_rate,
+                                                            step.square, step.slowdown);
       if constexpr (kHasFactors) {
-        factor_steps_.template compute_step_sizes<true>(index, settings_.factor_learning_rate, step.factor_square, step.slowdown);
+        factor_steps_.template compute_step_sizes<true>(index, settings_.factor_learning_rate,
+                                                        step.factor_square, step.slowdown);
         Lanes& step_sizes = view_lanes(factor_steps_.step_sizes[index]);
         const Lanes fractions = step_sizes * decay;
         view_lanes(decay_fractions_[index]) = fractions < 1 ? fractions : Lanes{} + 1;
@@ -415,10 +461,12 @@ class RowLearner {
         const float amplification = states[1].amplification;
         Vector* const factors = get_vectors(model_.factors, key);
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-          const Vector change = scale * (factors[vector] * value - factor_sums[vector]) - decay_fraction * factors[vector];
+          const Vector change = scale * (factors[vector] * value - factor_sums[vector]) -
+                                decay_fraction * factors[vector];
           factors[vector] += change;
           if constexpr (kHasDisplacements) {
-            get_vectors(model_.factor_displacements, key)[vector] += amplification * change - change;
+            get_vectors(model_.factor_displacements, key)[vector] +=
+                amplification * change - change;
           }
         }
         add_to_state(factor_increments * squared_slopes[index], states[1]);
@@ -441,6 +489,7 @@ class RowLearner {
   RowSteps weight_steps_;
   RowSteps factor_steps_;  // compute_steps multiplies their step_sizes by the residual.
   std::vector<float> decay_fractions_;
+  LossSum losses_;
   double squared_residual_sum_ = 0;
   double weight_sum_ = 0;
 };

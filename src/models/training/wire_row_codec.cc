@@ -47,9 +47,13 @@ struct BlockCodec {
   float get_singleton_value(size_t index) const {
     return singleton_values == nullptr ? 1 : singleton_values[index];
   }
+  float get_singleton_gradient(size_t index) const {
+    return model.row_scalars[singleton_rows[index]] *
+           (get_singleton_value(index) * singleton_scale);
+  }
 
   // Consecutive results are spread evenly.
-  uint32_t get_random(size_t index) const { return (seed + index) * 0x9e3779b9; }
+  uint32_t get_random(uint32_t index) const { return (seed + index) * 0x9e3779b9; }
 
   // Servers draw initial factors for values of scale 1, so a key's first pass takes them as
   // normalized, and its result replaces them.
@@ -64,27 +68,32 @@ struct BlockCodec {
     base::prefetch_line(&model.row_scalars[row]);
   }
 
-  // Calls convert_row(key index, reader of the pulled row, its vector) for each row of range. Unless
-  // output is nullptr, the changed vectors then become those of its rows, and the result is the bits
-  // of their largest magnitude.
+  // Calls convert_row(key index, reader of the pulled row, its vector) for each row of range.
+  // Unless output is nullptr, the changed vectors then become those of its rows, and the result is
+  // the bits of their largest magnitude.
   template <Operation kRead, typename ConvertRow>
   uint32_t convert_rows(PulledRange range, std::byte* output, ConvertRow convert_row) const {
-    constexpr Operation kWrite = kRead == Operation::kReadState ? Operation::kBlend : Operation::kStep;
+    constexpr Operation kWrite =
+        kRead == Operation::kReadState ? Operation::kBlend : Operation::kStep;
     constexpr auto get_row_bytes = protocol::get_compact_row_bytes<Formats>;
     const size_t pulled_bytes = get_row_bytes(kRead, factor_count, false);
     const size_t pushed_bytes = get_row_bytes(kWrite, factor_count, settings.has_admission);
     protocol::VectorBatch<Level, Count> vectors(factor_count);
     uint32_t max_bits = 0;
-    protocol::for_each_vector_batch(range.key_count, factor_count, [&](size_t offset, size_t count) {
-      const std::byte* const rows = range.rows + offset * pulled_bytes;
-      if (factor_count > 0) vectors.decode(rows + get_row_bytes(kRead, 0, false), pulled_bytes, count);
-      for (size_t index = 0; index < count; ++index) {
-        convert_row(range.first_key_index + offset + index, FieldReader(rows + index * pulled_bytes), vectors.get_values(index));
-      }
-      if (factor_count == 0 || output == nullptr) return;
-      std::byte* const first_vector = output + offset * pushed_bytes + get_row_bytes(kWrite, 0, false);
-      max_bits = std::max(max_bits, vectors.encode(first_vector, pushed_bytes, count));
-    });
+    protocol::for_each_vector_batch(
+        range.key_count, factor_count, [&](size_t offset, size_t count) {
+          const std::byte* const rows = range.rows + offset * pulled_bytes;
+          if (factor_count > 0)
+            vectors.decode(rows + get_row_bytes(kRead, 0, false), pulled_bytes, count);
+          for (size_t index = 0; index < count; ++index) {
+            convert_row(range.first_key_index + offset + index,
+                        FieldReader(rows + index * pulled_bytes), vectors.get_values(index));
+          }
+          if (factor_count == 0 || output == nullptr) return;
+          std::byte* const first_vector =
+              output + offset * pushed_bytes + get_row_bytes(kWrite, 0, false);
+          max_bits = std::max(max_bits, vectors.encode(first_vector, pushed_bytes, count));
+        });
     return max_bits;
   }
 
@@ -98,13 +107,15 @@ struct BlockCodec {
       };
       GroupState* const states = model.get_states(key);
       const float weight = reader.read_number<Value>() * scale * weight_multiplier;
-      states[0] = {.initial_weight = weight,
-                   .accumulator = normalize_accumulator(settings.weights, reader.read_number<Value>())};
+      states[0] = {
+          .initial_weight = weight,
+          .accumulator = normalize_accumulator(settings.weights, reader.read_number<Value>())};
       if (factor_count == 0) return;
       reader.skip_vector<Level>(factor_count);
       const float accumulator = reader.read_number<Bfloat16>();
       states[1] = {.accumulator = normalize_accumulator(settings.factors, accumulator)};
-      const float multiplier = (has_unscaled_factors(scale, accumulator) ? 1 : scale) * factor_multiplier;
+      const float multiplier =
+          (has_unscaled_factors(scale, accumulator) ? 1 : scale) * factor_multiplier;
       for (size_t column = 0; column < factor_count; column += kLaneCount) {
         view_lanes(model.get_factors(key)[column]) = view_lanes(factors[column]) * multiplier;
       }
@@ -150,24 +161,30 @@ struct BlockCodec {
       // u must contain the product with exactly the c that the server decodes.
       const auto contraction_code = Contraction::encode(contraction, get_random(key));
       const float change = states[0].weight_change * settings.weights.label_scale;
-      const float update = (scale == 1 ? change : change / scale) + Contraction::decode(contraction_code) * pulled_weight;
+      const float update = (scale == 1 ? change : change / scale) +
+                           Contraction::decode(contraction_code) * pulled_weight;
       const float square_sum = states[0].squared_gradient_sum * scale * scale;
       writer.write_number<Value>(update);
       writer.write_number<typename Formats::SquareSum>(square_sum, get_random(key));
       writer.write_code(contraction_code);
-      max_bits = std::max(max_bits, get_magnitude_bits(std::abs(update) + square_sum + contraction));
+      max_bits =
+          std::max(max_bits, get_magnitude_bits(std::abs(update) + square_sum + contraction));
       if (factor_count > 0) {
         reader.read_number<Value>();
         reader.skip_vector<Level>(factor_count);
         const bool is_unscaled = has_unscaled_factors(scale, reader.read_number<Bfloat16>());
-        const Bfloat16::Code factor_contraction = Bfloat16::encode(is_unscaled ? 1 : compute_group_contraction(settings.factors, states[1]));
-        const float multiplier = scale == 1 ? settings.factors.label_scale : settings.factors.label_scale / scale;
+        const Bfloat16::Code factor_contraction = Bfloat16::encode(
+            is_unscaled ? 1 : compute_group_contraction(settings.factors, states[1]));
+        const float multiplier =
+            scale == 1 ? settings.factors.label_scale : settings.factors.label_scale / scale;
         for (size_t column = 0; column < factor_count; column += kLaneCount) {
-          view_lanes(factors[column]) = view_lanes(model.get_factors(key)[column]) * multiplier -
+          view_lanes(factors[column]) =
+              view_lanes(model.get_factors(key)[column]) * multiplier -
               (1 - Bfloat16::decode(factor_contraction)) * view_lanes(factors[column]);
         }
         // The next pass must not scale them again, even if every gradient was 0.
-        const float factor_square_sum = states[1].squared_gradient_sum * scale * scale + (is_unscaled ? 1e-30F : 0);
+        const float factor_square_sum =
+            states[1].squared_gradient_sum * scale * scale + (is_unscaled ? 1e-30F : 0);
         max_bits = std::max(max_bits, get_magnitude_bits(factor_square_sum));
         writer.skip_vector<Level>(factor_count);
         writer.write_number<Bfloat16>(factor_square_sum);
@@ -175,30 +192,57 @@ struct BlockCodec {
       }
       if (!settings.has_admission) return;
       // The intercept is always admitted.
-      writer.write_code<uint16_t>(key == intercept_list_index ? UINT16_MAX : std::min<uint32_t>(occurrence_counts[key], UINT16_MAX));
+      writer.write_code<uint16_t>(key == intercept_list_index
+                                      ? UINT16_MAX
+                                      : std::min<uint32_t>(occurrence_counts[key], UINT16_MAX));
     };
-    const uint32_t max_vector_bits = convert_rows<Operation::kReadState>(range, output, write_blend);
+    const uint32_t max_vector_bits =
+        convert_rows<Operation::kReadState>(range, output, write_blend);
     return std::max(max_bits, max_vector_bits) < get_magnitude_bits(kMaxUpdate);
   }
 
+  // Gathers the gradients first, so that their conversion vectorizes.
+  bool write_scalar_steps(PulledRange range, std::byte* output) const {
+    using Gradient = typename Formats::Gradient;
+    constexpr size_t kBatchSize = 256;
+    uint32_t max_bits = 0;
+    for (size_t offset = 0; offset < range.key_count; offset += kBatchSize) {
+      const size_t first_index = range.first_key_index + offset;
+      const auto count = static_cast<uint32_t>(std::min(kBatchSize, range.key_count - offset));
+      std::array<float, kBatchSize> gradients;
+      std::array<typename Gradient::Code, kBatchSize> codes;
+      for (size_t index = 0; index < count; ++index)
+        gradients[index] = get_singleton_gradient(first_index + index);
+      for (uint32_t index = 0; index < count; ++index) {
+        codes[index] = Gradient::encode(gradients[index], get_random(first_index + index));
+        max_bits = std::max(max_bits, get_magnitude_bits(gradients[index]));
+      }
+      std::memcpy(output + offset * sizeof(codes[0]), codes.data(), count * sizeof(codes[0]));
+    }
+    return max_bits < get_magnitude_bits(kMaxGradient);
+  }
+
   bool write_steps(PulledRange range, std::byte* output) const {
+    if (factor_count == 0) return write_scalar_steps(range, output);
     const float factor_multiplier = singleton_scale / settings.factors.label_scale;
     FieldWriter writer(output);
     uint32_t max_bits = 0;
     const auto write_step = [&](size_t index, FieldReader /*reader*/, float* factors) {
       prefetch_row_terms(index);
       const float value = get_singleton_value(index);
-      const float gradient = model.row_scalars[singleton_rows[index]] * (value * singleton_scale);
+      const float gradient = get_singleton_gradient(index);
       float* const sums = model.get_row_factor_sums(singleton_rows[index]);
       writer.write_number<typename Formats::Gradient>(gradient, get_random(index));
       max_bits = std::max(max_bits, get_magnitude_bits(gradient));
-      if (factor_count == 0) return;
       writer.skip_vector<Level>(factor_count);
       for (size_t column = 0; column < factor_count; column += kLaneCount) {
-        view_lanes(factors[column]) = gradient * (view_lanes(sums[column]) - view_lanes(factors[column]) * (factor_multiplier * value));
+        view_lanes(factors[column]) =
+            gradient *
+            (view_lanes(sums[column]) - view_lanes(factors[column]) * (factor_multiplier * value));
       }
     };
-    const uint32_t max_vector_bits = convert_rows<Operation::kReadValues>(range, output, write_step);
+    const uint32_t max_vector_bits =
+        convert_rows<Operation::kReadValues>(range, output, write_step);
     return std::max(max_bits, max_vector_bits) < get_magnitude_bits(kMaxGradient);
   }
 
@@ -216,10 +260,18 @@ struct BlockCodec {
 
 template <typename Formats, typename Count>
 BlockCodec<Formats, Count> make_block_codec(Formats /*formats*/, Count factor_count,
-    const WireRowCodec::Settings& settings, const EncodedRun& run, const LocalModel& model, float singleton_scale) {
-  return {settings, factor_count, model, run.key_scales.empty() ? nullptr : run.key_scales.data(),
-          run.occurrence_counts.data(), run.intercept_list_index, run.singletons.rows,
-          run.singletons.values.empty() ? nullptr : run.singletons.values.data(), singleton_scale,
+                                            const WireRowCodec::Settings& settings,
+                                            const EncodedRun& run, const LocalModel& model,
+                                            float singleton_scale) {
+  return {settings,
+          factor_count,
+          model,
+          run.key_scales.empty() ? nullptr : run.key_scales.data(),
+          run.occurrence_counts.data(),
+          run.intercept_list_index,
+          run.singletons.rows,
+          run.singletons.values.empty() ? nullptr : run.singletons.values.data(),
+          singleton_scale,
           static_cast<uint32_t>(base::mix64(run.first_unit_index))};
 }
 
@@ -229,14 +281,18 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void load_block(Codec codec, PulledRange rang
 }
 
 template <typename Codec>
-SPOTPS_VECTORIZED [[gnu::flatten]] bool write_block(Codec codec, PulledRange range, std::byte* output) {
-  return range.list_index == kRepeatedList ? codec.write_blends(range, output) : codec.write_steps(range, output);
+SPOTPS_VECTORIZED [[gnu::flatten]] bool write_block(Codec codec, PulledRange range,
+                                                    std::byte* output) {
+  return range.list_index == kRepeatedList ? codec.write_blends(range, output)
+                                           : codec.write_steps(range, output);
 }
 
 // Returns the parameters under which a step in the table's units equals a normalized one.
-protocol::StepParameters::Group make_step_parameters(const Group& group, float key_scale, float curvature_ratio, float decay) {
+protocol::StepParameters::Group make_step_parameters(const Group& group, float key_scale,
+                                                     float curvature_ratio, float decay) {
   return {.learning_rate = group.learning_rate * group.label_scale / key_scale,
-          .initial_accumulator = std::max(group.initial_accumulator * key_scale * key_scale, std::numeric_limits<float>::min()),
+          .initial_accumulator = std::max(group.initial_accumulator * key_scale * key_scale,
+                                          std::numeric_limits<float>::min()),
           .damping = group.damping_per_feature * curvature_ratio / group.label_scale,
           .decay = decay * key_scale * key_scale / group.label_scale,
           .initial_value_scale = 1 / key_scale};
@@ -260,20 +316,25 @@ WireRowCodec::WireRowCodec(const pb::TableSpec& table, const pb::Workload& workl
   const auto make_group = [&](int index, float damping_per_feature) {
     const pb::ColumnGroup& group = table.column_groups(index);
     const float label_scale = get_label_scale(training, index);
-    return Group{group.learning_rate() / label_scale, group.initial_accumulator(), damping_per_feature, label_scale};
+    return Group{group.learning_rate() / label_scale, group.initial_accumulator(),
+                 damping_per_feature, label_scale};
   };
   settings_.weights = make_group(0, training.damping_per_feature());
-  if (settings_.factor_count > 0) settings_.factors = make_group(1, training.factor_damping_per_feature());
+  if (settings_.factor_count > 0)
+    settings_.factors = make_group(1, training.factor_damping_per_feature());
 }
 
-void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer> replies, LocalModel& model) const {
+void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer> replies,
+                             LocalModel& model) const {
   model.resize(run.keys.size(), run.get_row_count());
   const auto load_as = [&](auto formats, auto factor_count) {
-    const auto codec = make_block_codec(formats, factor_count, settings_, run, model, get_singleton_scale(run));
+    const auto codec =
+        make_block_codec(formats, factor_count, settings_, run, model, get_singleton_scale(run));
     run.key_slices.decode_replies(replies, [&](PulledRange range) { load_block(codec, range); });
   };
   protocol::visit_factor_count(settings_.factor_count, [&](auto factor_count) {
-    if (pull_precision_ == Precision::kFloat32) return load_as(protocol::RowFormats<protocol::Float32>(), factor_count);
+    if (pull_precision_ == Precision::kFloat32)
+      return load_as(protocol::RowFormats<protocol::Float32>(), factor_count);
     load_as(protocol::RowFormats<Bfloat16>(), factor_count);
   });
   model.copy_key(run.intercept_list_index, run.keys.size() - 1);
@@ -283,32 +344,43 @@ std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
     const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model) const {
   model.copy_key(run.keys.size() - 1, run.intercept_list_index);
   // Values, row weights and real labels give gradients of any magnitude.
-  const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() && run.values.empty() && run.singletons.values.empty();
-  const Precision precision = has_bounded_gradients && pull_precision_ == Precision::kBfloat16 ? Precision::kFloat8 : pull_precision_;
+  const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() &&
+                                     run.values.empty() && run.singletons.values.empty();
+  const Precision precision = has_bounded_gradients && pull_precision_ == Precision::kBfloat16
+                                  ? Precision::kFloat8
+                                  : pull_precision_;
   const auto make_format = [&](Operation operation) {
-    return client::BlockFormat{operation,
-        protocol::get_compact_row_bytes(operation, precision, settings_.factor_count, settings_.has_admission), precision};
+    return client::BlockFormat{
+        operation,
+        protocol::get_compact_row_bytes(operation, precision, settings_.factor_count,
+                                        settings_.has_admission),
+        precision};
   };
   const std::array formats = {make_format(Operation::kBlend), make_format(Operation::kStep)};
   const float scale = get_singleton_scale(run);
   // The factors' accumulator is the mean of their squared gradients, but their curvatures add up.
   const protocol::StepParameters step = {
       make_step_parameters(settings_.weights, scale, mean_row_length_, 0),
-      make_step_parameters(settings_.factors, scale, mean_row_length_ * static_cast<float>(settings_.factor_count), model.get_mean_decay())};
+      make_step_parameters(settings_.factors, scale,
+                           mean_row_length_ * static_cast<float>(settings_.factor_count),
+                           model.get_mean_decay())};
 
   std::vector<PulledRange> pulled_ranges;
-  run.key_slices.decode_replies(replies, [&](PulledRange range) { pulled_ranges.push_back(range); });
+  run.key_slices.decode_replies(replies,
+                                [&](PulledRange range) { pulled_ranges.push_back(range); });
   auto pulled_range = pulled_ranges.begin();
   bool is_in_range = std::isfinite(step.factors.decay);
   const auto encode_as = [&](auto weight_formats, auto factor_count) {
     const auto codec = make_block_codec(weight_formats, factor_count, settings_, run, model, scale);
     return run.key_slices.encode_writes(formats, [&](client::RowRange<std::byte> range) {
-      if (range.list_index == kSingletonList) FieldWriter(range.rows - sizeof(step)).write_code(step);
+      if (range.list_index == kSingletonList)
+        FieldWriter(range.rows - sizeof(step)).write_code(step);
       is_in_range &= write_block(codec, *pulled_range++, range.rows);
     });
   };
   std::vector<base::Buffer> slices = protocol::visit_formats(precision, [&](auto weight_formats) {
-    return protocol::visit_factor_count(settings_.factor_count, [&](auto count) { return encode_as(weight_formats, count); });
+    return protocol::visit_factor_count(
+        settings_.factor_count, [&](auto count) { return encode_as(weight_formats, count); });
   });
   if (!is_in_range) return std::nullopt;
   return slices;
