@@ -16,12 +16,25 @@ class SimulatedStore {
 
   using Values = std::map<std::string, std::string>;
   const Values& get_values() const { return values_; }
-  void replace_values(Values values) { values_ = std::move(values); }
+  void replace_values(Values values) {
+    values_ = std::move(values);
+    undo_values_.clear();
+  }
+
+  // Undoes the last transaction if it is still provisional, as a recovery of etcd can. Returns
+  // whether it was. This also precedes each request with a quarter of timeout_probability.
+  bool undo_provisional_transaction();
+
+  // Called after each transaction that has applied.
+  std::function<void(const etcd::Transaction&)> on_transaction_applied;
 
   // A request times out with this probability. A transaction that does so applies at once, within
   // max_late_delay, or never.
   double timeout_probability = 0;
   base::Duration max_late_delay = 10s;
+
+  // Added to the latency of each transaction, as by a saturated disk. Reads stay fast.
+  base::Duration write_delay{};
 
   // Returns whether the named process cannot reach the store.
   std::function<bool(const std::string&)> is_unreachable = [](const std::string&) { return false; };
@@ -44,17 +57,20 @@ class SimulatedStore {
     void compact() override {}
 
     template <typename Value>
-    void execute(absl::AnyInvocable<Value()> operation, base::Duration forced_delay,
-                 absl::AnyInvocable<void(Result<Value>)> done);
+    void execute(absl::AnyInvocable<Value()> operation, base::Duration added_delay,
+                 base::Duration forced_delay, absl::AnyInvocable<void(Result<Value>)> done);
 
     SimulatedStore& store;
     SimulatedProcess& process;
   };
 
+  void resolve_provisional_transaction();
   etcd::TransactionResult apply_transaction(const etcd::Transaction& transaction);
 
   Simulator& simulator_;
   Values values_;
+  // The values before the provisional transaction, of the keys that it changed; empty if absent.
+  Values undo_values_;
   std::deque<Client> clients_;
 };
 
