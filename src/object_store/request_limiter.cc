@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace spotps::object_store {
 
@@ -36,6 +37,7 @@ void RequestLimiter::record_success() {
   const std::lock_guard lock(mutex_);
   last_success_time_ = std::chrono::steady_clock::now();
   last_error_ = {};
+  ++success_count_;
   if (waiters_.empty()) return;
   const bool was_throttled = last_decrease_time_ != TimePoint();
   limit_ = std::min<double>(limit_ + (was_throttled ? 1 / limit_ : 1), kMaxLimit);
@@ -45,7 +47,8 @@ void RequestLimiter::record_success() {
 void RequestLimiter::record_failure(const Status& error, bool is_throttled, TimePoint send_time) {
   const std::lock_guard lock(mutex_);
   last_error_ = error;
-  if (!is_throttled || send_time <= last_decrease_time_) return;
+  if (!is_throttled || std::exchange(success_count_, 0) >= kMinIsolatingSuccessCount) return;
+  if (send_time <= last_decrease_time_) return;
   last_decrease_time_ = std::chrono::steady_clock::now();
   limit_ = std::max<double>(limit_ / 2, kMinLimit);
 }

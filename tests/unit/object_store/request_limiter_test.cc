@@ -32,6 +32,15 @@ TEST(RequestLimiterTest, ConcurrentThrottledRequestsHalveTheLimitOnce) {
   EXPECT_EQ(limiter.get_limit(), RequestLimiter::kMinLimit);
 }
 
+TEST(RequestLimiterTest, SporadicThrottlingErrorsKeepTheLimit) {
+  RequestLimiter limiter(16);
+  for (int index = 0; index < 1000; ++index) {
+    if (index % 100 == 0) limiter.record_failure(make_throttling_error(), true, SteadyClock::now());
+    limiter.record_success();
+  }
+  EXPECT_EQ(limiter.get_limit(), 16);
+}
+
 TEST(RequestLimiterTest, TheLimitGrowsOnlyWhileRequestsWait) {
   RequestLimiter limiter(2);
   acquire_all_slots(limiter);
