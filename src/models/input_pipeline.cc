@@ -1,6 +1,7 @@
 #include "models/input_pipeline.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -62,6 +63,8 @@ struct InputTraits {
     return input.get_mean_entry_count() * units.get_length();
   }
 
+  bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
+
   // Returns the memory of an open source.
   uint64_t estimate_source_size(UnitRange units) const {
     return input.is_shuffled() ? estimate_entry_count(units) * kShuffledEntrySize
@@ -89,7 +92,7 @@ struct Stream {
   MemoryReservation memory;  // Of source.
   std::shared_ptr<SplitBuffer> buffer = nullptr;
   std::optional<UnitSource> source = std::nullopt;
-  bool is_busy = false;  // A task reads the units that end at units.begin.
+  bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
 };
 
 struct PooledBuilder {
@@ -97,17 +100,17 @@ struct PooledBuilder {
   MemoryReservation memory;
 };
 
-// The preparation of one run.
-struct RunTask {
-  RunTask(UnitRange units, std::atomic<uint64_t>& used_size, std::shared_ptr<Stream> stream)
+// The opening of a stream's source, which waits for its bytes, or the preparation of one run.
+struct Task {
+  Task(UnitRange units, std::atomic<uint64_t>& used_size, std::shared_ptr<Stream> stream)
       : units(units), memory(used_size), stream(std::move(stream)) {}
 
-  UnitRange units;
+  bool is_opening() const { return builder == nullptr; }
+
+  UnitRange units;  // Empty while opening.
   MemoryReservation memory;
   std::shared_ptr<Stream> stream;  // Null once the rows are read.
-  std::unique_ptr<PooledBuilder> builder = nullptr;
-  UnitRange source_units = {};  // Empty if the stream has a source.
-  data::RangeScanOptions source_options = {};
+  std::unique_ptr<PooledBuilder> builder;
   std::atomic<bool> is_cancelled = false;
 };
 
@@ -122,8 +125,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                                : choose_default_budget(options_.thread_count)),
         max_entry_count_(std::clamp<uint64_t>(
             budget_ / 3 / (kBuilderEntrySize + kPreparedEntrySize), 1, kMaxRunEntryCount)),
-        // Half of the tasks may be waiting for remote bytes.
-        max_task_count_(options_.thread_count * (inputs_.front().is_remote ? 2 : 1)),
         entry_limit_(max_entry_count_) {}
 
   void add_split(UnitRange units, uint64_t run_length) {
@@ -139,12 +140,14 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       if (units.end < stream->units.end) divide_stream(*stream, units.end);
       stream->units.end = std::max(stream->units.begin, units.begin);
     }
-    for (RunTask& task : tasks_) {
+    for (Task& task : tasks_) {
       if (!ranges_overlap(task.units, units) || task.is_cancelled.exchange(true)) continue;
       add_streams({task.units.begin, units.begin}, task.units.get_length());
       add_streams({units.end, task.units.end}, task.units.get_length());
     }
-    for (const RunTask& task : tasks_) {
+    for (Task& task : tasks_) {
+      if (task.is_opening() && task.stream && task.stream->units.get_length() == 0)
+        task.is_cancelled = true;
       if (task.is_cancelled && task.stream && task.stream->buffer &&
           !is_needed(*task.stream->buffer)) {
         task.stream->buffer->buffer->cancel_reads();
@@ -172,7 +175,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   }
 
  private:
-  // The functions up to run_task require mutex_.
+  // The functions up to open_source require mutex_.
 
   void add_streams(UnitRange units, uint64_t run_length) {
     for (const InputTraits& traits : inputs_) {
@@ -204,7 +207,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                  return stream->buffer.get() == &buffer &&
                                         stream->units.get_length() > 0;
                                }) ||
-           std::ranges::any_of(tasks_, [&](const RunTask& task) {
+           std::ranges::any_of(tasks_, [&](const Task& task) {
              return !task.is_cancelled && task.stream && task.stream->buffer.get() == &buffer;
            });
   }
@@ -220,11 +223,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       });
     }
     std::erase(streams_, nullptr);
-    while (tasks_.size() < max_task_count_) {
-      std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
-      const auto stream = std::ranges::find(streams_, false, &Stream::is_busy);
-      if (stream == streams_.end() ? !divide_oldest_stream() : !try_start_task(*stream)) return;
+    while (start_idle_streams() && divide_oldest_stream()) {
     }
+  }
+
+  // Returns whether every stream is now busy.
+  bool start_idle_streams() {
+    std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
+    for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
+      if (stream->is_busy) continue;
+      const size_t task_count = std::ranges::count(tasks_, !stream->source, &Task::is_opening);
+      // The scan of a shuffled split has threads of its own.
+      const bool starts_scan = !stream->source && stream->traits.has_parallel_scans();
+      if (task_count >= (starts_scan ? 1 : options_.thread_count)) continue;
+      if (!(stream->source ? try_start_run(stream) : try_start_opening(stream))) return false;
+    }
+    return std::ranges::all_of(streams_, &Stream::is_busy);
   }
 
   // While few runs are ready, idle threads share a split, at the cost of one more reader each.
@@ -233,9 +247,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     for (const std::shared_ptr<Stream>& entry : streams_) {
       Stream& stream = *entry;
       const bool is_shuffled = stream.traits.input.is_shuffled();
-      if (stream.units.get_length() == 0 || stream.traits.is_sequential ||
-          (is_shuffled && !stream.source))
-        continue;
+      if (stream.units.get_length() == 0 || stream.traits.is_sequential || !stream.source) continue;
       if (!is_shuffled && used_size_ > budget_ / 2) return false;
       const uint64_t run_count = (stream.units.get_length() - 1) / stream.run_length + 1;
       divide_stream(stream, stream.units.begin + run_count / 2 * stream.run_length);
@@ -254,82 +266,104 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   }
 
   // Shuffled units are read as many at a time as the budget holds, unless seeks are free.
-  UnitRange choose_source_units(const Stream& stream, UnitRange run) const {
+  UnitRange choose_source_units(const Stream& stream) const {
     if (!stream.traits.input.is_shuffled()) return stream.units;
+    const UnitRange run = get_next_run(stream);
     if (stream.traits.has_free_seeks) return run;
     const uint64_t run_count = budget_ * 2 / 3 / (stream.traits.estimate_source_size(run) + 1);
     return {run.begin,
             std::clamp(run.begin + run_count * run.get_length(), run.end, stream.units.end)};
   }
 
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): streams_ may grow during the call.
-  bool try_start_task(std::shared_ptr<Stream> stream) {
+  bool try_start_opening(const std::shared_ptr<Stream>& stream) {
     const InputTraits& traits = stream->traits;
-    const UnitRange run = get_next_run(*stream);
-    const UnitRange source_units = stream->source ? UnitRange() : choose_source_units(*stream, run);
+    const UnitRange units = choose_source_units(*stream);
     const uint64_t reader_size = traits.input.get_manifest().reader_byte_count();
-    const uint64_t scan_thread_count =
-        stream->source || !traits.input.is_shuffled()
-            ? 0
-            : std::clamp<uint64_t>(budget_ / 8 / (reader_size + 1), 1,
-                                   traits.has_free_seeks ? 1 : max_task_count_);
+    // One thread may be waiting for remote bytes.
+    const uint64_t scan_thread_count = std::clamp<uint64_t>(
+        budget_ / 8 / (reader_size + 1), 1,
+        traits.has_parallel_scans() ? options_.thread_count + traits.is_remote : 1);
+    const uint64_t scan_size = traits.input.is_shuffled() ? scan_thread_count * reader_size : 0;
     const uint64_t buffer_capacity = std::min(budget_ / 4, kMaxBufferCapacity);
-    const bool needs_buffer = traits.is_remote && !stream->source && !stream->buffer;
-
-    const uint64_t task_size =
-        traits.estimate_entry_count(run) * kPreparedEntrySize + scan_thread_count * reader_size;
-    const uint64_t kept_builder_size =
-        idle_builders_.empty() ? 0 : idle_builders_.back()->memory.get_size();
-    const uint64_t builder_size =
-        std::max(traits.estimate_entry_count(run) * kBuilderEntrySize, kept_builder_size);
-    const uint64_t source_size = stream->source ? 0 : traits.estimate_source_size(source_units);
+    const bool needs_buffer = traits.is_remote && !stream->buffer;
     const uint64_t buffer_size =
         std::min<uint64_t>(needs_buffer ? buffer_capacity : 0,
-                           traits.estimate_entry_count(source_units) * traits.stored_entry_size);
-    if (!make_room(run, task_size + builder_size - kept_builder_size + source_size + buffer_size))
+                           traits.estimate_entry_count(units) * traits.stored_entry_size);
+    // Sources must leave room for a run.
+    const bool has_builder =
+        !idle_builders_.empty() || !std::ranges::all_of(tasks_, &Task::is_opening);
+    const uint64_t run_size = traits.estimate_entry_count(get_next_run(*stream)) *
+                              (kPreparedEntrySize + (has_builder ? 0 : kBuilderEntrySize));
+    if (!make_room(*stream,
+                   traits.estimate_source_size(units) + scan_size + buffer_size + run_size))
       return false;
 
-    if (!stream->source) {
-      if (source_units.end < stream->units.end) divide_stream(*stream, source_units.end);
-      stream->memory.set_size(source_size);
-    }
+    if (units.end < stream->units.end) divide_stream(*stream, units.end);
+    stream->memory.set_size(traits.estimate_source_size(units));
     if (needs_buffer) {
       stream->buffer.reset(new SplitBuffer{
           std::make_shared<object_store::ReadBuffer>(buffer_capacity, kRetryTimeout),
           MemoryReservation(used_size_)});
       stream->buffer->memory.set_size(buffer_size);
     }
+    const data::RangeScanOptions options = {
+        .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
+        .thread_count = static_cast<int>(scan_thread_count)};
+    add_task(stream, units.begin, [=, this](Task& task) {
+      open_source(task, units, options);
+    }).memory.set_size(scan_size);
+    return true;
+  }
+
+  bool try_start_run(const std::shared_ptr<Stream>& stream) {
+    const UnitRange run = get_next_run(*stream);
+    const uint64_t entry_count = stream->traits.estimate_entry_count(run);
+    const uint64_t kept_size =
+        idle_builders_.empty() ? 0 : idle_builders_.back()->memory.get_size();
+    const uint64_t builder_size = std::max(entry_count * kBuilderEntrySize, kept_size);
+    if (!make_room(*stream, entry_count * kPreparedEntrySize + builder_size - kept_size))
+      return false;
+    std::unique_ptr<PooledBuilder> builder = take_builder();
+    builder->memory.set_size(builder_size);
+    add_task(
+        stream, run.end, [this](Task& task) { prepare_run(task); }, std::move(builder))
+        .memory.set_size(entry_count * kPreparedEntrySize);
+    return true;
+  }
+
+  // Gives a new task the stream, and its units before end_unit.
+  Task& add_task(const std::shared_ptr<Stream>& stream, uint64_t end_unit,
+                 std::function<void(Task&)> run_task,
+                 std::unique_ptr<PooledBuilder> builder = nullptr) {
     stream->is_busy = true;
-    stream->units.begin = run.end;
-    const auto task = tasks_.emplace(tasks_.end(), run, used_size_, stream);
-    task->memory.set_size(task_size);
-    task->builder = take_builder();
-    task->builder->memory.set_size(builder_size);
-    task->source_units = source_units;
-    task->source_options = {.buffer = stream->buffer ? stream->buffer->buffer : nullptr,
-                            .thread_count = static_cast<int>(scan_thread_count),
-                            .check_progress = [this, task] { return check_progress(*task); }};
-    threads_.submit([this, task] {
+    const UnitRange units = {std::exchange(stream->units.begin, end_unit), end_unit};
+    const auto task = tasks_.emplace(tasks_.end(), units, used_size_, stream);
+    task->builder = std::move(builder);
+    threads_.submit([this, task, run_task = std::move(run_task)] {
+      pthread_setname_np(pthread_self(), "spotps-input");
+      setpriority(PRIO_PROCESS, gettid(), niceness_);
       options_.on_activity(true);
       run_task(*task);
       options_.on_activity(false);
       const std::lock_guard lock(mutex_);
-      idle_builders_.push_back(std::move(task->builder));
+      if (task->builder) idle_builders_.push_back(std::move(task->builder));
       tasks_.erase(task);
       start_tasks();
     });
-    return true;
+    return *task;
   }
 
-  // Returns whether run may take byte_count more bytes. One run is prepared while another trains.
-  bool make_room(UnitRange run, uint64_t byte_count) {
+  // Returns whether stream may take byte_count more bytes. The oldest stream always prepares one
+  // run while another trains.
+  bool make_room(const Stream& stream, uint64_t byte_count) {
     while (used_size_ + byte_count > budget_ && idle_builders_.size() > 1) {
       idle_builders_.erase(idle_builders_.begin());
     }
     if (used_size_ + byte_count <= budget_) return true;
-    return std::ranges::none_of(
-               tasks_, [&](const RunTask& task) { return task.units.begin < run.begin; }) &&
-           (ready_units_.size() < 2 || *std::next(ready_units_.begin()) > run.begin);
+    const uint64_t unit = stream.units.begin;
+    return &stream == streams_.front().get() && std::ranges::none_of(tasks_, [&](const Task& task) {
+      return task.units.begin < unit;
+    }) && (ready_units_.size() < 2 || *std::next(ready_units_.begin()) > unit);
   }
 
   std::unique_ptr<PooledBuilder> take_builder() {
@@ -341,9 +375,21 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return builder;
   }
 
-  void run_task(RunTask& task) {
-    pthread_setname_np(pthread_self(), "spotps-input");
-    setpriority(PRIO_PROCESS, gettid(), niceness_);
+  void open_source(Task& task, UnitRange units, data::RangeScanOptions options) {
+    Stream& stream = *task.stream;
+    options.check_progress = [&] { return check_progress(task); };
+    Result<UnitSource> source = UnitSource::open(stream.traits.input, units, std::move(options));
+    const Status status = source.status();
+    if (status.ok()) {
+      const std::lock_guard lock(mutex_);
+      stream.source = *std::move(source);
+      if (stream.traits.input.is_shuffled()) stream.buffer.reset();
+    }
+    release_stream(task, units.begin, status.ok());
+    if (!status.ok() && !task.is_cancelled) options_.on_failure(units.begin, status);
+  }
+
+  void prepare_run(Task& task) {
     if (!task.builder->builder) task.builder->builder = options_.make_builder();
     uint64_t end_unit = task.units.begin;
     const Result<uint64_t> entry_count = read_rows(task, end_unit);
@@ -366,21 +412,14 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     task.memory.set_size(0);
     std::shared_ptr<void> examples = track_run(units, *std::move(run));
     lock.unlock();
+    spdlog::debug("prepared units [{}, {}); {} bytes of input memory are in use", units.begin,
+                  units.end, used_size_.load());
     options_.on_ready(units, std::move(examples));
   }
 
   // Advances end_unit past each unit that it has read. Returns the number of entries.
-  Result<uint64_t> read_rows(RunTask& task, uint64_t& end_unit) {
+  Result<uint64_t> read_rows(Task& task, uint64_t& end_unit) {
     Stream& stream = *task.stream;
-    if (task.source_units.get_length() > 0) {
-      ASSIGN_OR_RETURN(UnitSource source, UnitSource::open(stream.traits.input, task.source_units,
-                                                           std::move(task.source_options)));
-      std::shared_ptr<SplitBuffer> finished_buffer;
-      const std::lock_guard lock(mutex_);
-      stream.source = std::move(source);
-      if (stream.traits.input.is_shuffled()) finished_buffer = std::move(stream.buffer);
-      start_tasks();
-    }
     RunBuilder& builder = *task.builder->builder;
     builder.start_run();
     uint64_t entry_count = 0;
@@ -407,13 +446,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return entry_count;
   }
 
-  Status check_progress(const RunTask& task) {
+  Status check_progress(const Task& task) {
     progress_count_.fetch_add(1, std::memory_order_relaxed);
     return task.is_cancelled ? Status(ErrorCode::kAborted, "interrupted") : Status();
   }
 
   // Lets another thread read on, while this one finishes the run.
-  void release_stream(RunTask& task, uint64_t end_unit, bool has_succeeded) {
+  void release_stream(Task& task, uint64_t end_unit, bool has_succeeded) {
     const std::lock_guard lock(mutex_);
     Stream& stream = *std::exchange(task.stream, nullptr);
     stream.is_busy = false;
@@ -446,7 +485,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   const std::vector<InputTraits> inputs_;
   const uint64_t budget_;
   const uint64_t max_entry_count_;
-  const size_t max_task_count_;
+
   const int niceness_ = getpriority(PRIO_PROCESS, getpid()) + kNicenessIncrement;
   std::atomic<uint64_t> used_size_ = 0;
   // Of one run. It drops after a run with too many keys, and then recovers.
@@ -455,7 +494,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
-  std::list<RunTask> tasks_;
+  std::list<Task> tasks_;
   std::vector<std::unique_ptr<PooledBuilder>> idle_builders_;
   std::multiset<uint64_t> ready_units_;  // The first of each prepared run.
   base::BackgroundThreads threads_;
@@ -467,10 +506,14 @@ InputPipeline::InputPipeline(PipelineOptions options)
 InputPipeline::~InputPipeline() { state_->shut_down(); }
 
 void InputPipeline::add_split(UnitRange units, uint64_t run_length) {
+  spdlog::debug("reading units [{}, {}) in runs of {}", units.begin, units.end, run_length);
   state_->add_split(units, run_length);
 }
 
-void InputPipeline::remove_units(UnitRange units) { state_->remove_units(units); }
+void InputPipeline::remove_units(UnitRange units) {
+  spdlog::debug("abandoning units [{}, {})", units.begin, units.end);
+  state_->remove_units(units);
+}
 
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 

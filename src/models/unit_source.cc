@@ -27,6 +27,9 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
     std::vector<PositionRange> ranges = input.list_ranges(units);
     std::ranges::sort(ranges, {}, &PositionRange::begin);
     source.reader_->prefetch_ranges(ranges);
+    if (ranges.empty() || !options.buffer) return source;
+    const auto ignore_batch = [](const data::ExampleBatch&) { return Status(); };
+    RETURN_IF_ERROR(source.reader_->read_range(ranges[0].begin, ranges[0].begin + 1, ignore_batch));
     return source;
   }
   std::vector<std::pair<PositionRange, size_t>> parts;  // With the index of the unit.

@@ -43,7 +43,8 @@ class UnitInput {
 // units are read in one ascending scan, and mixed in memory.
 class UnitSource {
  public:
-  // Blocks for the scan of shuffled units. input must outlive the source.
+  // Blocks until the first rows are fetched, or shuffled units are scanned. input must outlive the
+  // source.
   static Result<UnitSource> open(const UnitInput& input, UnitRange units,
                                  data::RangeScanOptions options = {});
 

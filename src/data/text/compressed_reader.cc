@@ -32,6 +32,8 @@ class CompressedReader final : public FileReader {
                     BatchCallback callback) override {
     ASSIGN_OR_RETURN(uint64_t row, find_row(begin));
     ASSIGN_OR_RETURN(const uint64_t end_row, find_row(end));
+    // Even an empty range positions the stream, so that a caller can wait for its bytes.
+    if (!pass_.stream) RETURN_IF_ERROR(find_batch(row).status());
     while (row < end_row) {
       ASSIGN_OR_RETURN(const DecodedBatch* decoded, find_batch(row));
       if (decoded == nullptr) break;
