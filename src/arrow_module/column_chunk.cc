@@ -19,7 +19,7 @@ class TypedChunk final : public data::ColumnChunk {
         converter_(column),
         pages_(*pages),
         reader_(std::static_pointer_cast<Reader>(
-            parquet::ColumnReader::Make(&column, std::move(pages)))) {}
+            parquet::ColumnReader::Make(&column, std::move(pages), get_memory_pool()))) {}
 
   std::vector<data::ByteRange> list_byte_ranges(uint64_t begin_row,
                                                 uint64_t end_row) const override {

@@ -23,7 +23,8 @@ arrow::Result<int64_t> SourceFile::Read(int64_t size, void* bytes) {
 
 arrow::Result<std::shared_ptr<arrow::Buffer>> SourceFile::Read(int64_t size) {
   ARROW_ASSIGN_OR_RAISE(std::shared_ptr<arrow::Buffer> buffer,
-                        arrow::AllocateBuffer(std::clamp<int64_t>(size, 0, byte_count_ - offset_)));
+                        arrow::AllocateBuffer(std::clamp<int64_t>(size, 0, byte_count_ - offset_),
+                                              get_memory_pool()));
   ARROW_RETURN_NOT_OK(Read(buffer->size(), buffer->mutable_data()));
   return buffer;
 }

@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/memory_pool.h>
 
 #include <exception>
 #include <optional>
@@ -11,6 +12,9 @@
 
 // Arrow's I/O interfaces on a data::ReadFunction.
 namespace spotps::arrow_module {
+
+// Arrow's default pool returns freed pages to the kernel, and faulting them in again is slow.
+inline arrow::MemoryPool* get_memory_pool() { return arrow::system_memory_pool(); }
 
 // Returns function's result, or the exception that it throws as kDataLoss.
 template <typename Function>

@@ -28,6 +28,9 @@ SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& meta
   const auto group = metadata.RowGroup(group_index);
   const auto chunk = group->ColumnChunk(column_index);
   row_count_ = group->num_rows();
+  compressed_fraction_ = std::clamp(
+      chunk->total_compressed_size() / std::max<double>(chunk->total_uncompressed_size(), 1), 0.0,
+      1.0);
   bytes_ = get_chunk_bytes(*chunk, *file.GetSize());
   for (size_t index = 0; has_page_index_ && index < page_index->page_locations().size(); ++index) {
     const parquet::PageLocation& location = page_index->page_locations()[index];
@@ -42,7 +45,7 @@ SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& meta
     pages_.push_back(page);
   }
   stream_ = std::make_shared<PageStream>(file, bytes_.begin, bytes_.end);
-  parquet::ReaderProperties properties;
+  parquet::ReaderProperties properties(get_memory_pool());
   properties.set_page_checksum_verification(true);
   const bool is_always_compressed = metadata.writer_version().VersionLt(
       parquet::ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
@@ -85,9 +88,9 @@ std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
                            end_count == pages_.size() ? bytes_.end : pages_[end_count].offset};
   if (!has_page_index_ && end_count == pages_.size()) {
     // Writers limit the dictionary and each page to about this size.
-    constexpr uint64_t kMargin = 2 * parquet::kDefaultDataPageSize;
+    const uint64_t margin = 2.25 * parquet::kDefaultDataPageSize * compressed_fraction_;
     const uint64_t size = static_cast<double>(bytes_.end - bytes_.begin) * end_row / row_count_;
-    range.end = std::clamp(bytes_.begin + size + kMargin, range.begin, bytes_.end);
+    range.end = std::clamp(bytes_.begin + size + margin, range.begin, bytes_.end);
   }
   // Arrow peeks this far beyond the start of a page.
   const auto extend_range = [&](data::ByteRange page_range) {

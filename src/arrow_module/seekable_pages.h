@@ -52,6 +52,7 @@ class SeekablePages final : public parquet::PageReader {
   bool has_page_index_;
   uint64_t row_count_;
   data::ByteRange bytes_;
+  double compressed_fraction_;
   std::shared_ptr<PageStream> stream_;
   std::unique_ptr<parquet::PageReader> reader_;
 

@@ -10,4 +10,8 @@ inline void set_heap_retention(bool is_retained) {
   mallopt(M_TRIM_THRESHOLD, is_retained ? 64 << 20 : 128 << 10);
 }
 
+// Makes all threads reuse freed blocks of any size, in huge pages, and never returns them to the
+// kernel. For processes that read input; must precede their threads. See journal/splits-input.md.
+void retain_whole_heap();
+
 }  // namespace spotps::cli

@@ -2,6 +2,7 @@
 #include "base/file_system.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
+#include "cli/heap_retention.h"
 #include "cli/job_options.h"
 #include "cli/run_options.h"
 #include "object_store/retry_policy.h"
@@ -80,7 +81,10 @@ void add_submit_command(CLI::App& app) {
                   "Give up after this long without a coordinator or a store; the job is kept")
       ->capture_default_str()
       ->check(make_number_validator(0.1));
-  set_command_action(command, [options] { return submit_job(*options); });
+  set_command_action(command, [options] {
+    retain_whole_heap();
+    return submit_job(*options);
+  });
 }
 
 }  // namespace spotps::cli

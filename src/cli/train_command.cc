@@ -6,6 +6,7 @@
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/dashboard_option.h"
+#include "cli/heap_retention.h"
 #include "cli/job_options.h"
 #include "cli/launcher/local_cluster.h"
 #include "cli/launcher/train_state.h"
@@ -142,7 +143,10 @@ void add_train_command(CLI::App& app) {
   // on where other users of the machine must be kept out. See journal/credentials.md.
   command.add_flag("--tls", launch.uses_tls, "Require mutual TLS, with new credentials")
       ->group(kGroup);
-  set_command_action(command, [arguments] { return run_train(*arguments); });
+  set_command_action(command, [arguments] {
+    retain_whole_heap();
+    return run_train(*arguments);
+  });
 }
 
 }  // namespace spotps::cli

@@ -4,6 +4,7 @@
 #include "base/background_threads.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
+#include "cli/heap_retention.h"
 #include "models/builtin_worker.h"
 #include "spotps/worker.h"
 
@@ -85,6 +86,7 @@ void add_worker_command(CLI::App& app) {
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
   set_command_action(command, [arguments] {
+    retain_whole_heap();
     std::atomic<bool> has_spot_notice = false;
     Status status = run_worker(*arguments, has_spot_notice);
     if (status.ok() && has_spot_notice) throw CLI::RuntimeError(arguments->spot_notice_exit_status);

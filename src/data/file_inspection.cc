@@ -10,6 +10,7 @@
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
+#include "data/file_reader.h"
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
 #include "data/range_scan.h"
@@ -148,6 +149,22 @@ Status plan_streaming(Candidate& candidate, const pb::InputSchema& schema) {
   return {};
 }
 
+// Saves the round trips of the other files while the first is inspected. Its format is still
+// unknown, so both of its ends are fetched.
+void prefetch_headers(const std::vector<Candidate>& candidates) {
+  constexpr size_t kMaxFileCount = 1024;
+  size_t file_count = 0;
+  for (const Candidate& candidate : candidates) {
+    pb::InputFile file = candidate.result.file;
+    if (file.is_uninspected() || !object_store::is_url(file.location())) continue;
+    file.set_is_uninspected(true);
+    if (file_count == 0) file.set_format(pb::FORMAT_PARQUET);
+    if (const auto source = open_input_file(file); source.ok())
+      prefetch_file_header(file, **source);
+    if (++file_count == kMaxFileCount) return;
+  }
+}
+
 // Reads the sampled files' headers or footers, and sets the format of options.schema if it is to be
 // detected.
 Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat given_format,
@@ -163,6 +180,7 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
     RETURN_IF_ERROR(inspect_candidate(candidate, header_options, schema));
     return options.is_read_by_workers ? plan_streaming(candidate, schema) : Status();
   };
+  prefetch_headers(candidates);
   // The first file with rows determines the format, and the memory that a footer takes.
   size_t first_index = 0;
   do {
@@ -295,7 +313,9 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
       return Status();
     });
   };
-  RETURN_IF_ERROR(base::run_ordered_tasks(selection.size(), base::kIoThreadCount, sample_file));
+  const int thread_count =
+      count_sampling_threads(selection.back()->result.reader_byte_count, base::kIoThreadCount);
+  RETURN_IF_ERROR(base::run_ordered_tasks(selection.size(), thread_count, sample_file));
   return sample;
 }
 

@@ -14,7 +14,7 @@
 namespace spotps::data {
 namespace {
 
-constexpr uint64_t kHeaderSize = 32 << 10;
+constexpr uint64_t kHeaderSize = 16 << 10;
 constexpr uint64_t kFooterSize = 128 << 10;
 // Up to this size, a file costs less than a second round trip.
 constexpr uint64_t kMaxSingleRequestFileSize = 1 << 20;

@@ -29,13 +29,17 @@ std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest) {
   for (uint64_t index = 0; index < count; ++index) {
     const uint64_t position = get_part_offset(position_count - 1, index, count - 1);
     PositionRange segment = find_segment(manifest, position);
-    const bool is_compressed = manifest.files(find_file_index(manifest, position)).is_compressed();
+    // The start of a segment is cheapest, but only many segments are diverse enough without the
+    // rest.
+    const bool takes_start =
+        manifest.files(find_file_index(manifest, position)).is_compressed() ||
+        (segment.get_length() > 1 && segment.get_length() * count <= position_count);
     if (segment.get_length() == 1) segment = {0, position_count};
     if (!windows.empty()) segment.begin = std::max(segment.begin, windows.back().end);
     if (segment.begin >= segment.end) continue;
     const uint64_t length = std::clamp<uint64_t>(total_length / count, 1, segment.get_length());
     const uint64_t begin =
-        is_compressed ? segment.begin : std::clamp(position, segment.begin, segment.end - length);
+        takes_start ? segment.begin : std::clamp(position, segment.begin, segment.end - length);
     windows.push_back({begin, begin + length});
   }
   return windows;

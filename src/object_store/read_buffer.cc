@@ -17,6 +17,8 @@ constexpr uint64_t kSharedCapacity = 512 << 20;
 constexpr uint64_t kMinRequestSize = 16 << 10;
 // A transfer of this size takes longer than the wait for its first byte.
 constexpr uint64_t kMaxRequestSize = 8 << 20;
+// A reader starts by taking up to this much of each range, such as a dictionary and a page.
+constexpr uint64_t kFirstReadSize = 2 << 20;
 constexpr size_t kCopySize = 256 << 10;  // Fits the L2 cache.
 
 std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
@@ -45,8 +47,10 @@ std::vector<ByteRange> plan_requests(std::vector<ByteRange> ranges, uint64_t cap
   std::multimap<double, ByteRange> requests_by_progress;
   for (const auto [begin, end] : ranges) {
     for (uint64_t offset = begin; offset < end; offset += request_size) {
-      requests_by_progress.emplace(static_cast<double>(offset - begin) / (end - begin),
-                                   ByteRange{offset, std::min(offset + request_size, end)});
+      requests_by_progress.emplace(
+          static_cast<double>(std::max(offset - begin, kFirstReadSize) - kFirstReadSize) /
+              (end - begin),
+          ByteRange{offset, std::min(offset + request_size, end)});
     }
   }
   std::vector<ByteRange> requests;

@@ -1,0 +1,43 @@
+#include "cli/heap_retention.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <fstream>
+
+#include "base/free_memory.h"
+
+namespace spotps::cli {
+namespace {
+
+// Whether untouched address space counts against no limit.
+bool is_address_space_free() {
+  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) return false;
+  }
+  constexpr int kStrictOvercommitMode = 2;
+  int mode = kStrictOvercommitMode;
+  return std::ifstream("/proc/sys/vm/overcommit_memory") >> mode && mode != kStrictOvercommitMode;
+}
+
+}  // namespace
+
+void retain_whole_heap() {
+  // Only the main arena can hold blocks above 64 MiB.
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  // A sanitizer's allocator refuses the option.
+  if (mallopt(M_MMAP_MAX, 0) != 1 || !is_address_space_free()) return;
+  // The heap keeps the extent of this untouched block, and with it the advice.
+  const uint64_t size = base::measure_free_memory() / 2;
+  char* volatile block = static_cast<char*>(std::malloc(size));
+  if (block == nullptr) return;
+  madvise(block - reinterpret_cast<uintptr_t>(block) % getpagesize(), size, MADV_HUGEPAGE);
+  std::free(block);
+}
+
+}  // namespace spotps::cli
