@@ -154,6 +154,12 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   backup_requests_.insert(units.begin);
 }
 
+// Returns whether a ready run waits for nothing but a slot of its worker.
+bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
+  const std::optional<UnitRange> run = find_ready_run(worker);
+  return run && !count_busy_slots(worker) && !find_constraint(*run);
+}
+
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
 // Assignments run ahead of the window, so any delay may block it.
 void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
@@ -162,7 +168,10 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   const ReadState* read = worker.find_read(units);
   Prediction prediction;
   if (read != nullptr) prediction = timing_.predict_finish(worker, *read, move_count, now_);
-  const base::Duration backlog = estimate_backlog(worker, units.end);
+  const bool is_in_window = units.begin < get_window_end(get_oldest_index());
+  const base::Duration backlog = is_in_window && is_delaying_grants(worker)
+                                     ? estimate_backlog(worker, units.end)
+                                     : base::Duration{0};
   const bool is_read_slow = prediction.remaining_time > backlog;
   prediction.remaining_time = std::max(prediction.remaining_time, backlog);
 
@@ -184,7 +193,9 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   // When many reads are slow, the store is, and repeating them would add to its load.
-  if (is_read_slow && prediction.remaining_time != Prediction::kInfinite) {
+  const bool is_urgent = prediction.remaining_time == Prediction::kInfinite ||
+                         (prediction.misses_deadline && units.contains(get_oldest_index()));
+  if (is_read_slow && !is_urgent) {
     if (!move_budget_.allows_backup({}, now_)) return;
     move_budget_.charge_backup({}, move_time, now_);
   }
