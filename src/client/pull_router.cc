@@ -8,7 +8,7 @@
 namespace spotps::client {
 
 PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
-    : executor_(executor), channels_(channels), tolerance_seed_(executor.generate_random()) {}
+    : executor_(executor), channels_(channels) {}
 
 void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
                             protocol::AttemptId retaining_attempt_id, std::vector<ShardRead> reads,
@@ -33,11 +33,9 @@ void PullRouter::abort_pulls(const Status& error) {
 protocol::ServerId PullRouter::choose_replica(
     protocol::ShardId shard, std::optional<protocol::ServerId> previous_server_id) const {
   const auto& replicas = channels_.get_shard_map().shards(static_cast<int>(shard)).replicas();
-  // Each worker and shard has its own, so that a server sheds reads in proportion to its delay.
-  const double tolerance = static_cast<double>(base::mix64(tolerance_seed_ + shard)) * 0x1p-64;
   const auto get_rank = [&](const pb::ShardMap::Replica& replica) {
     const bool is_slow = std::ranges::any_of(replicas, [&](const pb::ShardMap::Replica& other) {
-      return latencies_.is_slower(replica.server_id(), other.server_id(), tolerance);
+      return latencies_.is_much_slower(replica.server_id(), other.server_id());
     });
     return std::tuple(replica.server_id() == previous_server_id,
                       channels_.has_failed_recently(replica.server_id()), !replica.synced(),

@@ -59,7 +59,6 @@ class PullRouter {
 
   base::Executor& executor_;
   ServerChannels& channels_;
-  const uint64_t tolerance_seed_;
   ServerLatencies latencies_;
   std::map<PullId, Pull> pulls_;
   PullId next_pull_id_ = 1;

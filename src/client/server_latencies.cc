@@ -7,8 +7,7 @@ namespace {
 
 constexpr int kSmoothingSampleCount = 4;
 constexpr int kDecaySkipCount = 16;
-// With this ratio of latencies, a server has lost all reads to its partner.
-constexpr double kMaxSlowRatio = 1.5;
+constexpr double kSlowRatio = 1.25;
 constexpr base::Duration kMinDifference = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -26,13 +25,11 @@ void ServerLatencies::record_skip(protocol::ServerId server_id) {
   estimate = {.latency = estimate.latency - estimate.latency / kDecaySkipCount};
 }
 
-bool ServerLatencies::is_slower(protocol::ServerId server_id, protocol::ServerId other_server_id,
-                                double tolerance) const {
+bool ServerLatencies::is_much_slower(protocol::ServerId server_id,
+                                     protocol::ServerId other_server_id) const {
   const base::Duration other_latency = get_latency(other_server_id);
   return other_latency != base::Duration::zero() &&
-         get_latency(server_id) >
-             base::scale_duration(other_latency, 1 + tolerance * (kMaxSlowRatio - 1)) +
-                 kMinDifference;
+         get_latency(server_id) > base::scale_duration(other_latency, kSlowRatio) + kMinDifference;
 }
 
 }  // namespace spotps::client

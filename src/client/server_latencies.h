@@ -17,10 +17,8 @@ class ServerLatencies {
   // Lowers the estimate of a server that a pull did not use, so that it is tried again.
   void record_skip(protocol::ServerId server_id);
 
-  // Returns false unless both servers have been measured and the difference is beyond noise. A
-  // higher tolerance, in [0, 1], requires a larger difference.
-  bool is_slower(protocol::ServerId server_id, protocol::ServerId other_server_id,
-                 double tolerance) const;
+  // Returns false unless both servers have been measured and the difference is beyond noise.
+  bool is_much_slower(protocol::ServerId server_id, protocol::ServerId other_server_id) const;
 
  private:
   struct Estimate {
