@@ -302,7 +302,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     stream->memory.set_size(traits.estimate_source_size(units));
     if (needs_buffer) {
       stream->buffer.reset(new SplitBuffer{
-          std::make_shared<object_store::ReadBuffer>(buffer_capacity, kRetryTimeout),
+          std::make_shared<object_store::ReadBuffer>(buffer_capacity, kRetryTimeout, units.begin),
           MemoryReservation(used_size_)});
       stream->buffer->memory.set_size(buffer_size);
     }

@@ -13,9 +13,10 @@ namespace spotps::object_store {
 // An asynchronous read of a range of a remote file. Thread-safe.
 class RangeRequest {
  public:
-  // Queues the request on the process's thread pool. Requires that libcurl is loaded.
-  RangeRequest(FileInfo file, uint64_t offset, size_t size,
-               std::chrono::milliseconds retry_timeout);
+  // Queues the request on the process's thread pool, which starts those of the lowest rank first.
+  // Requires that libcurl is loaded.
+  RangeRequest(FileInfo file, uint64_t offset, size_t size, std::chrono::milliseconds retry_timeout,
+               uint64_t rank);
   RangeRequest(const RangeRequest&) = delete;
   RangeRequest& operator=(const RangeRequest&) = delete;
   ~RangeRequest() { cancel_transfer(); }

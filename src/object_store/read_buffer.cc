@@ -186,8 +186,9 @@ std::vector<ReadBuffer::Block*> ReadBuffer::cover_range(const Source& source, By
 }
 
 void ReadBuffer::start_request(Block& block, const Source& source) {
-  block.request = std::make_shared<RangeRequest>(
-      source.get_file(), block.range.begin, block.range.end - block.range.begin, retry_timeout_);
+  block.request =
+      std::make_shared<RangeRequest>(source.get_file(), block.range.begin,
+                                     block.range.end - block.range.begin, retry_timeout_, rank_);
 }
 
 void ReadBuffer::start_queued_requests() {

@@ -17,8 +17,9 @@ class RangeRequest;
 // read until it needs the space. Thread-safe.
 class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
  public:
-  ReadBuffer(uint64_t capacity, std::chrono::milliseconds retry_timeout)
-      : capacity_(capacity), retry_timeout_(retry_timeout) {}
+  // The requests of the buffer with the lowest rank are sent first.
+  ReadBuffer(uint64_t capacity, std::chrono::milliseconds retry_timeout, uint64_t rank = 0)
+      : capacity_(capacity), retry_timeout_(retry_timeout), rank_(rank) {}
 
   // Returns the buffer of all readers that have none of their own. It is freed with its last
   // reference, so a caller that reads the same bytes in several steps holds it meanwhile.
@@ -63,6 +64,7 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
 
   const uint64_t capacity_;
   const std::chrono::milliseconds retry_timeout_;
+  const uint64_t rank_;
 
   std::mutex mutex_;
   std::map<Key, Block> blocks_;
