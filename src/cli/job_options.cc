@@ -94,6 +94,7 @@ void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
 }  // namespace
 
 void add_job_options(CLI::App& command, submit::JobOptions& options) {
+  options.input.listings = std::make_shared<data::Listings>();
   add_input_options(command, options.input);
   add_model_options({command, "Model"}, options);
   add_schedule_options({command, "Schedule"}, options);

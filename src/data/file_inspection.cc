@@ -52,12 +52,6 @@ struct Candidate {
   }
 };
 
-int count_inspection_threads(const InputOptions& options) {
-  return std::ranges::any_of(options.locations, object_store::is_url)
-             ? object_store::kMaxConcurrentRequestCount
-             : base::kIoThreadCount;
-}
-
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<pb::InputFile> files;
   std::set<std::string> listed_locations;
@@ -67,7 +61,9 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
       return make_error(ErrorCode::kInvalidArgument, "{} cannot be combined with other inputs",
                         location);
     }
-    ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches, list_input_files(location));
+    const bool is_listed = options.listings && options.listings->contains(location);
+    ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches,
+                     is_listed ? options.listings->at(location) : list_input_files(location));
     if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
     return base::Completion([&, matches = std::move(matches)]() mutable {
       for (pb::InputFile& file : matches) {
@@ -77,7 +73,7 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
     });
   };
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
-                                          count_inspection_threads(options), list_location));
+                                          count_listing_threads(options.locations), list_location));
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());
   for (size_t index = 0; index < files.size(); ++index)
@@ -192,7 +188,7 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
   if (is_binary && options.schema.format() == pb::FORMAT_DETECT)
     options.schema.set_format(first.binary_schema.format());
   const int thread_count =
-      count_sampling_threads(first.footer_byte_count, count_inspection_threads(options));
+      count_sampling_threads(first.footer_byte_count, count_listing_threads(options.locations));
   std::vector<Candidate*> pending;
   for (Candidate& candidate : std::span(candidates).subspan(first_index)) {
     if (is_binary || !candidate.result.file.is_uninspected()) pending.push_back(&candidate);

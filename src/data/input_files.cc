@@ -1,5 +1,8 @@
 #include "data/input_files.h"
 
+#include <algorithm>
+
+#include "base/ordered_tasks.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/read_buffer.h"
 
@@ -27,6 +30,12 @@ Result<std::vector<pb::InputFile>> list_input_files(const std::string& location)
     file.set_version(std::move(listed_file.version));
   }
   return files;
+}
+
+int count_listing_threads(const std::vector<std::string>& locations) {
+  return std::ranges::any_of(locations, object_store::is_url)
+             ? object_store::kMaxConcurrentRequestCount
+             : base::kIoThreadCount;
 }
 
 Status add_fingerprints(pb::Manifest& manifest) {

@@ -16,6 +16,9 @@ namespace spotps::data {
 // Returns the files that location names, sorted, with location, byte_count and version set.
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
+// Returns the number of threads that should list or inspect locations.
+int count_listing_threads(const std::vector<std::string>& locations);
+
 // Lets readers of manifest accept copies of its local files that have other modification times.
 Status add_fingerprints(pb::Manifest& manifest);
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +11,8 @@
 #include "data/manifest.pb.h"
 
 namespace spotps::data {
+
+using Listings = std::map<std::string, std::vector<pb::InputFile>>;  // By location.
 
 struct InputOptions {
   // Files, directories, glob patterns or URLs; or one "synthetic:name=value,..." specification.
@@ -25,6 +29,8 @@ struct InputOptions {
   bool is_read_by_workers = false;
   // The model depends on the field indexes, so a binary file must have those of model_schema.
   bool uses_field_indexes = false;
+  // If not null, it may hold the files of locations that have just been listed.
+  std::shared_ptr<Listings> listings = nullptr;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

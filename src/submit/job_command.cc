@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/hash.h"
+#include "base/ordered_tasks.h"
 #include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "object_store/file_patterns.h"
@@ -34,18 +35,25 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
                           hash);
 }
 
-Result<uint64_t> compute_input_fingerprint(const std::vector<std::string>& locations) {
+Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input) {
   uint64_t hash = 0;
-  for (const std::string& location : locations) {
-    const auto files = list_remaining_files(location);
-    if (is_expired_url(location, files.status())) continue;
+  const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
+    const std::string& location = input.locations[index];
+    auto files = list_remaining_files(location);
+    if (is_expired_url(location, files.status())) files = std::vector<pb::InputFile>();
     RETURN_IF_ERROR(files.status());
-    for (const pb::InputFile& file : *files) {
-      hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
-                                          file.byte_count(), file.version()),
-                              hash);
-    }
-  }
+    return base::Completion([&, files = *std::move(files)]() mutable {
+      for (const pb::InputFile& file : files) {
+        hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
+                                            file.byte_count(), file.version()),
+                                hash);
+      }
+      if (input.listings && !files.empty()) (*input.listings)[location] = std::move(files);
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(
+      input.locations.size(), data::count_listing_threads(input.locations), list_location));
   return hash;
 }
 
@@ -93,7 +101,7 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run) {
   RETURN_IF_ERROR(validate_job_options(job).status());
-  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input.locations));
+  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input));
   return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
                          fmt::format("{:016x}", input_hash)};
 }

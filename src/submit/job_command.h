@@ -29,7 +29,7 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
 // Returns the value of JobSpec.command_fingerprint.
 uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run);
 
-// Validates the options and lists the input.
+// Validates the options and lists the input, into job.input.listings unless that is null.
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run);
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
