@@ -13,6 +13,22 @@ struct SortMemory {
   KeyList list;
 };
 
+// Returns the number of keys that remain.
+size_t remove_duplicates(KeyPartition::Duplicates duplicates, std::span<uint64_t> hashes,
+                         uint32_t* indexes) {
+  if (duplicates == KeyPartition::Duplicates::kKeepAll) return hashes.size();
+  size_t count = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (count > 0 && hashes[index] == hashes[count - 1]) {
+      if (duplicates == KeyPartition::Duplicates::kKeepFirst) continue;
+      --count;
+    }
+    hashes[count] = hashes[index];
+    indexes[count++] = indexes[index];
+  }
+  return count;
+}
+
 }  // namespace
 
 KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
@@ -26,15 +42,14 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
   memory.sorter.sort_keys(keys, shard_count, [&](auto shard, std::span<const SortedKey> sorted) {
     uint64_t* const shard_hashes = hashes + total_count;
     uint32_t* const indexes = indexes_.get() + total_count;
-    size_t count = 0;
-    for (size_t index = 0; index < sorted.size(); ++index) {
-      if (index > 0 && sorted[index].hash == sorted[index - 1].hash) {
-        has_duplicates_ = true;
-        if (duplicates == Duplicates::kKeepFirst) continue;
-        if (duplicates == Duplicates::kKeepLast) --count;
-      }
-      shard_hashes[count] = sorted[index].hash;
-      indexes[count++] = sorted[index].index;
+    size_t count = sorted.size();
+    for (size_t index = 0; index < count; ++index) {
+      shard_hashes[index] = sorted[index].hash;
+      indexes[index] = sorted[index].index;
+    }
+    if (std::adjacent_find(shard_hashes, shard_hashes + count) != shard_hashes + count) {
+      has_duplicates_ = true;
+      count = remove_duplicates(duplicates, {shard_hashes, count}, indexes);
     }
     list.shard_key_counts[shard] += count;
     total_count += count;

@@ -13,9 +13,9 @@
 namespace spotps::client {
 namespace {
 
-// Up to this many keys and their copy fit the L2 cache. More are first divided into partitions.
-constexpr size_t kMaxUnpartitionedKeyCount = 28'000;
-constexpr size_t kPartitionKeyCount = 8192;
+// More keys are first divided into partitions, each of which about fits the L1 cache with its copy.
+constexpr size_t kMaxUnpartitionedKeyCount = 4096;
+constexpr size_t kPartitionKeyCount = 2048;
 constexpr int kMaxPartitionBitCount = 10;
 constexpr int kMinDigitBitCount = 6;  // Two digits cover the shard.
 constexpr int kMaxDigitBitCount = 11;
