@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "models/model.h"
+#include "models/training/factor_schedule.h"
 
 namespace spotps::models {
 namespace {
@@ -36,12 +37,19 @@ LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
       job_unit_count_(spec.clock_count() * spec.partition_count()),
       unit_row_count_(static_cast<double>(spec.estimated_example_count()) /
                       static_cast<double>(job_unit_count_)),
+      initial_factor_rate_ratio_(get_initial_factor_rate_ratio(workload)),
       shuffles_rows_(workload.layout().shuffle_block_size() > 0),
       codec_(spec.tables(kModelTable), workload),
       model_(make_learner_settings(codec_, workload)) {}
 
-Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run, std::span<const base::Buffer> replies, uint64_t in_flight_unit_count) {
+Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
+                                            std::span<const base::Buffer> replies,
+                                            uint64_t in_flight_unit_count) {
   codec_.load_rows(run, replies, model_);
+  apply_factor_schedule(
+      initial_factor_rate_ratio_, codec_.get_settings().factors.initial_accumulator,
+      1 - static_cast<float>(run.first_unit_index) / static_cast<float>(job_unit_count_),
+      run.keys.size(), model_);
 
   rows_.resize(run.get_row_count());
   std::iota(rows_.begin(), rows_.end(), 0);
@@ -56,8 +64,9 @@ Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run, std::span<con
                       "optimizer, lower learning rates or a higher --damping");
   }
   const double weight_sum = std::reduce(run.weights.begin(), run.weights.end(), 0.0);
-  return RunUpdate{*std::move(slices), loss_sum * std::pow(training_.label_stddev(), 2) *
-         (weight_sum > 0 ? static_cast<double>(rows_.size()) / weight_sum : 1)};
+  return RunUpdate{*std::move(slices),
+                   loss_sum * std::pow(training_.label_stddev(), 2) *
+                       (weight_sum > 0 ? static_cast<double>(rows_.size()) / weight_sum : 1)};
 }
 
 PassSchedule LocalPass::make_schedule(const UnitExamples& examples,

@@ -33,6 +33,7 @@ class LocalPass {
   pb::TrainingSettings training_;
   uint64_t job_unit_count_;
   double unit_row_count_;
+  float initial_factor_rate_ratio_;
   bool shuffles_rows_;
   WireRowCodec codec_;
   LocalModel model_;

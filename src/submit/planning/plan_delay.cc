@@ -44,9 +44,14 @@ double choose_in_flight_fraction(const pb::Workload& workload, double second_hal
   const double size_factor = std::min(
       get_job_row_count(workload) * kMinInFlightFraction / kMaxSequentialRowCount - 1, 1.0);
   const double epoch_fraction = kMaxInFlightFraction * gain_factor * size_factor;
-  return std::max(epoch_fraction / std::max(workload.layout().epoch_count(), 1U),
-                  kMinInFlightFraction) /
-         get_delay_sensitivity(workload);
+  const double sensitivity = get_delay_sensitivity(workload);
+  const double fraction = std::max(epoch_fraction / std::max(workload.layout().epoch_count(), 1U),
+                                   kMinInFlightFraction) /
+                          sensitivity;
+  // A sample does not show how quickly the factors' loss falls in the whole job.
+  return workload.model().factor_count() > 0
+             ? std::min(fraction, kMinInFlightFraction / std::sqrt(sensitivity))
+             : fraction;
 }
 
 double get_clock_fraction(const pb::Workload& workload) {

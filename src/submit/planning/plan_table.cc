@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "models/model.h"
+#include "models/training/factor_schedule.h"
 #include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
 #include "submit/planning/feature_coupling.h"
@@ -24,8 +25,10 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   weights.set_column_count(1);
   weights.set_l1(options.l1.value_or(0));
   if (workload.model().factor_count() == 0) return;
-  pb::ColumnGroup& factors =
-      add_group(parameters.factor_learning_rate, parameters.factor_initial_accumulator);
+  // The frequent keys' longer steps enlarge the gradients of the rare ones.
+  const float accumulator_ratio = std::sqrt(models::get_initial_factor_rate_ratio(workload));
+  pb::ColumnGroup& factors = add_group(parameters.factor_learning_rate,
+                                       accumulator_ratio * parameters.factor_initial_accumulator);
   factors.set_column_count(workload.model().factor_count());
   factors.set_initial_stddev(parameters.get_factor_stddev() *
                              models::get_label_scale(workload.training(), 1));

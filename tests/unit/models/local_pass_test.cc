@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "models/model.h"
@@ -77,22 +78,26 @@ struct Problem {
   }
 
   // Fills table with pulled_rows. Rows of weight 0 can make every key a repeated one.
-  Result<RunUpdate> run_pass(MapTable& table, bool has_singletons, uint64_t in_flight_unit_count = 1) const {
+  Result<RunUpdate> run_pass(MapTable& table, bool has_singletons,
+                             uint64_t in_flight_unit_count = 1) const {
     table.configure(spec);
     for (size_t key = 0; key < kKeyCount; ++key) {
-      std::copy_n(&pulled_rows[key * pull_dimension], dimension + table.get_layout().state_count, table.find_or_create_row(examples.keys[key]));
+      std::copy_n(&pulled_rows[key * pull_dimension], dimension + table.get_layout().state_count,
+                  table.find_or_create_row(examples.keys[key]));
     }
     RunCollector collector(spec, workload);
     EncodedRun run;
     collector.start_examples(run);
     const std::vector<uint64_t> keys(examples.key_indexes.begin(), examples.key_indexes.end());
-    data::ExampleBatch batch = {examples.labels, examples.row_offsets, keys, examples.values, 0, examples.weights};
+    data::ExampleBatch batch = {examples.labels, examples.row_offsets, keys, examples.values, 0,
+                                examples.weights};
     collector.append_batch(batch, run);
     const std::vector<float> zeros(examples.get_row_count());
     batch.weights = zeros;
     if (!has_singletons) collector.append_batch(batch, run);
     RETURN_IF_ERROR(collector.finish_examples(run));
-    return LocalPass(spec, workload).compute_update(run, table.answer_pull(run.key_slices), in_flight_unit_count);
+    return LocalPass(spec, workload)
+        .compute_update(run, table.answer_pull(run.key_slices), in_flight_unit_count);
   }
 
   // Returns the changes of pulled_rows.
@@ -101,7 +106,9 @@ struct Problem {
     table.apply_push(run_pass(table, has_singletons)->slices, staleness_fraction);
     std::vector<float> changes = pulled_rows;
     for (size_t index = 0; index < changes.size(); ++index) {
-      changes[index] = table.find_row(examples.keys[index / pull_dimension])[index % pull_dimension] - changes[index];
+      changes[index] =
+          table.find_row(examples.keys[index / pull_dimension])[index % pull_dimension] -
+          changes[index];
     }
     return changes;
   }
@@ -140,8 +147,7 @@ struct Problem {
   void add_history() {
     for (size_t index = 0; index < pulled_rows.size(); ++index) {
       const bool is_intercept = index / pull_dimension == kKeyCount - 1;
-      if (index % pull_dimension >= dimension)
-        pulled_rows[index] = is_intercept ? 2e4 : 1e4;
+      if (index % pull_dimension >= dimension) pulled_rows[index] = is_intercept ? 2e4 : 1e4;
     }
   }
 
@@ -155,8 +161,7 @@ struct Problem {
       const auto look_up_rows = [&](std::span<const uint64_t> row_keys, std::span<float> values) {
         for (size_t index = 0; index < row_keys.size(); ++index) {
           const size_t row = std::min<uint64_t>(row_keys[index], kKeyCount - 1);
-          std::copy_n(&rows[row * pull_dimension], dimension,
-                      &values[index * dimension]);
+          std::copy_n(&rows[row * pull_dimension], dimension, &values[index * dimension]);
         }
       };
       std::vector<float> predictions;
@@ -202,7 +207,8 @@ TEST(LocalPassTest, OneRowGivesAnAdagradStepAlongThePredictorGradient) {
           EXPECT_NEAR(square_sums[0], std::pow(problem.differentiate_loss(key, 0), 2), 2e-3);
           for (size_t column = 0; column <= factor_count; ++column) {
             const double step_size = 0.1 / std::sqrt(4 + square_sums[column == 0 ? 0 : 1]);
-            EXPECT_NEAR(change[column], -step_size * problem.differentiate_loss(key, column), 2e-5 + get_rounding_error(change, column));
+            EXPECT_NEAR(change[column], -step_size * problem.differentiate_loss(key, column),
+                        2e-5 + get_rounding_error(change, column));
           }
         }
       }
@@ -225,7 +231,8 @@ TEST(LocalPassTest, ServerStepEqualsLocalStepWhateverTheScales) {
     for (size_t offset = 0; offset < changes.size(); offset += problem.pull_dimension) {
       const std::span expected(&expected_changes[offset], problem.dimension);
       for (size_t column = 0; column < problem.dimension; ++column) {
-        EXPECT_NEAR(changes[offset + column], expected[column], 1e-6 + 3 * get_rounding_error(expected, column));
+        EXPECT_NEAR(changes[offset + column], expected[column],
+                    1e-6 + 3 * get_rounding_error(expected, column));
       }
     }
   }
@@ -245,7 +252,8 @@ TEST(LocalPassTest, SgdBlendsEvenAKeyThatOccursOnce) {
   MapTable table;
   table.apply_push(problem.run_pass(table, /*has_singletons=*/true)->slices, 0);
   for (const uint32_t key : problem.examples.key_indexes) {
-    EXPECT_NEAR(*table.find_row(key) - problem.pulled_rows[key * problem.pull_dimension], -0.1 * problem.differentiate_loss(key, 0), 2e-5);
+    EXPECT_NEAR(*table.find_row(key) - problem.pulled_rows[key * problem.pull_dimension],
+                -0.1 * problem.differentiate_loss(key, 0), 2e-5);
   }
 }
 
@@ -255,7 +263,8 @@ TEST(LocalPassTest, DelayShortensTheStepOfASingletonWithHistory) {
   problem.workload.mutable_training()->set_damping_per_feature(0.5);
   const size_t index = problem.examples.key_indexes[0] * problem.pull_dimension;
   // sqrt(H) / rate is 1,000, and d * L * s * H is 4,000.
-  EXPECT_NEAR(problem.train_table(true, 0)[index] / problem.train_table(true, 0.2F)[index], 4, 0.02);
+  EXPECT_NEAR(problem.train_table(true, 0)[index] / problem.train_table(true, 0.2F)[index], 4,
+              0.02);
 }
 
 TEST(LocalPassTest, SmallFormatsStayCloseToFloat32) {
@@ -281,7 +290,8 @@ TEST(LocalPassTest, SmallFormatsStayCloseToFloat32) {
         norms[part] = std::hypot(norms[part], expected_changes[index]);
       }
       for (size_t part = 0; part < errors.size(); ++part) {
-        EXPECT_LE(errors[part], max_relative_error * norms[part]) << factor_count << " factors, " << row_count << " rows, part " << part;
+        EXPECT_LE(errors[part], max_relative_error * norms[part])
+            << factor_count << " factors, " << row_count << " rows, part " << part;
       }
     }
   }
@@ -296,7 +306,9 @@ TEST(LocalPassTest, DampingChangesNothingWithoutConcurrentUpdates) {
   for (size_t column = 0; column < problem.dimension; ++column) {
     const float contraction = updates[problem.dimension + (column == 0 ? 1 : 3)];
     EXPECT_THAT(contraction, testing::AllOf(testing::Gt(0.5), testing::Lt(1)));
-    EXPECT_NEAR(updates[column] - contraction * problem.pulled_rows[column], changes[column], 1e-6 + get_rounding_error({updates.data(), problem.dimension}, column) + get_rounding_error({changes.data(), problem.dimension}, column));
+    EXPECT_NEAR(updates[column] - contraction * problem.pulled_rows[column], changes[column],
+                1e-6 + get_rounding_error({updates.data(), problem.dimension}, column) +
+                    get_rounding_error({changes.data(), problem.dimension}, column));
   }
 }
 
@@ -332,6 +344,24 @@ TEST(LocalPassTest, ConcurrentPassesAddUpToASequentialPassOverAllTheirRows) {
     };
     EXPECT_LT(compute_relative_error(kPassCount), 0.2) << model.second;
     EXPECT_GT(compute_relative_error(1), 0.3) << model.second;
+  }
+}
+
+TEST(LocalPassTest, OnlyFrequentFactorsTakeLongerFirstStepsInALargeJob) {
+  for (const bool is_frequent : {false, true}) {
+    Problem problem(pb::MODEL_FM, 16, 1);
+    if (is_frequent) problem.add_history();
+    const std::vector<float> small_job_changes = problem.train_table(/*has_singletons=*/false);
+    problem.workload.mutable_manifest()->set_estimated_row_count(1'000'000'000);
+    const std::vector<float> changes = problem.train_table(/*has_singletons=*/false);
+    const size_t offset = problem.examples.key_indexes[0] * problem.pull_dimension;
+    const auto compute_factor_norm = [&](const float* values) {
+      return std::sqrt(std::inner_product(values + 1, values + problem.dimension, values + 1, 0.0));
+    };
+    EXPECT_EQ(changes[offset], small_job_changes[offset]);
+    EXPECT_NEAR(
+        compute_factor_norm(&changes[offset]) / compute_factor_norm(&small_job_changes[offset]),
+        is_frequent ? 6 : 1, 0.1);
   }
 }
 
@@ -374,7 +404,9 @@ TEST(LocalPassTest, AdmissionCountsEveryOccurrence) {
     MapTable table;
     table.apply_push(problem.run_pass(table, /*has_singletons=*/true)->slices, 0);
     const auto get_missing_count = [&](uint64_t key) {
-      return protocol::read_row_metadata(table.get_layout(), reinterpret_cast<const std::byte*>(table.find_row(key))).missing_occurrence_count;
+      return protocol::read_row_metadata(table.get_layout(),
+                                         reinterpret_cast<const std::byte*>(table.find_row(key)))
+          .missing_occurrence_count;
     };
     for (uint32_t key = 0; key + 1 < kKeyCount; ++key) {
       EXPECT_EQ(get_missing_count(key), 50 - std::ranges::count(problem.examples.key_indexes, key));
@@ -387,7 +419,8 @@ TEST(LocalPassTest, OverflowIsAnError) {
   Problem problem(pb::MODEL_FM, 4, 20);
   std::ranges::fill(problem.pulled_rows, 1e30F);
   MapTable table;
-  EXPECT_THAT(problem.run_pass(table, /*has_singletons=*/true).status().message(), testing::HasSubstr("training diverged"));
+  EXPECT_THAT(problem.run_pass(table, /*has_singletons=*/true).status().message(),
+              testing::HasSubstr("training diverged"));
 }
 
 }  // namespace

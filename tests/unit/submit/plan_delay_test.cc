@@ -31,7 +31,8 @@ TEST(PlanDelayTest, InFlightFractionFollowsTheMeasurements) {
       {"unmeasured", make_workload(2e6), 1, 0.01},
       {"small job", make_workload(8e5), 0.005, 0.01},
       {"coupled features", make_workload(2e6, 0.5F), 0.005, 0.04},
-      {"factors", make_workload(2e6, 0.5F, 16), 0.005, 0.02},
+      {"factors", make_workload(2e6, 0.5F, 16), 0.005, 0.005},
+      {"factors of a small job", make_workload(8e5, 0.5F, 16), 0.005, 0.0025},
   };
   for (const auto& test_case : test_cases) {
     EXPECT_NEAR(choose_in_flight_fraction(test_case.workload, test_case.second_half_gain),
