@@ -52,7 +52,8 @@ Status measure_stages(const std::string& input, const std::string& model, size_t
   ASSIGN_OR_RETURN(const pb::JobSpec spec, submit::plan_job(options, ""));
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   const pb::Manifest& manifest = workload.manifest();
-  const uint64_t run_size = manifest.position_count() / manifest.estimated_row_count() * run_row_count;
+  const uint64_t run_size =
+      manifest.position_count() / manifest.estimated_row_count() * run_row_count;
   const auto reader = data::make_example_reader(manifest);
   models::RunCollector collector(spec, workload);
   models::LocalPass local_pass(spec, workload);
@@ -69,22 +70,26 @@ Status measure_stages(const std::string& input, const std::string& model, size_t
     };
     Status status;
     collector.start_examples(run);
-    timers[0].measure([&] { status = reader->read_range(index * run_size, (index + 1) * run_size, append_batch); });
+    timers[0].measure([&] {
+      status = reader->read_range(index * run_size, (index + 1) * run_size, append_batch);
+    });
     RETURN_IF_ERROR(status);
     timers[2].measure([&] { status = collector.finish_examples(run); });
     RETURN_IF_ERROR(status);
     replies = table.answer_pull(run.key_slices);
-    timers[3].measure([&] { update = *local_pass.compute_update(run, replies, kInFlightRunCount); });
+    timers[3].measure(
+        [&] { update = *local_pass.compute_update(run, replies, kInFlightRunCount); });
     table.apply_push(update.slices, 0);
     for (StageTimer& timer : timers) timer.finish_run(run.get_row_count());
   }
   size_t key_bytes = 0;
   for (const client::ShardRead& read : run.key_slices.get_reads()) key_bytes += read.slice.size();
   const auto row_count = static_cast<double>(run.get_row_count());
-  fmt::print("{:5} {:8} {:5.1f} {:7.0f} {:13.0f} {:7.0f} {:7.0f} {:10.1f} {:11.1f} {:10.1f}\n", model, run_row_count,
-             run.key_slices.get_key_count() / row_count, timers[0].compute_median() - timers[1].compute_median(),
-             timers[1].compute_median(), timers[2].compute_median(), timers[3].compute_median(),
-             key_bytes / row_count, sum_sizes(replies) / row_count, sum_sizes(update.slices) / row_count);
+  fmt::print("{:5} {:8} {:5.1f} {:7.0f} {:13.0f} {:7.0f} {:7.0f} {:10.1f} {:11.1f} {:10.1f}\n",
+             model, run_row_count, run.key_slices.get_key_count() / row_count,
+             timers[0].compute_median() - timers[1].compute_median(), timers[1].compute_median(),
+             timers[2].compute_median(), timers[3].compute_median(), key_bytes / row_count,
+             sum_sizes(replies) / row_count, sum_sizes(update.slices) / row_count);
   return {};
 }
 
@@ -96,9 +101,12 @@ int main(int argc, char** argv) {
   std::vector<std::pair<std::string, size_t>> cases = {
       {"lr", 4096}, {"lr", 32'768}, {"lr", 131'072}, {"lr", 500'000}, {"fm", 4096}, {"fm", 32'768}};
   if (argc > 3) cases = {{argv[2], std::stoul(argv[3])}};
-  fmt::print("model run_rows  keys read_ns dictionary_ns sort_ns pass_ns pull_bytes reply_bytes push_bytes\n");
+  fmt::print(
+      "model run_rows  keys read_ns dictionary_ns sort_ns pass_ns pull_bytes reply_bytes "
+      "push_bytes\n");
   for (const auto& [model, run_row_count] : cases) {
-    if (const spotps::Status status = spotps::measure_stages(input, model, run_row_count); !status.ok()) {
+    if (const spotps::Status status = spotps::measure_stages(input, model, run_row_count);
+        !status.ok()) {
       fmt::print(stderr, "{}\n", status.message());
       return 1;
     }

@@ -160,7 +160,8 @@ class Simulation {
     if (examples_.get_row_count() > 0) {
       const std::vector<base::Buffer> replies = table_.answer_pull(examples_.key_slices);
       const base::TimePoint start_time = std::chrono::steady_clock::now();
-      ASSIGN_OR_RETURN(models::RunUpdate update, rule.compute_update(examples_, replies, in_flight_unit_count_));
+      ASSIGN_OR_RETURN(models::RunUpdate update,
+                       rule.compute_update(examples_, replies, in_flight_unit_count_));
       compute_duration_ += std::chrono::steady_clock::now() - start_time;
       commit.slices = std::move(update.slices);
     }

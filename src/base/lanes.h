@@ -43,7 +43,8 @@ void reduce_each(Vector (&vectors)[kLaneCount], Combine combine) {
   for (size_t index = 0; index < 4; ++index) {
     const Vector left = vectors[index];
     vectors[index] = __builtin_shufflevector(left, vectors[index + 4], 0, 1, 2, 3, 12, 13, 14, 15);
-    combine(vectors[index], __builtin_shufflevector(left, vectors[index + 4], 4, 5, 6, 7, 8, 9, 10, 11));
+    combine(vectors[index],
+            __builtin_shufflevector(left, vectors[index + 4], 4, 5, 6, 7, 8, 9, 10, 11));
   }
   const auto combine_pairs = [&](Vector& result, const Vector& right) {
     const Vector left = result;

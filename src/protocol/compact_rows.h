@@ -23,8 +23,8 @@
 //   kStep        g            vector
 //
 // The weight's fields have the block's precision, except that kFloat8 keeps bfloat16 for w, H and
-// u. A vector is a bfloat16 scale and K signed integers that multiply it, of 16 bits with kFloat32 and
-// else of 8. Rows are not aligned.
+// u. A vector is a bfloat16 scale and K signed integers that multiply it, of 16 bits with kFloat32
+// and else of 8. Rows are not aligned.
 
 namespace spotps::protocol {
 
@@ -73,7 +73,8 @@ struct RowFormats {
   using Gradient = GradientFormat;
   using SquareSum = SquareSumFormat;
   using Contraction = ContractionFormat;
-  using Level = std::conditional_t<std::is_same_v<Value, Float32>, int16_t, int8_t>;  // Of a vector.
+  using Level =
+      std::conditional_t<std::is_same_v<Value, Float32>, int16_t, int8_t>;  // Of a vector.
 };
 
 // |g| is below 3.75, and q below 983,040.
@@ -121,7 +122,9 @@ constexpr size_t get_compact_row_bytes(Operation operation, size_t factor_count,
                                        bool has_admission = false) {
   constexpr size_t kValueBytes = sizeof(typename Formats::Value::Code);
   const auto get_factor_bytes = [&](size_t field_count) {
-    return factor_count == 0 ? 0 : factor_count * sizeof(typename Formats::Level) + sizeof(Bfloat16::Code) * (1 + field_count);
+    return factor_count == 0 ? 0
+                             : factor_count * sizeof(typename Formats::Level) +
+                                   sizeof(Bfloat16::Code) * (1 + field_count);
   };
   switch (operation) {
     case Operation::kReadState:
@@ -163,7 +166,9 @@ class FieldReader {
   }
 
   template <typename Level>
-  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level); }
+  void skip_vector(size_t count) {
+    bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level);
+  }
 
  private:
   const std::byte* bytes_;
@@ -186,7 +191,9 @@ class FieldWriter {
   }
 
   template <typename Level>
-  void skip_vector(size_t count) { bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level); }
+  void skip_vector(size_t count) {
+    bytes_ += sizeof(Bfloat16::Code) + count * sizeof(Level);
+  }
 
  private:
   std::byte* bytes_;

@@ -27,9 +27,11 @@ class VectorBatch {
   // The encoded vectors are row_bytes apart.
   void decode(const std::byte* first_vector, size_t row_bytes, size_t count) {
     for (size_t index = 0; index < count; ++index) {
-      std::memcpy(&levels_[index * get_stride()], first_vector + index * row_bytes + kScaleBytes, factor_count_ * sizeof(Level));
+      std::memcpy(&levels_[index * get_stride()], first_vector + index * row_bytes + kScaleBytes,
+                  factor_count_ * sizeof(Level));
     }
-    for (size_t index = 0; index < kVectorBatchSize * get_stride(); ++index) values_[index] = levels_[index];
+    for (size_t index = 0; index < kVectorBatchSize * get_stride(); ++index)
+      values_[index] = levels_[index];
     for (size_t index = 0; index < count; ++index) {
       const float scale = FieldReader(first_vector + index * row_bytes).read_number<Bfloat16>();
       for (size_t column = 0; column < get_stride(); column += base::kLaneCount) {
@@ -51,7 +53,8 @@ class VectorBatch {
 #pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
     for (size_t index = 0; index < kVectorBatchSize; ++index) {
       max_bits = std::max(max_bits, std::bit_cast<uint32_t>(multipliers[index]));
-      const float min_scale = multipliers[index] * (1.0F / std::numeric_limits<Level>::max()) + kMinScale;
+      const float min_scale =
+          multipliers[index] * (1.0F / std::numeric_limits<Level>::max()) + kMinScale;
       scales[index] = (std::bit_cast<uint32_t>(min_scale) + 0xffff) >> 16;
       multipliers[index] = 1 / std::bit_cast<float>(scales[index] << 16);
     }
@@ -67,7 +70,8 @@ class VectorBatch {
     for (size_t index = 0; index < count; ++index) {
       std::byte* const vector = first_vector + index * row_bytes;
       FieldWriter(vector).write_code(static_cast<Bfloat16::Code>(scales[index]));
-      std::memcpy(vector + kScaleBytes, &levels_[index * get_stride()], factor_count_ * sizeof(Level));
+      std::memcpy(vector + kScaleBytes, &levels_[index * get_stride()],
+                  factor_count_ * sizeof(Level));
     }
     return max_bits;
   }
@@ -82,13 +86,17 @@ class VectorBatch {
   // Compares bits, which order NaN above infinity.
   void find_max_magnitudes(float* magnitudes) {
     using base::IntegerLanes;
-    const auto keep_max = [](IntegerLanes& left, const IntegerLanes& right) { left = left > right ? left : right; };
+    const auto keep_max = [](IntegerLanes& left, const IntegerLanes& right) {
+      left = left > right ? left : right;
+    };
     for (size_t first_index = 0; first_index < kVectorBatchSize; first_index += base::kLaneCount) {
       IntegerLanes maxima[base::kLaneCount];
       for (size_t index = 0; index < base::kLaneCount; ++index) {
         IntegerLanes maximum = {};
         for (size_t column = 0; column < get_stride(); column += base::kLaneCount) {
-          keep_max(maximum, reinterpret_cast<IntegerLanes>(base::view_lanes(get_values(first_index + index)[column])) & INT32_MAX);
+          keep_max(maximum, reinterpret_cast<IntegerLanes>(
+                                base::view_lanes(get_values(first_index + index)[column])) &
+                                INT32_MAX);
         }
         maxima[index] = maximum;
       }

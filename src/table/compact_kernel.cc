@@ -294,10 +294,10 @@ void CompactKernel::read_rows(const protocol::BlockHeader& header, std::span<con
                               std::span<const std::byte* const> rows, std::byte* output) const {
   protocol::visit_factor_count(settings_.factors.column_count, [&]<typename Count>(Count count) {
     const auto read_as = [&]<typename Formats>(Formats) {
-      const auto write = header.operation == Operation::kReadState
-                             ? write_replies<Formats, true, Count>
-                             : write_replies<Formats, false, Count>;
-      write(settings_, count, hashes.data(), rows, output);
+      if (header.operation == Operation::kReadState) {
+        return write_replies<Formats, true, Count>(settings_, count, hashes.data(), rows, output);
+      }
+      write_replies<Formats, false, Count>(settings_, count, hashes.data(), rows, output);
     };
     if (header.precision == protocol::Precision::kFloat32) {
       return read_as(protocol::RowFormats<protocol::Float32>());

@@ -14,8 +14,7 @@ void set_amplifications(const LearnerSettings& settings, RowCurvatures curvature
                         double concurrent_pass_count, std::span<const float> occurrence_counts,
                         const LocalModel& model) {
   const auto get_history = [&](size_t key) {
-    return std::max(model.get_states(key)->accumulator - settings.initial_accumulator,
-                    0.0F);
+    return std::max(model.get_states(key)->accumulator - settings.initial_accumulator, 0.0F);
   };
   const float count_per_history =
       occurrence_counts.back() / (get_history(occurrence_counts.size() - 1) + 1);

@@ -60,7 +60,7 @@ void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run
   // Singletons share one scale.
   const float max_value = get_max_value_of_input_scale(training_);
   for (size_t index = 0; index < batch.values.size(); ++index) {
-    if (std::abs(batch.values[index]) > max_value) indexer_.pin_key(batch.keys[index]);
+    if (std::abs(batch.values[index]) > max_value) indexer_.pin_added_key(batch.keys[index]);
   }
 }
 

@@ -23,8 +23,8 @@ size_t classify_count(uint32_t count) {
 }
 
 SPOTPS_VECTORIZED void look_up_keys(const uint64_t* slots, std::span<const uint64_t> keys,
-                                      FrequentKeys::Id* __restrict ids,
-                                      uint32_t* __restrict id_counts) {
+                                    FrequentKeys::Id* __restrict ids,
+                                    uint32_t* __restrict id_counts) {
   constexpr size_t kBlockSize = 256;
   while (!keys.empty()) {
     const size_t count = std::min(kBlockSize, keys.size());

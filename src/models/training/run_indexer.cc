@@ -43,7 +43,8 @@ SPOTPS_VECTORIZED void shorten_rows(const uint16_t* singleton_bitmap, UnitExampl
       word_index += is_passed;
     } while (word_index < row_end / 64);
     const size_t singleton_count =
-        earlier_word_count + std::popcount(load_word(word_index) & ((uint64_t{1} << row_end % 64) - 1));
+        earlier_word_count +
+        std::popcount(load_word(word_index) & ((uint64_t{1} << row_end % 64) - 1));
     do {
       std::fill_n(singleton_rows + listed_count, kCompactionPadding, row);
       listed_count += kCompactionPadding;
@@ -78,6 +79,13 @@ void RunIndexer::add_features(std::span<const uint64_t> keys) {
   }
 }
 
+void RunIndexer::pin_added_key(uint64_t key) {
+  uint32_t& index = recent_pin_indexes_[base::mix64(key) % recent_pin_indexes_.size()];
+  if (index < pinned_keys_.size() && pinned_keys_[index] == key) return;
+  index = pinned_keys_.size();
+  pinned_keys_.push_back(key);
+}
+
 void RunIndexer::finish_run(UnitExamples& examples, Singletons& singletons) {
   number_keys();
   list_repeated_keys(examples.keys);
@@ -95,12 +103,12 @@ void RunIndexer::number_keys() {
   // Two entries make a key a repeated one.
   const size_t first_extra_index = unsorted_keys_.size();
   const std::span<const uint64_t> frequent_keys = dictionary_.get_keys();
-  uint64_t* extra_key = unsorted_keys_.extend(2 * (frequent_keys.size() + pinned_keys_.size()));
+  uint64_t* extra_key = unsorted_keys_.extend(2 * frequent_keys.size() + pinned_keys_.size());
   for (size_t id = 0; id < frequent_keys.size(); ++id) {
     extra_key[0] = extra_key[1] = frequent_keys[id];
     extra_key += std::min(id_counts_[id], 2U);
   }
-  for (const uint64_t key : pinned_keys_) extra_key = std::fill_n(extra_key, 2, key);
+  extra_key = std::copy(pinned_keys_.begin(), pinned_keys_.end(), extra_key);
   unsorted_keys_.resize(extra_key - unsorted_keys_.data());
 
   key_numbers_.reset(FrequentKeys::kIdLimit + unsorted_keys_.size());
@@ -164,8 +172,9 @@ void RunIndexer::write_features(UnitExamples& examples, Singletons& singletons) 
   singleton_indexes_.reset(singleton_count + kCompactionPadding);
   singleton_rows_.reset(singleton_count + kCompactionPadding);
   singleton_bitmap_.reset(4 * (ids_.size() / 64 + 1));
-  split_features({ids_, key_numbers_.data(), &key_numbers_[FrequentKeys::kIdLimit]},
-                 {examples.key_indexes.data(), singleton_indexes_.data(), singleton_bitmap_.data()});
+  split_features(
+      {ids_, key_numbers_.data(), &key_numbers_[FrequentKeys::kIdLimit]},
+      {examples.key_indexes.data(), singleton_indexes_.data(), singleton_bitmap_.data()});
   examples.key_indexes.resize(ids_.size() - singleton_count);
   examples.full_row_lengths.resize(examples.get_row_count());
   shorten_rows(singleton_bitmap_.data(), examples, singleton_rows_.data());

@@ -35,7 +35,10 @@ class RunIndexer {
   void add_features(std::span<const uint64_t> keys);
 
   // Puts key in the repeated list, however often it occurs.
-  void pin_key(uint64_t key) { pinned_keys_.push_back(key); }
+  void pin_key(uint64_t key) { pinned_keys_.insert(pinned_keys_.end(), 2, key); }
+
+  // The same for the key of an added feature. Calls that repeat a recent key take no memory.
+  void pin_added_key(uint64_t key);
 
   // Sets the keys, occurrence_counts and key_indexes of examples, whose row_offsets and values must
   // describe the added features. Moves the features that are singletons to singletons.
@@ -64,8 +67,9 @@ class RunIndexer {
 
   base::ScratchArray<FrequentKeys::Id> ids_;  // Of each feature.
   std::vector<uint32_t> id_counts_;
-  base::ScratchArray<uint64_t> unsorted_keys_;  // Starts with each feature that has no ID.
-  std::vector<uint64_t> pinned_keys_;
+  base::ScratchArray<uint64_t> unsorted_keys_;          // Starts with each feature that has no ID.
+  std::vector<uint64_t> pinned_keys_;                   // Each is sorted as one more occurrence.
+  std::array<uint32_t, 4096> recent_pin_indexes_ = {};  // In pinned_keys_, by hash.
   // For each ID, and then each of unsorted_keys_. See FeatureNumbers.
   base::ScratchArray<uint32_t> key_numbers_;
   std::array<client::KeyList, 2> lists_;

@@ -8,13 +8,14 @@ namespace {
 
 class WeightTrainer final : public UnitTrainer {
  public:
-  WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
- : pass_(spec, workload) {}
+  WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload) : pass_(spec, workload) {}
 
   Result<double> update_unit(const EncodedRun& run, Unit& unit) override {
     if (run.get_row_count() == 0) return 0.0;
-    ASSIGN_OR_RETURN(const client::PulledValues pulled, client::EncodedAccess::pull(unit, run.key_slices));
-    ASSIGN_OR_RETURN(RunUpdate update, pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count()));
+    ASSIGN_OR_RETURN(const client::PulledValues pulled,
+                     client::EncodedAccess::pull(unit, run.key_slices));
+    ASSIGN_OR_RETURN(RunUpdate update,
+                     pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count()));
     RETURN_IF_ERROR(client::EncodedAccess::update(unit, kModelTable, std::move(update.slices)));
     return update.loss_sum;
   }
@@ -28,7 +29,9 @@ class WeightTrainer final : public UnitTrainer {
 Result<std::unique_ptr<UnitTrainer>> make_weight_trainer(const pb::JobSpec& spec,
                                                          const pb::Workload& workload) {
   if (!spec.tables(kModelTable).blends_updates()) {
-    return make_error(ErrorCode::kFailedPrecondition, "table {} has blends_updates = false; expected true", spec.tables(kModelTable).name());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "table {} has blends_updates = false; expected true",
+                      spec.tables(kModelTable).name());
   }
   return std::unique_ptr<UnitTrainer>(std::make_unique<WeightTrainer>(spec, workload));
 }

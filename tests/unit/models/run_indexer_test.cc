@@ -49,6 +49,9 @@ void index_and_verify(RunIndexer& indexer, Run run, bool separates_singletons) {
   for (const uint64_t key : run.keys) ++counts[key];
   const uint64_t pinned_key = run.keys.empty() ? 7 : run.keys.back();
   indexer.start_run();
+  for (const uint64_t key : run.keys) {
+    if (key % 10 == 0) indexer.pin_added_key(key);
+  }
   indexer.pin_key(pinned_key);
   for (size_t offset = 0; offset < run.keys.size(); offset += 1000) {
     indexer.add_features(
@@ -63,7 +66,8 @@ void index_and_verify(RunIndexer& indexer, Run run, bool separates_singletons) {
   for (size_t index = 0; index < examples.keys.size(); ++index) {
     const uint64_t key = examples.keys[index];
     ASSERT_EQ(examples.occurrence_counts[index], counts[key]);
-    ASSERT_TRUE(key == pinned_key || counts[key] >= (separates_singletons ? 2 : 1));
+    ASSERT_TRUE(key == pinned_key || key % 10 == 0 ||
+                counts[key] >= (separates_singletons ? 2 : 1));
   }
   std::vector<bool> is_seen(run.keys.size());
   const auto is_new_feature = [&](size_t row, uint64_t key, size_t feature) {
@@ -83,6 +87,7 @@ void index_and_verify(RunIndexer& indexer, Run run, bool separates_singletons) {
   for (size_t index = 0; index < singletons.rows.size(); ++index) {
     const uint64_t key = protocol::restore_key(indexer.get_lists()[kSingletonList].hashes[index]);
     ASSERT_EQ(counts[key], 1);
+    ASSERT_NE(key % 10, 0);
     ASSERT_TRUE(is_new_feature(singletons.rows[index], key, singletons.values[index]));
   }
   EXPECT_EQ(examples.get_feature_count() + singletons.rows.size(), run.keys.size());
@@ -119,7 +124,8 @@ TEST(FeatureCompactionTest, InstructionSetsAgree) {
     std::vector<uint32_t> singleton_indexes = repeated_indexes;
     std::vector<uint16_t> bitmap(feature_count / 16 + 1);
     split_features({ids, numbers.data(), numbers.data() + FrequentKeys::kIdLimit},
-                   {repeated_indexes.data(), singleton_indexes.data(), bitmap.data()}, instructions);
+                   {repeated_indexes.data(), singleton_indexes.data(), bitmap.data()},
+                   instructions);
     size_t singleton_count = 0;
     for (const uint16_t word : bitmap) singleton_count += std::popcount(word);
     singleton_indexes.resize(singleton_count);
@@ -127,7 +133,8 @@ TEST(FeatureCompactionTest, InstructionSetsAgree) {
     return std::tuple(absent_keys, repeated_indexes, singleton_indexes, bitmap);
   };
   for (const size_t feature_count : {0, 15, 16, 17, 1000}) {
-    EXPECT_EQ(compact_features(feature_count, InstructionSet::kPortable), compact_features(feature_count, InstructionSet::kBest));
+    EXPECT_EQ(compact_features(feature_count, InstructionSet::kPortable),
+              compact_features(feature_count, InstructionSet::kBest));
   }
 }
 
