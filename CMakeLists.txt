@@ -31,7 +31,7 @@ find_package(Threads REQUIRED)
 
 include(cmake/spotps_library.cmake)
 
-foreach(component base net protocol rpc object_store data table etcd client models migration server
+foreach(component base net protocol rpc object_store data table etcd client models server migration
                   coordinator submit dashboard cli)
   add_subdirectory(src/${component})
 endforeach()

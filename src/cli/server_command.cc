@@ -12,6 +12,8 @@
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "cli/heap_retention.h"
+#include "migration/file_conversion.h"
+#include "migration/spec_conversion.h"
 #include "net/address.h"
 #include "net/threaded_transport.h"
 #include "protocol/messaging.h"
@@ -52,6 +54,8 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
   options.set_heap_retention = set_heap_retention;
+  options.convert_job_files = migration::convert_job_files;
+  options.convert_tables = migration::convert_tables;
   options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;

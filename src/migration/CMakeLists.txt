@@ -1,1 +1,1 @@
-spotps_add_library(migration spotps_models)
+spotps_add_library(migration spotps_models spotps_server)

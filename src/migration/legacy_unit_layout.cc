@@ -14,7 +14,6 @@ using data::PositionRange;
 LegacyUnitLocator::LegacyUnitLocator(pb::UnitLayout layout, uint64_t position_count,
                                      uint32_t partition_count, int64_t clock_count)
     : layout_(std::move(layout)),
-
       partition_count_(partition_count),
       clock_count_(clock_count),
       epoch_length_(models::get_epoch_length(layout_, position_count)),
@@ -62,12 +61,40 @@ PositionRange LegacyUnitLocator::get_work_range(uint32_t partition, int64_t cloc
 
 std::vector<PositionRange> LegacyUnitLocator::list_ranges(uint32_t partition, int64_t clock) const {
   std::vector<PositionRange> ranges;
-  if (layout_.stratum_count() > 0) {
-    append_stratum_ranges(get_work_range(partition, clock), ranges);
-  } else {
-    order_.append_ranges(get_work_range(partition, clock), ranges);
+  append_ranges(get_work_range(partition, clock), ranges);
+  return ranges;
+}
+
+std::vector<PositionRange> LegacyUnitLocator::list_remaining_ranges(
+    const protocol::IntervalSet& committed_units) const {
+  protocol::IntervalSet work;
+  for (uint32_t partition = 0; partition < partition_count_; ++partition) {
+    const auto is_committed = [&](int64_t clock) {
+      return committed_units.contains(clock * partition_count_ + partition);
+    };
+    for (int64_t clock = 0; clock < clock_count_; ++clock) {
+      if (is_committed(clock)) continue;
+      // A partition's units in a window are adjacent in the work.
+      const uint64_t begin = get_work_range(partition, clock).begin;
+      const int64_t end_clock = get_window(clock).second;
+      while (clock + 1 < end_clock && !is_committed(clock + 1)) ++clock;
+      work.insert(begin, get_work_range(partition, clock).end);
+    }
+  }
+  std::vector<PositionRange> ranges;
+  const std::vector<uint64_t> lengths = work.encode();
+  for (uint64_t index = 0, end = 0; index < lengths.size(); index += 2) {
+    const uint64_t begin = end + lengths[index];
+    end = begin + lengths[index + 1];
+    append_ranges({begin, end}, ranges);
   }
   return ranges;
+}
+
+void LegacyUnitLocator::append_ranges(PositionRange work,
+                                      std::vector<PositionRange>& ranges) const {
+  if (layout_.stratum_count() > 0) return append_stratum_ranges(work, ranges);
+  order_.append_ranges(work, ranges);
 }
 
 // Offset x of an epoch is element x / stratum_count of stratum x % stratum_count. Each stratum is
@@ -97,38 +124,6 @@ void LegacyUnitLocator::append_stratum_ranges(PositionRange work,
     }
     work.begin += end - begin;
   }
-}
-
-pb::UnitLayout convert_unit_layout(const pb::UnitLayout& legacy_layout, uint64_t position_count,
-                                   uint32_t partition_count, int64_t clock_count,
-                                   absl::FunctionRef<bool(uint64_t)> is_needed) {
-  const LegacyUnitLocator locator(legacy_layout, position_count, partition_count, clock_count);
-  pb::UnitLayout layout;
-  layout.set_epoch_count(legacy_layout.epoch_count());
-  layout.set_shuffle_block_size(legacy_layout.shuffle_block_size());
-  const bool has_same_work =
-      legacy_layout.stratum_count() == 0 && legacy_layout.window_clock_count() <= 1;
-  for (int64_t clock = 0; clock < clock_count; ++clock) {
-    if (has_same_work) {
-      layout.add_section_unit_counts(partition_count);
-      layout.add_section_lengths(locator.get_work_range(partition_count - 1, clock).end -
-                                 locator.get_work_range(0, clock).begin);
-      continue;
-    }
-    for (uint32_t partition = 0; partition < partition_count; ++partition) {
-      uint64_t length = 0;
-      if (is_needed(clock * partition_count + partition)) {
-        for (const PositionRange& range : locator.list_ranges(partition, clock)) {
-          layout.add_listed_begins(range.begin);
-          layout.add_listed_lengths(range.get_length());
-          length += range.get_length();
-        }
-      }
-      layout.add_section_unit_counts(1);
-      layout.add_section_lengths(length);
-    }
-  }
-  return layout;
 }
 
 }  // namespace spotps::migration

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "models/unit_layout.h"
+#include "protocol/interval_set.h"
 
 namespace spotps::migration {
 
@@ -14,17 +13,23 @@ class LegacyUnitLocator {
   LegacyUnitLocator(pb::UnitLayout layout, uint64_t position_count, uint32_t partition_count,
                     int64_t clock_count);
 
-  data::PositionRange get_work_range(uint32_t partition, int64_t clock) const;
+  // Returns the length of the work of all earlier clocks.
+  uint64_t get_clock_offset(int64_t clock) const;
 
   // Returns the unit's non-empty ranges of positions.
   std::vector<data::PositionRange> list_ranges(uint32_t partition, int64_t clock) const;
 
+  // Returns those of all units whose indexes are not in committed_units, in the order of the work.
+  std::vector<data::PositionRange> list_remaining_ranges(
+      const protocol::IntervalSet& committed_units) const;
+
  private:
+  data::PositionRange get_work_range(uint32_t partition, int64_t clock) const;
   // Returns the first clock of the window that contains clock, and the clock after its last.
   std::pair<int64_t, int64_t> get_window(int64_t clock) const;
   void append_stratum_ranges(data::PositionRange work,
                              std::vector<data::PositionRange>& ranges) const;
-  uint64_t get_clock_offset(int64_t clock) const;
+  void append_ranges(data::PositionRange work, std::vector<data::PositionRange>& ranges) const;
 
   pb::UnitLayout layout_;
   uint32_t partition_count_;
@@ -32,12 +37,5 @@ class LegacyUnitLocator {
   uint64_t epoch_length_;
   models::WorkOrder order_;
 };
-
-// Returns a current layout in which each unit that is_needed accepts, by its number, has the same
-// positions as in legacy_layout. Other units may have none. clock_count excludes validation clocks.
-// The job's manifest needs no conversion.
-pb::UnitLayout convert_unit_layout(const pb::UnitLayout& legacy_layout, uint64_t position_count,
-                                   uint32_t partition_count, int64_t clock_count,
-                                   absl::FunctionRef<bool(uint64_t)> is_needed);
 
 }  // namespace spotps::migration

@@ -59,14 +59,14 @@ uint64_t get_epoch_length(const pb::UnitLayout& layout, uint64_t position_count)
 }
 
 WorkOrder::WorkOrder(const pb::UnitLayout& layout, uint64_t position_count)
-    : position_count_(position_count),
-      block_size_(layout.shuffle_block_size() > 0 ? layout.shuffle_block_size() : position_count),
+    : listed_begins_(layout.listed_begins().begin(), layout.listed_begins().end()),
+      listed_offsets_(list_offsets(layout.listed_lengths())),
+      position_count_(listed_begins_.empty() ? position_count : listed_offsets_.back()),
+      block_size_(layout.shuffle_block_size() > 0 ? layout.shuffle_block_size() : position_count_),
       split_count_(std::max(layout.shuffled_split_count(), 1U)),
-      blocks_per_split_(get_epoch_length(layout, position_count) / block_size_ / split_count_),
+      blocks_per_split_(get_epoch_length(layout, position_count_) / block_size_ / split_count_),
       blocks_per_stripe_(blocks_per_split_ / std::max(layout.stripe_count(), 1U)),
-      block_stride_(choose_block_stride(blocks_per_split_)),
-      listed_begins_(layout.listed_begins().begin(), layout.listed_begins().end()),
-      listed_offsets_(list_offsets(layout.listed_lengths())) {}
+      block_stride_(choose_block_stride(blocks_per_split_)) {}
 
 PositionRange WorkOrder::locate_block(uint64_t block_number) const {
   const uint64_t split_number = block_number / blocks_per_split_;
@@ -85,23 +85,25 @@ PositionRange WorkOrder::locate_block(uint64_t block_number) const {
                             begin + block_size_)};
 }
 
+void WorkOrder::append_positions(PositionRange range, std::vector<PositionRange>& ranges) const {
+  if (listed_begins_.empty()) return ranges.push_back(range);
+  for (size_t index = find_interval(listed_offsets_, range.begin); range.begin < range.end;
+       ++index) {
+    const uint64_t begin = listed_begins_[index] + range.begin - listed_offsets_[index];
+    const uint64_t length = std::min(range.end, listed_offsets_[index + 1]) - range.begin;
+    ranges.push_back({begin, begin + length});
+    range.begin += length;
+  }
+}
+
 void WorkOrder::append_ranges(PositionRange work, std::vector<PositionRange>& ranges) const {
   while (work.begin < work.end) {
-    PositionRange offsets;  // Of a block or a listed range.
-    PositionRange positions;
-    if (listed_begins_.empty()) {
-      const uint64_t block_number = work.begin / block_size_;
-      offsets = {block_number * block_size_, (block_number + 1) * block_size_};
-      positions = locate_block(block_number);
-    } else {
-      const size_t index = find_interval(listed_offsets_, work.begin);
-      offsets = {listed_offsets_[index], listed_offsets_.at(index + 1)};
-      positions = {listed_begins_[index], listed_begins_[index] + offsets.get_length()};
-    }
-    const uint64_t begin = positions.begin + work.begin - offsets.begin;
-    const uint64_t end = std::min(begin + work.get_length(), positions.end);
-    if (begin < end) ranges.push_back({begin, end});
-    work.begin = offsets.end;
+    const uint64_t block_number = work.begin / block_size_;
+    const PositionRange block = locate_block(block_number);
+    const uint64_t begin = block.begin + work.begin % block_size_;
+    const uint64_t end = std::min(begin + work.get_length(), block.end);
+    if (begin < end) append_positions({begin, end}, ranges);
+    work.begin = (block_number + 1) * block_size_;
   }
 }
 

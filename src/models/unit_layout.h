@@ -31,15 +31,17 @@ class WorkOrder {
  private:
   // Returns the positions of a block, which are fewer than block_size_ at the end of a stripe.
   PositionRange locate_block(uint64_t block_number) const;
+  // Takes a non-empty range of the input, or of the listed ranges' concatenation if there are any.
+  void append_positions(PositionRange range, std::vector<PositionRange>& ranges) const;
 
+  std::vector<uint64_t> listed_begins_;
+  std::vector<uint64_t> listed_offsets_;  // Of each range in the concatenation, then its length.
   uint64_t position_count_;
   uint64_t block_size_;
   uint64_t split_count_;
   uint64_t blocks_per_split_;
   uint64_t blocks_per_stripe_;
   uint64_t block_stride_;
-  std::vector<uint64_t> listed_begins_;
-  std::vector<uint64_t> listed_offsets_;  // Of each listed range, then the end of the work.
 };
 
 class UnitLocator {

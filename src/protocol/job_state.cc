@@ -4,13 +4,14 @@
 
 #include "protocol/loss_trend.h"
 #include "protocol/shard_map.h"
+#include "protocol/spec_version.h"
 #include "protocol/training_clocks.h"
 #include "protocol/worker_usage.h"
 
 namespace spotps::protocol {
 namespace {
 
-constexpr uint32_t kSnapshotFormatVersion = 2;  // Version 1 is a subset.
+constexpr uint32_t kSnapshotFormatVersion = 3;  // Earlier versions are subsets.
 constexpr int kMaxEndedJobCount = 4096;
 constexpr size_t kMaxCommittedIntervalCount = 32768;
 
@@ -246,6 +247,11 @@ void JobState::resume_job(const pb::JobResumed& record) {
   spec.set_workload(record.spec().workload());
   *spec.mutable_settings() = record.spec().settings();
   spec.set_max_bad_row_count(record.spec().max_bad_row_count());
+  if (!needs_conversion(spec) || needs_conversion(record.spec())) return;
+  spec.set_format_version(record.spec().format_version());
+  *spec.mutable_tables() = record.spec().tables();
+  *spec.mutable_legacy_tables() = record.spec().legacy_tables();
+  *spec.mutable_scheduling() = record.spec().scheduling();
 }
 
 void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {

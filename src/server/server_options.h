@@ -10,6 +10,8 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "net/connection_limits.h"
+#include "protocol/identifiers.h"
+#include "protocol/job.pb.h"
 #include "rpc/timing.h"
 #include "server/upload_directory.h"
 
@@ -81,10 +83,14 @@ struct ServerOptions {
 
   // Called with true when a job starts, and with false before its memory is freed.
   std::function<void(bool)> set_heap_retention = [](bool) {};
-  // Replaces the files that an earlier release left in a job's directory, before anything else
-  // opens them. It is called on a background thread. Without it, the server refuses such files.
-  std::function<Status(base::FileSystem&, const std::string& job_directory, const RetainedLog&)>
+  // Replaces any files that an earlier release left in a job's directory, for the shards that this
+  // server holds. It is called on a background thread before anything else opens the directory, and
+  // returns kAborted if the files conflict with the log. Without it, the server refuses such files.
+  std::function<Status(base::FileSystem&, const std::string& job_directory, const RetainedLog&,
+                       std::span<const protocol::ShardId>)>
       convert_job_files;
+  // Gives an earlier release's job the tables that it will have after its conversion.
+  std::function<Status(pb::JobSpec&)> convert_tables = [](pb::JobSpec&) { return Status(); };
   // Without it, the server uploads no shards.
   std::function<decltype(server::open_upload_directory)> open_upload_directory;
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/loss_trend.h"
+#include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -69,6 +70,9 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   if (state.get_phase() == pb::PHASE_NO_JOB) status.set_wait_reason("waiting for a job");
   if (state.get_phase() == pb::PHASE_SEALED) {
     status.set_wait_reason("waiting for the submitter to export the model");
+  }
+  if (has_unfinished_job(state) && protocol::needs_conversion(spec)) {
+    status.set_wait_reason("an earlier release started the job; repeat its submit command");
   }
   add_servers(state.get_shard_map(), status);
   return status;

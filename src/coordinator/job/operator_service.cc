@@ -6,6 +6,7 @@
 #include "coordinator/job/job_validation.h"
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
+#include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
 
@@ -32,7 +33,8 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
 }
 
 void OperatorService::submit_job(net::ConnectionId connection, const pb::Message& request) {
-  const pb::JobSpec& spec = request.submit_request().spec();
+  pb::JobSpec spec = request.submit_request().spec();
+  spec.set_format_version(protocol::kJobSpecFormatVersion);  // As the protocol version implies.
   if (const Status error = validate_job_spec(spec); !error.ok()) {
     return send_reply(connection, protocol::make_refusal(request, error));
   }

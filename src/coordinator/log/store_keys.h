@@ -9,8 +9,8 @@
 
 namespace spotps::coordinator {
 
-// LogTail.format_version, which covers all keys and values below. Version 1 is a subset.
-constexpr uint32_t kStoreFormatVersion = 2;
+// LogTail.format_version, which covers all keys and values below. Earlier ones are subsets.
+constexpr uint32_t kStoreFormatVersion = 3;
 
 // The layout of the store, in key order:
 //   base        the JobSnapshot at the truncation point

@@ -20,23 +20,17 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       start_time_(context.now()) {}
 
 void StorageManager::start_recovery() {
+  const auto& convert_files = context_.get_options().convert_job_files;
+  if (!convert_files) return open_files();
+  std::vector<protocol::ShardId> shards;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) shards.push_back(shard);
   const auto status = std::make_shared<Status>();
   context_.run_in_background(
-      [this, status] {
-        *status = check_format_versions(context_.get_file_system(), job_directory_);
-        return status->code() == ErrorCode::kFailedPrecondition ? Status() : *status;
+      [this, &convert_files, log = replicas_.get_log(), shards, status] {
+        *status = convert_files(context_.get_file_system(), job_directory_, log, shards);
+        return status->code() == ErrorCode::kAborted ? Status() : *status;
       },
-      [this, status] { status->ok() ? open_files() : convert_files(*status); });
-}
-
-void StorageManager::convert_files(Status version_error) {
-  const auto& convert = context_.get_options().convert_job_files;
-  if (!convert) return context_.stop_with_error(std::move(version_error));
-  context_.run_in_background(
-      [this, &convert, log = replicas_.get_log()] {
-        return convert(context_.get_file_system(), job_directory_, log);
-      },
-      [this] { open_files(); });
+      [this, status] { status->ok() ? open_files() : on_log_conflict_(*status); });
 }
 
 void StorageManager::open_files() {

@@ -41,7 +41,6 @@ class StorageManager {
     RecordWriter writer;
   };
 
-  void convert_files(Status version_error);
   void open_files();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
   void measure_capacity();

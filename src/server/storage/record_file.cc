@@ -10,15 +10,13 @@ namespace spotps::server {
 namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
-constexpr uint32_t kFormatVersion = 4;
-constexpr uint32_t kFirstReleasedFormatVersion = 2;
 constexpr size_t kScanBytes = size_t{1} << 20;
 // A chunk is hashed while its copy has left it in the L2 cache.
 constexpr size_t kCopyChunkBytes = size_t{128} << 10;
 
 struct RecordHeader {
   uint32_t magic = kMagic;
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = kRecordFormatVersion;
   uint64_t payload_bytes = 0;
   uint64_t payload_checksum = 0;  // Includes the padding.
   uint64_t header_checksum = 0;
@@ -37,11 +35,6 @@ std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64
       header && header->magic == kMagic &&
       header->header_checksum == compute_header_checksum(*header, file_id, offset);
   return is_valid ? header : std::nullopt;
-}
-
-Status make_version_error(const std::string& path, uint32_t format_version) {
-  return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}", path,
-                    format_version, kFormatVersion);
 }
 
 size_t get_record_bytes(size_t payload_bytes) {
@@ -102,16 +95,21 @@ Status RecordWriter::finish_record() {
 }
 
 RecordReader::RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id,
-                           uint64_t size)
-    : file_(std::move(file)), path_(std::move(path)), file_id_(file_id), size_(size) {}
+                           uint64_t size, uint32_t min_format_version)
+    : file_(std::move(file)),
+      path_(std::move(path)),
+      file_id_(file_id),
+      size_(size),
+      min_format_version_(min_format_version) {}
 
 Result<RecordReader> RecordReader::open(base::FileSystem& file_system, const std::string& path,
-                                        uint64_t file_id) {
+                                        uint64_t file_id, uint32_t min_format_version) {
   ASSIGN_OR_RETURN(auto file, file_system.open_file(path, base::OpenMode::kUpdate));
   RETURN_IF_ERROR(file->sync());
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   file->bypass_page_cache();
-  return RecordReader(std::move(file), path, file_id, size / base::kPageBytes * base::kPageBytes);
+  return RecordReader(std::move(file), path, file_id, size / base::kPageBytes * base::kPageBytes,
+                      min_format_version);
 }
 
 Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t size) {
@@ -125,8 +123,10 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
   if (!header) return std::nullopt;
-  if (header->format_version != kFormatVersion) {
-    return make_version_error(path_, header->format_version);
+  if (header->format_version < min_format_version_ ||
+      header->format_version > kRecordFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}",
+                      path_, header->format_version, kRecordFormatVersion);
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);
@@ -163,23 +163,15 @@ Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_syste
   return file_system.list_directory(path);
 }
 
-Status check_format_versions(base::FileSystem& file_system, const std::string& directory) {
-  RETURN_IF_ERROR(file_system.create_directories(directory));
-  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-  for (const std::string& name : names) {
-    const std::string path = fmt::format("{}/{}", directory, name);
-    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
-    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-    RecordHeader header;
-    if (size < sizeof(header)) continue;
-    RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
-    // Any other value is left to RecordReader, which can tell it from a torn write.
-    if (header.magic == kMagic && header.format_version >= kFirstReleasedFormatVersion &&
-        header.format_version < kFormatVersion) {
-      return make_version_error(path, header.format_version);
-    }
-  }
-  return {};
+Result<bool> has_earlier_format_version(base::FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
+  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  RecordHeader header;
+  if (size < sizeof(header)) return false;
+  RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
+  // Any other value is left to RecordReader, which can tell it from a torn write.
+  return header.magic == kMagic && header.format_version >= kFirstRecordFormatVersion &&
+         header.format_version < kRecordFormatVersion;
 }
 
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +17,9 @@
 // written.
 
 namespace spotps::server {
+
+constexpr uint32_t kRecordFormatVersion = 4;
+constexpr uint32_t kFirstRecordFormatVersion = 2;  // Of release 0.1.0. Only the payloads differ.
 
 // Blocking; not thread-safe.
 class RecordWriter {
@@ -50,7 +54,8 @@ class RecordReader {
  public:
   // Syncs the file first: after a process crash its contents can be readable and not yet durable.
   static Result<RecordReader> open(base::FileSystem& file_system, const std::string& path,
-                                   uint64_t file_id);
+                                   uint64_t file_id,
+                                   uint32_t min_format_version = kRecordFormatVersion);
 
   // Returns the next record's payload, valid until the next call, or nullopt if the file has no
   // valid record at get_offset().
@@ -59,10 +64,12 @@ class RecordReader {
   // Returns whether a valid record header exists beyond get_offset().
   Result<bool> has_later_record();
 
+  void seek_record(uint64_t offset) { offset_ = std::min(offset, size_); }
   uint64_t get_offset() const { return offset_; }
 
  private:
-  RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id, uint64_t size);
+  RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id, uint64_t size,
+               uint32_t min_format_version);
 
   Result<std::span<std::byte>> read_pages(uint64_t offset, size_t size);
 
@@ -70,6 +77,7 @@ class RecordReader {
   std::string path_;
   uint64_t file_id_;
   uint64_t size_;
+  uint32_t min_format_version_;
   uint64_t offset_ = 0;
   base::AlignedBuffer buffer_;
 };
@@ -82,9 +90,8 @@ Status make_corruption_error(const std::string& path, uint64_t offset, std::stri
 Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,
                                                     const std::string& path);
 
-// Returns kFailedPrecondition, naming file and version, if directory has a file of an earlier
-// release. Creates the directory if needed.
-Status check_format_versions(base::FileSystem& file_system, const std::string& directory);
+// Returns whether the file's first record header is of an earlier release.
+Result<bool> has_earlier_format_version(base::FileSystem& file_system, const std::string& path);
 
 // Returns the number in a name of the form <prefix><decimal digits><suffix>.
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

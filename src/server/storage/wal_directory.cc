@@ -48,9 +48,11 @@ Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
   return segments;
 }
 
-Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) const {
+Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment,
+                                                         uint32_t min_format_version) const {
   const std::string path = get_file_path(segment, kSegmentSuffix);
-  ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment)));
+  ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment),
+                                                   min_format_version));
   std::vector<WalEntry> entries;
   while (true) {
     const uint64_t offset = reader.get_offset();

@@ -36,7 +36,8 @@ class WalDirectory {
 
   // Returns the entries before the segment's end or torn tail, or kDataLoss if synced data is
   // corrupt.
-  Result<std::vector<WalEntry>> read_segment(SegmentNumber segment) const;
+  Result<std::vector<WalEntry>> read_segment(
+      SegmentNumber segment, uint32_t min_format_version = kRecordFormatVersion) const;
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.

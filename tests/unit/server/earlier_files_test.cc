@@ -27,7 +27,7 @@ TEST_F(EarlierFilesTest, AreRefusedAndKeptWithoutAConverter) {
 
 TEST_F(EarlierFilesTest, AreRecoveredAfterTheirConversion) {
   options_.convert_job_files = [&](base::FileSystem&, const std::string& directory,
-                                   const RetainedLog&) {
+                                   const RetainedLog&, std::span<const protocol::ShardId>) {
     EXPECT_EQ(directory, get_job_directory());
     write_format_version(wal_path_, 4);
     return Status();

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "protocol/job.pb.h"
+
+namespace spotps::protocol {
+
+constexpr uint32_t kJobSpecFormatVersion = 3;
+
+// Whether the job is of release 0.1.0 or 0.2.0. The coordinator admits no worker and commits
+// nothing until a JobResumed record has its converted spec. So every commit before that record is
+// in the earlier release's format, and every later one in the current format.
+inline bool needs_conversion(const pb::JobSpec& spec) {
+  return spec.format_version() < kJobSpecFormatVersion;
+}
+
+}  // namespace spotps::protocol
