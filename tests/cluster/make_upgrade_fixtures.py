@@ -1,0 +1,139 @@
+"""Makes the archives of upgrade_jobs.py with the build of an earlier release:
+
+    SPOTPS_BINARY=BUILD/spotps PYTHONPATH=BUILD/python:$PWD/tools \\
+        /usr/bin/python3 tests/cluster/make_upgrade_fixtures.py RELEASE [JOB_NAME...]
+"""
+
+import gzip
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import upgrade_jobs
+from harness import TrainProcess, is_running, pause_processes, run_spotps, wait_until
+from parquet_files import write_parquet_files
+
+FILE_COUNT = 12  # part-10 preceded part-2 in both releases.
+
+
+def write_text(directory, is_compressed, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT):
+    generator = random.Random(1)
+    lines = []
+    for index in range(row_count):
+        label = int(generator.random() < 0.1 + 0.08 * (index % 10))
+        features = [f"{key}:{generator.choice([2, 4, 8]) if has_values else 1}"
+                    for key in upgrade_jobs.list_text_keys(index)]
+        lines.append(f"{label} {' '.join(features)}\n")
+    length = row_count // FILE_COUNT
+    for index, name in enumerate(sorted(f"part-{number}.svm" for number in range(FILE_COUNT))):
+        text = "".join(lines[index * length:(index + 1) * length]).encode()
+        if is_compressed:
+            name, text = f"{name}.gz", gzip.compress(text)
+        (directory / name).write_bytes(text)
+
+
+def write_parquet(directory):
+    """Release 0.2.0 shuffles by strata from 64 MiB of decoded features on."""
+    files = []
+    length = upgrade_jobs.PARQUET_ROW_COUNT // 2
+    for index in range(2):
+        rows = range(index * length, (index + 1) * length)
+        columns = {"label": [row % 2 for row in rows], "low": [row % 400 for row in rows],
+                   "high": [row // 400 for row in rows],
+                   **{f"constant{number}": ["a"] * length for number in range(90)}}
+        files.append((directory / f"part-{9 + index}.parquet", columns, {"row_group_size": 20_000}))
+    write_parquet_files(*files)
+
+
+def train_model(arguments, model_directory):
+    run_spotps("train", *upgrade_jobs.make_train_arguments(arguments), "--output", "out")
+    Path("out/model").rename(model_directory)
+    shutil.rmtree("out")
+
+
+def write_input(job_name, arguments):
+    directory = Path("input")
+    directory.mkdir()
+    if job_name == "parquet":
+        write_parquet(directory)
+    elif job_name == "lr":
+        write_text(directory, False, True, row_count=2400)
+    if "--init-model" in arguments:
+        index = arguments.index("--init-model")
+        initial_arguments = arguments[:index] + arguments[index + 2:]
+        if job_name == "warm-start":  # Its wide table then has three load units.
+            initial_arguments[initial_arguments.index("--clocks") + 1] = 20
+        train_model(initial_arguments, "initial")
+    if job_name not in ("parquet", "warm-start"):
+        write_text(directory, job_name == "compressed", job_name == "lr")
+    for path in directory.iterdir():
+        os.utime(path, (1_700_000_000, 1_700_000_000))
+
+
+def train_half(train):
+    """A server writes checkpoints after its start, so the replicas' are at different indexes."""
+    def wait_for_fraction(fraction):
+        train.wait_for_status(lambda status: status["under_replicated_shard_count"] == 0
+                              and status["min_clock"] > fraction * status["clock_count"])
+
+    for index, fraction in enumerate([0.05, 0.25]):
+        wait_for_fraction(fraction)
+        train.signal_process("server", index, signal.SIGKILL)
+    wait_for_fraction(0.55)
+
+
+def wait_for_partial_load(_train):
+    """Each attempt adds a page or less to a WAL, except for the wide table's three."""
+    def count_records():
+        return sum(path.read_bytes().count(b"SSPR")
+                   for path in Path("out/cluster/server-0").glob("*/*.wal"))
+
+    while count_records() < 8:
+        pass
+
+
+def interrupt_job(arguments, wait_for_progress):
+    train = TrainProcess([*upgrade_jobs.make_train_arguments(arguments), "--restart-delay-ms", 0],
+                         Path("out").resolve(), "train.log")
+    coordinator_pid = train.get_process("coordinator", 0)["pid"]
+    wait_for_progress(train)
+    # The workers go on to stage their attempts, which stay undecided.
+    pause_processes([coordinator_pid])
+    time.sleep(0.3)
+    pids = [entry["pid"] for entry in train.read_cluster()["processes"]]
+    train.kill()
+    wait_until(lambda: not any(map(is_running, pids)), "the cluster has ended")
+
+
+def make_archive(release, job_name):
+    arguments = upgrade_jobs.describe_jobs(release)[job_name]
+    write_input(job_name, arguments)
+    interrupt_job(arguments, wait_for_partial_load if job_name == "warm-start" else train_half)
+    fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
+    assert release == "0.1.0" or fingerprint in Path("out/cluster/job.pb").read_bytes()
+    shutil.copytree("out/cluster", "unfinished/cluster")
+    train_model(arguments, "expected")
+    Path("unfinished").rename("out")
+    Path("train.log").unlink()
+    subprocess.run(["tar", "--sparse", "--owner=0", "--group=0", "--numeric-owner",
+                    "--use-compress-program=zstd -19 --long", "-cf",
+                    upgrade_jobs.get_archive_path(release, job_name), "."], check=True)
+
+
+def main():
+    release, *job_names = sys.argv[1:]
+    assert release in run_spotps("--version").stdout
+    for job_name in job_names or upgrade_jobs.describe_jobs(release):
+        with tempfile.TemporaryDirectory() as directory:
+            os.chdir(directory)
+            make_archive(release, job_name)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,90 @@
+"""The unfinished jobs of earlier releases in upgrade/. make_upgrade_fixtures.py makes them.
+
+An archive has input/, the state of `train` in out/, and in expected/ the model with which the
+release itself finished a copy. Commands run in the archive's directory.
+"""
+
+import ctypes
+import struct
+import sys
+from pathlib import Path
+
+RELEASES = ("0.1.0", "0.2.0")
+# Jobs store absolute paths. These are valid in any working directory.
+INPUT_DIRECTORY = "/proc/self/cwd/input"
+INITIAL_MODEL_DIRECTORY = "/proc/self/cwd/initial"
+VALIDATION_PATH = f"{INPUT_DIRECTORY}/part-1.svm"
+TEXT_ROW_COUNT = 12_000
+PARQUET_ROW_COUNT = 100_000
+# A key from LOCAL_KEY_OFFSET on occurs only in the LOCAL_KEY_SPAN rows from its offset's index on.
+LOCAL_KEY_OFFSET = 1000
+LOCAL_KEY_SPAN = 400
+SMALL_TABLE_COUNT = 150
+
+
+def list_text_keys(row_index):
+    return [1 + row_index % 10, LOCAL_KEY_OFFSET + row_index // LOCAL_KEY_SPAN * LOCAL_KEY_SPAN,
+            LOCAL_KEY_OFFSET + row_index // 4 * 4 + 1]
+
+
+def get_archive_path(release, job_name):
+    return Path(__file__).with_name("upgrade") / f"{release}-{job_name}.tar.zst"
+
+
+def list_table_arguments(tables):
+    return ["--model", "custom", *(word for table in tables for word in ("--table", table))]
+
+
+def describe_jobs(release):
+    """Returns {job name: the arguments that `train` and `submit` share}."""
+    data = ["--data", INPUT_DIRECTORY]
+    one_pass = [*data, "--unit-size", 100, "--epochs", 1]
+    tables = ["counts:int64:1:add", "wide:float32:4096:add", "rates:float32:3:adagrad"]
+    custom = [*list_table_arguments(tables), "--partitions", 4, "--clocks", 20]
+    small_tables = [f"small{index}:int64:1:add" for index in range(SMALL_TABLE_COUNT)]
+    if release != "0.1.0":
+        one_pass += ["--order", "time"]
+        custom = [*list_table_arguments([*tables, "adam:float32:3:adam", "muon:float32:8:muon"]),
+                  *one_pass, "--partitions", 4, "--validation", VALIDATION_PATH,
+                  "--no-in-flight-limit"]
+    jobs = {
+        "text": ["--model", "integer", *data, "--epochs", 2],
+        "lr": ["--model", "lr", *one_pass, "--optimizer", "ftrl", "--l1", 0.01,
+               "--admission-count", 3, "--init-model", INITIAL_MODEL_DIRECTORY],
+        "fm": ["--model", "fm", *one_pass, "--factors", 2],
+        "custom": [*custom, "--staleness", 0],
+        "warm-start": [*list_table_arguments([*tables[:2], *small_tables]), "--partitions", 1,
+                       "--clocks", 1, "--init-model", INITIAL_MODEL_DIRECTORY],
+    }
+    if release != "0.1.0":
+        jobs["compressed"] = jobs["text"]
+        jobs["parquet"] = [*jobs["text"], "--order", "shuffle", "--unit-size", 2000]
+    return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]
+            for name, arguments in jobs.items()}
+
+
+def get_worker_command():
+    return [sys.executable, Path(__file__).with_name("upgrade_worker.py")]
+
+
+def make_train_arguments(job_arguments, worker_count=2):
+    arguments = [*job_arguments, "--coordinator-count", 1, "--workers", worker_count]
+    if "custom" in job_arguments:
+        arguments += ["--worker-command", " ".join(map(str, get_worker_command()))]
+    return arguments
+
+
+def encode_command_fingerprint(job_arguments, output_directory):
+    """Returns JobSpec.command_fingerprint with its tag, as release 0.2.0 computes it."""
+    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    hash_bytes.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    hash_bytes.restype = ctypes.c_uint64
+    texts = ["", f"{INPUT_DIRECTORY}/"] if "--data" in job_arguments else [""]
+    texts += [f"{output_directory.resolve()}/",
+              f"{INITIAL_MODEL_DIRECTORY}/" if "--init-model" in job_arguments else ""]
+    if "--validation" in job_arguments:
+        texts.append(f"{VALIDATION_PATH}/")
+    fingerprint = 0
+    for text in texts:
+        fingerprint = hash_bytes(text.encode(), len(text.encode()), fingerprint)
+    return b"\xc1\x02" + struct.pack("<Q", fingerprint)
