@@ -19,13 +19,15 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-// A request that etcd forwarded to a dead leader gets no reply for 5 s and more, so the timeout is
-// short. It follows the observed latency, so that a slow disk does not fail every request.
+// A request that etcd forwarded to a dead leader gets no reply for 5 s and more, so later requests
+// go to the next endpoint after a short timeout, which follows the observed latency. The request
+// itself waits for kMaxTimeout, so that a disk that turns slow fails none.
 constexpr base::Duration kMinTimeout = 250ms;
 constexpr base::Duration kMaxTimeout = 4s;
 constexpr base::Duration kConnectPeriod = 500ms;
 constexpr base::Duration kConnectRetryDelay = 4ms;
-// At first all members must vote, so that a job starts with full redundancy.
+// At first all members must vote, so that a job starts with full redundancy, and only their leader
+// is used, which saves each write two hops.
 constexpr base::Duration kInitialPeriod = 5s;
 constexpr base::Duration kWarningInterval = 5s;
 
@@ -39,7 +41,8 @@ Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   return check_durable_version("etcd at " + endpoint, status->version());
 }
 
-// A connection to one member, whose results a recovery cannot undo.
+// A connection to one member. A recovery keeps only the writes below a stored commit index, which a
+// member syncs together with the next write. So a result is withheld until that write, its flush.
 class DurableClient {
  public:
   DurableClient(EtcdClient client, int supervised_member_count)
@@ -47,9 +50,8 @@ class DurableClient {
 
   EtcdClient& get_client() { return client_; }
 
-  // A recovery can count on the entries above the stored commit indexes only if it finds all voters
-  // registered. So a result is withheld until that registration, or else the result, is below them.
-  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request) {
+  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request,
+                                                           bool is_provisional = false) {
     if (supervised_member_count_ == 0) return client_.execute_transaction(request);
     *request.add_on_success()->mutable_range() = make_records_request();
     *request.add_on_failure()->mutable_range() = make_records_request();
@@ -57,17 +59,17 @@ class DurableClient {
     if (response.responses().empty()) {
       return Status(ErrorCode::kUnavailable, "etcd's response lacks the membership records");
     }
-    const etcd_pb::RangeResponse& records = response.responses().rbegin()->range();
-    int64_t required_revision = response.header().revision();
-    if (parse_records(records).voter_ids_size() == supervised_member_count_) {
-      required_revision = 0;
-      for (const etcd_pb::StoredValue& entry : records.entries()) {
-        required_revision = std::max(required_revision, entry.modification_revision());
-      }
-    }
-    if (required_revision > flushed_revision_) {
-      RETURN_IF_ERROR(flush_commit_index(client_, response.header()));
-      flushed_revision_ = response.header().revision();
+    const etcd_pb::ResponseHeader& header = response.header();
+    // A write flushes its predecessors only if its leader was in office before it was sent.
+    const bool has_same_leader =
+        std::exchange(raft_term_, header.raft_term()) == header.raft_term();
+    int flush_count = is_provisional && response.succeeded() && has_same_leader ? 0 : 1;
+    // One flush can count the vote of a member whose stored state is still a learner's.
+    if (parse_records(response.responses().rbegin()->range()).has_joining_member()) ++flush_count;
+    if (header.revision() > flushed_revision_) {
+      for (int index = 0; index < flush_count; ++index)
+        RETURN_IF_ERROR(flush_commit_index(client_, header));
+      if (!is_provisional) flushed_revision_ = header.revision();
     }
     response.mutable_responses()->RemoveLast();
     return response;
@@ -77,6 +79,7 @@ class DurableClient {
   EtcdClient client_;
   int supervised_member_count_;
   int64_t flushed_revision_ = 0;
+  uint64_t raft_term_ = 0;  // Of the last response.
 };
 
 // Connections to the endpoint that answered last. Thread-safe.
@@ -89,7 +92,7 @@ class ConnectionPool {
   std::invoke_result_t<SendRequest, DurableClient&> run_request(SendRequest& send_request) {
     ASSIGN_OR_RETURN(Connection connection, acquire_connection());
     const base::TimePoint start_time = steady_clock::now();
-    connection.client.get_client().set_timeout(timeout_);
+    connection.client.get_client().set_timeout(kMaxTimeout);
     auto result = send_request(connection.client);
     if (result.ok()) {
       release_connection(std::move(connection), steady_clock::now() - start_time);
@@ -106,9 +109,9 @@ class ConnectionPool {
 
   void select_endpoint(size_t index) {
     const std::lock_guard lock(mutex_);
-    while (++generation_ % options_.endpoints.size() != index) {
-    }
-    idle_clients_.clear();
+    do {
+      select_next_endpoint();
+    } while (generation_ % options_.endpoints.size() != index);
   }
 
  private:
@@ -117,12 +120,24 @@ class ConnectionPool {
     size_t generation;
   };
 
+  // Requires mutex_.
+  void select_next_endpoint() {
+    ++generation_;
+    idle_clients_.clear();
+    waiting_since_.reset();
+  }
+
   Result<Connection> acquire_connection() {
     const base::TimePoint deadline = steady_clock::now() + kConnectPeriod;
     while (true) {
       std::unique_lock lock(mutex_);
       const size_t generation = generation_;
+      if (waiting_since_ && steady_clock::now() - *waiting_since_ > timeout_.load()) {
+        select_next_endpoint();
+        continue;
+      }
       if (!idle_clients_.empty()) {
+        if (!waiting_since_) waiting_since_ = steady_clock::now();
         Connection connection{std::move(idle_clients_.back()), generation};
         idle_clients_.pop_back();
         return connection;
@@ -131,7 +146,8 @@ class ConnectionPool {
       auto client = connect_to(options_.endpoints[generation % options_.endpoints.size()]);
       if (client.ok()) return Connection{*std::move(client), generation};
       handle_failure(generation, client.status());
-      if (steady_clock::now() >= deadline) return client.status();
+      if (steady_clock::now() >= deadline || options_.stop_token.stop_requested())
+        return client.status();
       std::this_thread::sleep_for(kConnectRetryDelay);
     }
   }
@@ -139,19 +155,26 @@ class ConnectionPool {
   // One check per connection suffices: the voter count falls below 2 only when every member has
   // been stopped (see MemberSupervisor), which closes the connection.
   Status check_membership(EtcdClient& client, const std::string& endpoint) const {
+    const bool is_initial = steady_clock::now() < creation_time_ + kInitialPeriod;
+    if (is_initial) {
+      ASSIGN_OR_RETURN(const auto status, client.get_status());
+      if (status.leader_id() != status.header().member_id()) {
+        return make_error(ErrorCode::kUnavailable, "{} is not etcd's leader", endpoint);
+      }
+    }
     RETURN_IF_ERROR(read_records(client).status());
     ASSIGN_OR_RETURN(const auto list, client.list_members());
     const int voter_count = count_voters(list);
-    const int required_count = steady_clock::now() < creation_time_ + kInitialPeriod
-                                   ? options_.supervised_member_count
-                                   : std::min(options_.supervised_member_count, 2);
+    const int required_count = is_initial ? options_.supervised_member_count
+                                          : std::min(options_.supervised_member_count, 2);
     if (voter_count >= required_count) return {};
     return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",
                       endpoint, voter_count, required_count);
   }
 
   Result<DurableClient> connect_to(const std::string& endpoint) const {
-    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_));
+    ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_,
+                                                            options_.stop_token));
     RETURN_IF_ERROR(options_.supervised_member_count > 0 ? check_membership(client, endpoint)
                                                          : check_member_version(client, endpoint));
     return DurableClient(std::move(client), options_.supervised_member_count);
@@ -161,14 +184,15 @@ class ConnectionPool {
     const std::lock_guard lock(mutex_);
     timeout_ = std::clamp(std::max(2 * latency, timeout_.load() * 7 / 8), kMinTimeout, kMaxTimeout);
     next_warning_time_ = steady_clock::now() + kWarningInterval;
-    if (connection.generation == generation_) idle_clients_.push_back(std::move(connection.client));
+    if (connection.generation != generation_) return;
+    waiting_since_.reset();
+    idle_clients_.push_back(std::move(connection.client));
   }
 
   void handle_failure(size_t generation, const Status& error) {
     const std::lock_guard lock(mutex_);
     if (generation != generation_) return;
-    ++generation_;
-    idle_clients_.clear();
+    select_next_endpoint();
     if (error.code() == ErrorCode::kDeadlineExceeded) {
       timeout_ = std::min(timeout_.load() * 9 / 8, kMaxTimeout);
     }
@@ -183,6 +207,7 @@ class ConnectionPool {
   std::mutex mutex_;
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.
   std::vector<DurableClient> idle_clients_;
+  std::optional<base::TimePoint> waiting_since_;  // For a reply on a reused connection.
   base::TimePoint next_warning_time_ = steady_clock::now() + kWarningInterval;
 };
 
@@ -193,10 +218,12 @@ class EtcdStore final : public KeyValueStore {
 
   void execute_transaction(Transaction transaction,
                            absl::AnyInvocable<void(Result<TransactionResult>)> done) override {
+    const bool is_provisional = transaction.is_provisional;
     run_request(
-        [this, request = encode_transaction(std::move(transaction))](
+        [this, is_provisional, request = encode_transaction(std::move(transaction))](
             DurableClient& client) mutable -> Result<TransactionResult> {
-          ASSIGN_OR_RETURN(const auto response, client.execute_transaction(std::move(request)));
+          ASSIGN_OR_RETURN(const auto response,
+                           client.execute_transaction(std::move(request), is_provisional));
           last_revision_ = response.header().revision();
           TransactionResult result{.applied = response.succeeded()};
           for (const auto& operation : response.responses()) {

@@ -1,12 +1,46 @@
 #pragma once
 
-#include "submit/quality_gate.h"
+#include "data/example_batch.h"
+#include "models/workload.pb.h"
+#include "submit/key_set.h"
+#include "submit/run_job.h"
 
+// Reads the values that some rows need from a predictive model, without indexing all of it.
 namespace spotps::submit {
 
-// Fetches from the servers the exported rows of a sealed predictive job that the rows of scan need,
-// so that a model in object storage is scored without a download.
-Result<models::TableIndex> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
-                                              RowScan scan);
+// A model's values for each index of a KeySet. They start as zeros.
+class ModelSubset {
+ public:
+  ModelSubset(const KeySet& keys, uint32_t dimension);
+
+  size_t get_value_bytes() const { return value_bytes_; }
+
+  // Copies the values of indexes[i] from values + i * stride, unless its key is absent. Calls for
+  // different indexes may run concurrently.
+  void set_values(std::span<const uint64_t> indexes, const std::byte* values, size_t stride);
+
+  // Appends one prediction for each row. The keys of batch are results of KeySet::find_indexes.
+  void predict_batch(const pb::ModelSettings& settings, const data::ExampleBatch& batch,
+                     std::vector<float>& predictions) const;
+
+ private:
+  uint64_t key_count_;
+  uint64_t intercept_index_;
+  size_t value_bytes_;  // For each key.
+  base::AlignedBuffer values_;
+};
+
+enum class ModelVersion {
+  kInitial,  // The loaded warm start. Fails with kAborted once a training unit is committed.
+  kSealed,
+};
+
+// Fetches the values of keys from the servers. job must already have reached that version.
+Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+                                       ModelVersion version, const KeySet& keys);
+
+// Reads the values of keys from the files of the job's warm-start model, in one pass.
+Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,
+                                      const std::string& location, const KeySet& keys);
 
 }  // namespace spotps::submit
