@@ -11,6 +11,7 @@
 #include "data/features/schema_compatibility.h"
 #include "data/input_files.h"
 #include "models/workload.h"
+#include "protocol/spec_version.h"
 #include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/job_input.h"
@@ -169,6 +170,7 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
                    add_model_input_options(command.job, command.run.init_model_directory));
   job.validation_locations = command.run.validation_paths;
   ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
+  spec.set_format_version(protocol::kJobSpecFormatVersion);
   spec.set_command_fingerprint(compute_command_fingerprint(command.job, command.run));
   mark_inherited_settings(command.job, spec);
   return prepare_job(command.run, std::move(spec));

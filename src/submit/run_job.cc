@@ -6,15 +6,18 @@
 
 #include "base/file_system.h"
 #include "client/job_status.h"
+#include "migration/spec_conversion.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
+#include "protocol/spec_version.h"
 #include "submit/divergence.h"
 #include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_resume.h"
+#include "submit/job_upgrade.h"
 #include "submit/progress_display.h"
 #include "submit/warm_start.h"
 
@@ -61,14 +64,7 @@ class JobRunner {
 
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
-    std::error_code ignored_error;
-    const std::string output =
-        options_.output_url.empty()
-            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
-            : options_.output_url;
-    ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
-    ASSIGN_OR_RETURN(*requested_spec.mutable_workload(),
-                     models::pack_workload(requested_spec.workload(), output));
+    RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
     ValidationPrefetch validation(options_, spec, workload_);
     RETURN_IF_ERROR(wait_until_sealed(spec, validation));
@@ -78,16 +74,35 @@ class JobRunner {
     spdlog::info("training is complete; exporting the model");
     RETURN_IF_ERROR(
         write_job_results(options_, client_, job, workload_, validation, measurements_));
-    static_cast<void>(models::remove_workload_file(spec.workload()));
+    // These differ after a conversion.
+    for (const std::string& packed_workload :
+         std::set{spec.workload(), requested_spec.workload()}) {
+      static_cast<void>(models::remove_workload_file(packed_workload));
+    }
     warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
     return {};
   }
 
  private:
+  Status pack_workload(pb::JobSpec& spec) const {
+    std::error_code ignored_error;
+    const std::string output =
+        options_.output_url.empty()
+            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
+            : options_.output_url;
+    ASSIGN_OR_RETURN(*spec.mutable_workload(), models::pack_workload(spec.workload(), output));
+    return {};
+  }
+
   // Returns the spec of the job in force.
-  Result<pb::JobSpec> submit_job(const pb::JobSpec& requested_spec) {
+  Result<pb::JobSpec> submit_job(pb::JobSpec requested_spec) {
     ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
+    // The `train` of an earlier release may have ended between planning and submitting.
+    if (protocol::needs_conversion(requested_spec)) {
+      ASSIGN_OR_RETURN(requested_spec, migration::convert_job_spec(requested_spec, {}));
+      RETURN_IF_ERROR(pack_workload(requested_spec));
+    }
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = requested_spec;
     ASSIGN_OR_RETURN(
@@ -103,13 +118,13 @@ class JobRunner {
     return requested_spec;
   }
 
-  Result<pb::JobSpec> resume_job(const pb::JobReply& job, const pb::JobSpec& requested_spec) {
+  Result<pb::JobSpec> resume_job(pb::JobReply job, const pb::JobSpec& requested_spec) {
     const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
     if (!has_same_id) {
       RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
       ASSIGN_OR_RETURN(workload_, models::parse_workload(job.spec().workload()));
     }
-    const pb::JobSpec& spec = has_same_id ? requested_spec : job.spec();
+    pb::JobSpec spec = has_same_id ? requested_spec : job.spec();
     // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
     const bool is_sealed = job.sealed_index() != 0;
     if (const Status error = check_input_is_unchanged(workload_, is_sealed); !error.ok()) {
@@ -123,11 +138,15 @@ class JobRunner {
                                   : "Restore the file",
                         options_.discard_instruction);
     }
+    if (protocol::needs_conversion(spec)) {
+      ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(spec, client_, options_.outage_timeout, job));
+      RETURN_IF_ERROR(pack_workload(spec));
+    }
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     resume.set_log_index(job.log_index());
     const bool is_revised = spec.workload() != job.spec().workload() ||
                             spec.max_bad_row_count() != job.spec().max_bad_row_count();
-    if (is_revised && job.phase() != pb::PHASE_SEALED) {
+    if (protocol::needs_conversion(job.spec()) || (is_revised && job.phase() != pb::PHASE_SEALED)) {
       *resume.mutable_spec() = spec;
       resume.clear_log_index();  // The old spec may pause the job at any moment.
     }

@@ -1,10 +1,9 @@
-"""Makes the archives of upgrade_jobs.py with the build of an earlier release:
+"""Makes the archives of upgrade_jobs.py with BUILD, an earlier release. After `make build`:
 
     SPOTPS_BINARY=BUILD/spotps PYTHONPATH=BUILD/python:$PWD/tools \\
         /usr/bin/python3 tests/cluster/make_upgrade_fixtures.py RELEASE [JOB_NAME...]
 """
 
-import gzip
 import os
 import random
 import shutil
@@ -16,13 +15,14 @@ import time
 from pathlib import Path
 
 import upgrade_jobs
-from harness import TrainProcess, is_running, pause_processes, run_spotps, wait_until
+from harness import REPOSITORY_DIRECTORY, TrainProcess, is_running, pause_processes, run_spotps, \
+    wait_until
 from parquet_files import write_parquet_files
 
 FILE_COUNT = 12  # part-10 preceded part-2 in both releases.
 
 
-def write_text(directory, is_compressed, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT):
+def write_text(directory, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT):
     generator = random.Random(1)
     lines = []
     for index in range(row_count):
@@ -32,10 +32,7 @@ def write_text(directory, is_compressed, has_values, row_count=upgrade_jobs.TEXT
         lines.append(f"{label} {' '.join(features)}\n")
     length = row_count // FILE_COUNT
     for index, name in enumerate(sorted(f"part-{number}.svm" for number in range(FILE_COUNT))):
-        text = "".join(lines[index * length:(index + 1) * length]).encode()
-        if is_compressed:
-            name, text = f"{name}.gz", gzip.compress(text)
-        (directory / name).write_bytes(text)
+        (directory / name).write_text("".join(lines[index * length:(index + 1) * length]))
 
 
 def write_parquet(directory):
@@ -60,18 +57,18 @@ def train_model(arguments, model_directory):
 def write_input(job_name, arguments):
     directory = Path("input")
     directory.mkdir()
-    if job_name == "parquet":
+    if job_name.startswith("parquet"):
         write_parquet(directory)
     elif job_name == "lr":
-        write_text(directory, False, True, row_count=2400)
+        write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:
         index = arguments.index("--init-model")
         initial_arguments = arguments[:index] + arguments[index + 2:]
         if job_name == "warm-start":  # Its wide table then has three load units.
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
         train_model(initial_arguments, "initial")
-    if job_name not in ("parquet", "warm-start"):
-        write_text(directory, job_name == "compressed", job_name == "lr")
+    if job_name in ("text", "lr", "fm", "custom"):
+        write_text(directory, has_values=job_name == "lr")
     for path in directory.iterdir():
         os.utime(path, (1_700_000_000, 1_700_000_000))
 
@@ -88,19 +85,18 @@ def train_half(train):
     wait_for_fraction(0.55)
 
 
-def wait_for_partial_load(_train):
-    """Each attempt adds a page or less to a WAL, except for the wide table's three."""
-    def count_records():
-        return sum(path.read_bytes().count(b"SSPR")
-                   for path in Path("out/cluster/server-0").glob("*/*.wal"))
-
-    while count_records() < 8:
-        pass
+def wait_for_partial_load(train):
+    for index in range(2):
+        Path(f"out/cluster/server-{index}.speed").write_text("2")
+    status = train.wait_for_status(
+        lambda status: any(server["row_count"] > 0 for server in status["servers"]))
+    assert status["min_clock"] < 0, "the load has ended; run this script again"
 
 
 def interrupt_job(arguments, wait_for_progress):
     train = TrainProcess([*upgrade_jobs.make_train_arguments(arguments), "--restart-delay-ms", 0],
-                         Path("out").resolve(), "train.log")
+                         Path("out").resolve(), "train.log",
+                         {"LD_PRELOAD": str(REPOSITORY_DIRECTORY / "build/libdisk_faults.so")})
     coordinator_pid = train.get_process("coordinator", 0)["pid"]
     wait_for_progress(train)
     # The workers go on to stage their attempts, which stay undecided.

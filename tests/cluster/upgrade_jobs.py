@@ -57,8 +57,8 @@ def describe_jobs(release):
                        "--clocks", 1, "--init-model", INITIAL_MODEL_DIRECTORY],
     }
     if release != "0.1.0":
-        jobs["compressed"] = jobs["text"]
-        jobs["parquet"] = [*jobs["text"], "--order", "shuffle", "--unit-size", 2000]
+        for order in ("time", "shuffle"):
+            jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]
     return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]
             for name, arguments in jobs.items()}
 

@@ -5,6 +5,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
+#include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -125,7 +126,8 @@ void WorkerSessions::handle_durable_state() {
     if (state.get_pause_change_index() != pause_change_index_) {
       for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
     }
-  } else if (has_shard_map(state) && log_.is_job_running()) {
+  } else if (has_shard_map(state) && log_.is_job_running() &&
+             !protocol::needs_conversion(state.get_spec())) {
     start_scheduler();
   }
   pause_change_index_ = state.get_pause_change_index();
@@ -283,9 +285,10 @@ void WorkerSessions::update_shard_map() {
 
 void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& session) {
   const protocol::JobState& state = log_.get_durable_state();
-  // A new worker waits while the job is paused, and after its end for the next job.
-  const bool may_join = session.may_join && (state.get_phase() == pb::PHASE_RUNNING ||
-                                             state.get_phase() == pb::PHASE_SEALED);
+  // A new worker waits while the job is paused or unconverted, and after its end for the next job.
+  const bool may_join =
+      session.may_join && !protocol::needs_conversion(state.get_spec()) &&
+      (state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED);
   if (has_shard_map(state) && (may_join || session.job_id != 0)) {
     const bool is_new = session.worker_id == 0;
     if (is_new) {
