@@ -54,7 +54,9 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
   options.set_heap_retention = set_heap_retention;
-  options.convert_job_files = migration::convert_job_files;
+  options.convert_job_files = [thread_count = options.max_checkpoint_count](auto&&... parameters) {
+    return migration::convert_job_files(parameters..., static_cast<int>(thread_count));
+  };
   options.convert_tables = migration::convert_tables;
   options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };

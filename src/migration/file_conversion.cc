@@ -15,7 +15,6 @@ namespace spotps::migration {
 namespace {
 
 constexpr const char* kLegacyDirectoryName = "earlier";
-constexpr int kThreadCount = 4;  // Each has one shard in memory.
 
 // What the earlier release has stored of one shard.
 struct ShardHistory {
@@ -60,7 +59,8 @@ class FileConverter {
   }
 
   // Returns the shards that lack a commit, and whose files another holder may need.
-  Result<std::vector<protocol::ShardId>> write_checkpoints(const std::string& job_directory) {
+  Result<std::vector<protocol::ShardId>> write_checkpoints(const std::string& job_directory,
+                                                           int thread_count) {
     server::CheckpointDirectory target(file_system_, job_directory, job_id_);
     RETURN_IF_ERROR(target.open_directory().status());
     ASSIGN_OR_RETURN(const auto existing, list_checkpoints(file_system_, job_directory, job_id_));
@@ -79,7 +79,7 @@ class FileConverter {
       }
     }
     RETURN_IF_ERROR(base::run_parallel_tasks(
-        pending_histories.size(), kThreadCount,
+        pending_histories.size(), thread_count,
         [&](uint64_t index) { return convert_shard(*pending_histories[index], target); }));
     spdlog::info("converted {} shards of an earlier release; {} staged attempts were not committed",
                  pending_histories.size(), uncommitted_attempt_ids_.size());
@@ -176,17 +176,13 @@ class FileConverter {
 // earlier release, or none.
 Status move_legacy_files(base::FileSystem& file_system, const std::string& job_directory,
                          const std::string& target_directory) {
+  Status version_status = server::check_format_versions(file_system, job_directory);
+  if (version_status.code() != ErrorCode::kFailedPrecondition) return version_status;
   ASSIGN_OR_RETURN(auto names, file_system.list_directory(job_directory));
   std::erase(names, kLegacyDirectoryName);
   const auto get_path = [](const std::string& directory, const std::string& name) {
     return fmt::format("{}/{}", directory, name);
   };
-  bool has_legacy_file = false;
-  for (auto name = names.begin(); name != names.end() && !has_legacy_file; ++name) {
-    ASSIGN_OR_RETURN(has_legacy_file, server::has_earlier_format_version(
-                                          file_system, get_path(job_directory, *name)));
-  }
-  if (!has_legacy_file) return {};
   RETURN_IF_ERROR(file_system.create_directories(target_directory));
   for (const std::string& name : names) {
     const std::string path = get_path(job_directory, name);
@@ -201,10 +197,9 @@ Status move_legacy_files(base::FileSystem& file_system, const std::string& job_d
 }  // namespace
 
 Status convert_job_files(base::FileSystem& file_system, const std::string& job_directory,
-                         const server::RetainedLog& log,
-                         std::span<const protocol::ShardId> shards) {
+                         const server::RetainedLog& log, std::span<const protocol::ShardId> shards,
+                         int thread_count) {
   const std::string legacy_directory = fmt::format("{}/{}", job_directory, kLegacyDirectoryName);
-  RETURN_IF_ERROR(file_system.create_directories(job_directory));
   RETURN_IF_ERROR(move_legacy_files(file_system, job_directory, legacy_directory + "/local"));
   const Result<std::vector<std::string>> names = file_system.list_directory(legacy_directory);
   if (names.status().code() == ErrorCode::kNotFound) return {};
@@ -214,7 +209,8 @@ Status convert_job_files(base::FileSystem& file_system, const std::string& job_d
   for (const std::string& name : *names) {
     RETURN_IF_ERROR(converter.read_directory(fmt::format("{}/{}", legacy_directory, name)));
   }
-  ASSIGN_OR_RETURN(const auto incomplete_shards, converter.write_checkpoints(job_directory));
+  ASSIGN_OR_RETURN(const auto incomplete_shards,
+                   converter.write_checkpoints(job_directory, thread_count));
   // Any files that a crash leaves reach no further than the new checkpoints, so they are not
   // loaded.
   if (incomplete_shards.empty()) return file_system.remove_path(legacy_directory);

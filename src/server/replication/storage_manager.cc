@@ -21,13 +21,14 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
 
 void StorageManager::start_recovery() {
   const auto& convert_files = context_.get_options().convert_job_files;
-  if (!convert_files) return open_files();
   std::vector<protocol::ShardId> shards;
   for (const auto& [shard, replica] : replicas_.get_replicas()) shards.push_back(shard);
   const auto status = std::make_shared<Status>();
   context_.run_in_background(
       [this, &convert_files, log = replicas_.get_log(), shards, status] {
-        *status = convert_files(context_.get_file_system(), job_directory_, log, shards);
+        base::FileSystem& file_system = context_.get_file_system();
+        *status = convert_files ? convert_files(file_system, job_directory_, log, shards)
+                                : check_format_versions(file_system, job_directory_);
         return status->code() == ErrorCode::kAborted ? Status() : *status;
       },
       [this, status] { status->ok() ? open_files() : on_log_conflict_(*status); });

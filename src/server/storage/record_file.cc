@@ -37,6 +37,11 @@ std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64
   return is_valid ? header : std::nullopt;
 }
 
+Status make_version_error(const std::string& path, uint32_t format_version) {
+  return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}", path,
+                    format_version, kRecordFormatVersion);
+}
+
 size_t get_record_bytes(size_t payload_bytes) {
   return base::round_up(sizeof(RecordHeader) + payload_bytes, base::kPageBytes);
 }
@@ -125,8 +130,7 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   if (!header) return std::nullopt;
   if (header->format_version < min_format_version_ ||
       header->format_version > kRecordFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}",
-                      path_, header->format_version, kRecordFormatVersion);
+    return make_version_error(path_, header->format_version);
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);
@@ -163,15 +167,24 @@ Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_syste
   return file_system.list_directory(path);
 }
 
-Result<bool> has_earlier_format_version(base::FileSystem& file_system, const std::string& path) {
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
-  ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  RecordHeader header;
-  if (size < sizeof(header)) return false;
-  RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
-  // Any other value is left to RecordReader, which can tell it from a torn write.
-  return header.magic == kMagic && header.format_version >= kFirstRecordFormatVersion &&
-         header.format_version < kRecordFormatVersion;
+Status check_format_versions(base::FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (name.find('.') == std::string::npos) continue;  // Every file of records has a suffix.
+    const std::string path = fmt::format("{}/{}", directory, name);
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
+    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    RecordHeader header;
+    if (size < sizeof(header)) continue;
+    RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
+    // Any other value is left to RecordReader, which can tell it from a torn write.
+    if (header.magic == kMagic && header.format_version >= kFirstRecordFormatVersion &&
+        header.format_version < kRecordFormatVersion) {
+      return make_version_error(path, header.format_version);
+    }
+  }
+  return {};
 }
 
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

@@ -90,8 +90,9 @@ Status make_corruption_error(const std::string& path, uint64_t offset, std::stri
 Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,
                                                     const std::string& path);
 
-// Returns whether the file's first record header is of an earlier release.
-Result<bool> has_earlier_format_version(base::FileSystem& file_system, const std::string& path);
+// Returns kFailedPrecondition, naming file and version, if directory has a file of an earlier
+// release. Creates the directory if needed.
+Status check_format_versions(base::FileSystem& file_system, const std::string& directory);
 
 // Returns the number in a name of the form <prefix><decimal digits><suffix>.
 std::optional<uint64_t> parse_file_number(std::string_view name, std::string_view prefix,

@@ -223,11 +223,10 @@ TEST_F(CheckpointTest, RefusesTheFileOfAnotherJobOrShard) {
 TEST_F(CheckpointTest, DetectsTheFilesOfEarlierReleases) {
   write_checkpoint(10, {17, 0});
   base::FileSystem& file_system = base::get_posix_file_system();
-  EXPECT_FALSE(*has_earlier_format_version(file_system, path_));
+  EXPECT_EQ(check_format_versions(file_system, directory_).message(), "");
   for (const int version : {2, 3}) {
     write_format_version(path_, version);
-    EXPECT_TRUE(*has_earlier_format_version(file_system, path_));
-    EXPECT_EQ(load_after_restart(/*job_id=*/1, /*shard=*/3).status().message(),
+    EXPECT_EQ(check_format_versions(file_system, directory_).message(),
               fmt::format("{} has format version {}; expected 4", path_, version));
   }
 }
