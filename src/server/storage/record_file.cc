@@ -10,15 +10,13 @@ namespace spotps::server {
 namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
-constexpr uint32_t kFormatVersion = 4;
-constexpr uint32_t kFirstReleasedFormatVersion = 2;
 constexpr size_t kScanBytes = size_t{1} << 20;
 // A chunk is hashed while its copy has left it in the L2 cache.
 constexpr size_t kCopyChunkBytes = size_t{128} << 10;
 
 struct RecordHeader {
   uint32_t magic = kMagic;
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = kRecordFormatVersion;
   uint64_t payload_bytes = 0;
   uint64_t payload_checksum = 0;  // Includes the padding.
   uint64_t header_checksum = 0;
@@ -41,7 +39,7 @@ std::optional<RecordHeader> parse_header(std::span<const std::byte> page, uint64
 
 Status make_version_error(const std::string& path, uint32_t format_version) {
   return make_error(ErrorCode::kFailedPrecondition, "{} has format version {}; expected {}", path,
-                    format_version, kFormatVersion);
+                    format_version, kRecordFormatVersion);
 }
 
 size_t get_record_bytes(size_t payload_bytes) {
@@ -102,16 +100,21 @@ Status RecordWriter::finish_record() {
 }
 
 RecordReader::RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id,
-                           uint64_t size)
-    : file_(std::move(file)), path_(std::move(path)), file_id_(file_id), size_(size) {}
+                           uint64_t size, uint32_t min_format_version)
+    : file_(std::move(file)),
+      path_(std::move(path)),
+      file_id_(file_id),
+      size_(size),
+      min_format_version_(min_format_version) {}
 
 Result<RecordReader> RecordReader::open(base::FileSystem& file_system, const std::string& path,
-                                        uint64_t file_id) {
+                                        uint64_t file_id, uint32_t min_format_version) {
   ASSIGN_OR_RETURN(auto file, file_system.open_file(path, base::OpenMode::kUpdate));
   RETURN_IF_ERROR(file->sync());
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   file->bypass_page_cache();
-  return RecordReader(std::move(file), path, file_id, size / base::kPageBytes * base::kPageBytes);
+  return RecordReader(std::move(file), path, file_id, size / base::kPageBytes * base::kPageBytes,
+                      min_format_version);
 }
 
 Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t size) {
@@ -125,7 +128,8 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
   if (!header) return std::nullopt;
-  if (header->format_version != kFormatVersion) {
+  if (header->format_version < min_format_version_ ||
+      header->format_version > kRecordFormatVersion) {
     return make_version_error(path_, header->format_version);
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
@@ -167,6 +171,7 @@ Status check_format_versions(base::FileSystem& file_system, const std::string& d
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   for (const std::string& name : names) {
+    if (name.find('.') == std::string::npos) continue;  // Every file of records has a suffix.
     const std::string path = fmt::format("{}/{}", directory, name);
     ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kRead));
     ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
@@ -174,8 +179,8 @@ Status check_format_versions(base::FileSystem& file_system, const std::string& d
     if (size < sizeof(header)) continue;
     RETURN_IF_ERROR(file->read_at(0, std::as_writable_bytes(std::span(&header, 1))));
     // Any other value is left to RecordReader, which can tell it from a torn write.
-    if (header.magic == kMagic && header.format_version >= kFirstReleasedFormatVersion &&
-        header.format_version < kFormatVersion) {
+    if (header.magic == kMagic && header.format_version >= kFirstRecordFormatVersion &&
+        header.format_version < kRecordFormatVersion) {
       return make_version_error(path, header.format_version);
     }
   }
