@@ -10,6 +10,7 @@
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
+#include "data/file_reader.h"
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
 #include "data/range_scan.h"
@@ -51,12 +52,6 @@ struct Candidate {
   }
 };
 
-int count_inspection_threads(const InputOptions& options) {
-  return std::ranges::any_of(options.locations, object_store::is_url)
-             ? object_store::kMaxConcurrentRequestCount
-             : base::kIoThreadCount;
-}
-
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<pb::InputFile> files;
   std::set<std::string> listed_locations;
@@ -66,7 +61,9 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
       return make_error(ErrorCode::kInvalidArgument, "{} cannot be combined with other inputs",
                         location);
     }
-    ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches, list_input_files(location));
+    const bool is_listed = options.listings && options.listings->contains(location);
+    ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches,
+                     is_listed ? options.listings->at(location) : list_input_files(location));
     if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
     return base::Completion([&, matches = std::move(matches)]() mutable {
       for (pb::InputFile& file : matches) {
@@ -76,7 +73,7 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
     });
   };
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
-                                          count_inspection_threads(options), list_location));
+                                          count_listing_threads(options.locations), list_location));
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());
   for (size_t index = 0; index < files.size(); ++index)
@@ -148,6 +145,22 @@ Status plan_streaming(Candidate& candidate, const pb::InputSchema& schema) {
   return {};
 }
 
+// Saves the round trips of the other files while the first is inspected. Its format is still
+// unknown, so both of its ends are fetched.
+void prefetch_headers(const std::vector<Candidate>& candidates) {
+  constexpr size_t kMaxFileCount = 1024;
+  size_t file_count = 0;
+  for (const Candidate& candidate : candidates) {
+    pb::InputFile file = candidate.result.file;
+    if (file.is_uninspected() || !object_store::is_url(file.location())) continue;
+    file.set_is_uninspected(true);
+    if (file_count == 0) file.set_format(pb::FORMAT_PARQUET);
+    if (const auto source = open_input_file(file); source.ok())
+      prefetch_file_header(file, **source);
+    if (++file_count == kMaxFileCount) return;
+  }
+}
+
 // Reads the sampled files' headers or footers, and sets the format of options.schema if it is to be
 // detected.
 Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat given_format,
@@ -163,6 +176,7 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
     RETURN_IF_ERROR(inspect_candidate(candidate, header_options, schema));
     return options.is_read_by_workers ? plan_streaming(candidate, schema) : Status();
   };
+  prefetch_headers(candidates);
   // The first file with rows determines the format, and the memory that a footer takes.
   size_t first_index = 0;
   do {
@@ -174,7 +188,7 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
   if (is_binary && options.schema.format() == pb::FORMAT_DETECT)
     options.schema.set_format(first.binary_schema.format());
   const int thread_count =
-      count_sampling_threads(first.footer_byte_count, count_inspection_threads(options));
+      count_sampling_threads(first.footer_byte_count, count_listing_threads(options.locations));
   std::vector<Candidate*> pending;
   for (Candidate& candidate : std::span(candidates).subspan(first_index)) {
     if (is_binary || !candidate.result.file.is_uninspected()) pending.push_back(&candidate);
@@ -295,7 +309,9 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
       return Status();
     });
   };
-  RETURN_IF_ERROR(base::run_ordered_tasks(selection.size(), base::kIoThreadCount, sample_file));
+  const int thread_count =
+      count_sampling_threads(selection.back()->result.reader_byte_count, base::kIoThreadCount);
+  RETURN_IF_ERROR(base::run_ordered_tasks(selection.size(), thread_count, sample_file));
   return sample;
 }
 

@@ -16,6 +16,9 @@ namespace spotps::data {
 // Returns the files that location names, sorted, with location, byte_count and version set.
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
+// Returns the number of threads that should list or inspect locations.
+int count_listing_threads(const std::vector<std::string>& locations);
+
 // Lets readers of manifest accept copies of its local files that have other modification times.
 Status add_fingerprints(pb::Manifest& manifest);
 
@@ -25,6 +28,11 @@ Result<std::unique_ptr<object_store::ByteSource>> open_input_file(
 
 inline bool is_text_file(const pb::InputFile& file) {
   return file.format() != pb::FORMAT_BINARY && file.format() != pb::FORMAT_PARQUET;
+}
+
+// Returns the file that the user has named: file itself, unless that is a converted copy.
+inline const pb::InputFile& get_source_file(const pb::InputFile& file) {
+  return file.has_source() ? file.source() : file;
 }
 
 }  // namespace spotps::data
