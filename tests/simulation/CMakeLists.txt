@@ -21,3 +21,8 @@ spotps_add_test(coordinator_faults_test 4)
 add_executable(degraded_machine_test degraded_machine_test.cc)
 target_link_libraries(degraded_machine_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(degraded_machine_test 25)
+
+add_executable(file_conversion_test file_conversion_test.cc)
+target_link_libraries(file_conversion_test PRIVATE spotps_simulation spotps_migration GTest::gmock
+                      GTest::gtest_main)
+spotps_add_test(file_conversion_test)
