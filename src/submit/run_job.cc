@@ -64,6 +64,7 @@ class JobRunner {
 
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
     RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
     ValidationPrefetch validation(options_, spec, workload_);
@@ -140,6 +141,7 @@ class JobRunner {
     }
     if (protocol::needs_conversion(spec)) {
       ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(spec, client_, options_.outage_timeout, job));
+      ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
       RETURN_IF_ERROR(pack_workload(spec));
     }
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);

@@ -59,8 +59,13 @@ class UnfinishedJob:
     def check_model(self):
         """Compares every row that does not depend on the order of the remaining commits."""
         expected_directory = self.directory / "expected"
-        table_count = len(json.loads((expected_directory / "model.json").read_text())["tables"])
-        for table_index in range(table_count):
+        manifest, expected_manifest = [
+            json.loads((directory / "model.json").read_text())
+            for directory in (self.directory / "out" / "model", expected_directory)]
+        for name in ("job_id", "example_count"):
+            assert manifest[name] == expected_manifest[name]
+        assert manifest["model_settings"].items() >= expected_manifest["model_settings"].items()
+        for table_index in range(len(expected_manifest["tables"])):
             records = load_records(self.directory / "out" / "model", table_index)
             expected_records = load_records(expected_directory, table_index)
             np.testing.assert_array_equal(records["key"], expected_records["key"])
