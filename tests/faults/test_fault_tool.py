@@ -118,6 +118,13 @@ def test_analysis_of_a_kill_beside_a_slow_worker(tmp_path):
     assert summary["max_clock_stall_seconds"] == 4
 
 
+def test_efficiency_counts_every_unit_of_a_run(tmp_path):
+    write_trace(tmp_path / "worker-0.100.tsv", [(1, index, 0, 10, 14) for index in range(3)])
+    log = np.array([(index, 0, 1) for index in range(3)], dtype=np.uint64)
+    analysis = RunAnalysis(RunRecord(10, 20, []), read_traces(tmp_path), log)
+    assert analysis.make_summary(unit_seconds=1)["efficiency"] == 0.75
+
+
 @pytest.mark.parametrize("earlier_kinds, expected_count", [([], 1), (["pause"], 0)])
 def test_attempt_that_a_pause_lost_is_not_lost_to_a_later_warning(tmp_path, earlier_kinds,
                                                                   expected_count):

@@ -53,7 +53,8 @@ class RunAnalysis:
 
     def make_summary(self, unit_seconds: float) -> dict[str, Any]:
         """unit_seconds is the emulated compute time at full speed; 0 omits the efficiency."""
-        commit_times = self._select_in_scenario(self._commits, "ended")["ended"]
+        commits = self._select_in_scenario(self._commits, "ended")
+        commit_times = np.repeat(commits["ended"], commits["unit_count"])
         started_losers = self._select_in_scenario(self._losers, "computing")
         clock_times = self._compute_clock_times()
         stall_edges = np.clip([self._start_time, *clock_times, self._end_time], self._start_time,
@@ -108,7 +109,7 @@ class RunAnalysis:
             return 0
         winner_seconds = winners["computed"] - winners["computing"]
         loser_seconds = losers["computed"] - losers["computing"]
-        # Time in which a process was dead, stopped or hung is no work, so count a mean unit.
+        # Time in which a process was dead, stopped or hung is no work, so count a mean attempt.
         interrupted_pids = [fault.pid for fault in self._run.faults
                             if fault.kind in INTERRUPTING_KINDS]
         is_interrupted = np.isin(losers["pid"], interrupted_pids) | np.isinf(loser_seconds)
@@ -133,9 +134,10 @@ class RunAnalysis:
         return lost_count
 
     def _count_units_while_slow(self) -> int:
-        return sum(int(np.sum(trace.attempts["is_committed"] &
-                              (trace.attempts["computing"] > fault.start_time) &
-                              (trace.attempts["computed"] < (fault.end_time or self._end_time))))
+        return sum(int(trace.attempts["unit_count"].sum(
+                       where=trace.attempts["is_committed"] &
+                       (trace.attempts["computing"] > fault.start_time) &
+                       (trace.attempts["computed"] < (fault.end_time or self._end_time))))
                    for trace in self._traces for fault in self._faults_by_name[trace.name]
                    if fault.kind == "slow")
 

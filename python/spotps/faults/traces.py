@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 # worker had finished the attempt before it: a worker starts an attempt early to overlap its pull.
 ATTEMPT_TYPE = np.dtype([
     ("attempt_id", np.uint64), ("partition", np.int64), ("clock", np.int64),
+    ("unit_count", np.int64),  # The attempt covers consecutive partitions.
     ("granted", float), ("computing", float), ("computed", float), ("ended", float),
     ("is_committed", bool), ("is_rejected", bool), ("pid", np.int64)])
 END_EVENTS = {"committed", "rejected", "released", "failed", "unknown"}
@@ -43,7 +44,8 @@ def read_trace(path: Path) -> WorkerTrace:
         if attempt_id == "0":
             worker_times[event] = event_time
         elif event == "granted":
-            attempts[attempt_id] = {"unit": (int(partition), int(clock)), event: event_time}
+            first_unit = {"unit": (int(partition), int(clock)), "unit_count": 0, event: event_time}
+            attempts.setdefault(attempt_id, first_unit)["unit_count"] += 1
         else:
             attempts[attempt_id][event] = event_time
             if event in END_EVENTS:
@@ -65,8 +67,8 @@ def make_attempt_array(attempts: dict[str, dict[str, Any]], pid: int) -> NDArray
             computing = events.get("started", math.inf)
         if "started" in events:
             free_time = max(free_time, computed)
-        rows.append((int(attempt_id), *events["unit"], events["granted"], computing, computed,
-                     ended, "committed" in events, "rejected" in events, pid))
+        rows.append((int(attempt_id), *events["unit"], events["unit_count"], events["granted"],
+                     computing, computed, ended, "committed" in events, "rejected" in events, pid))
     return np.array(rows, dtype=ATTEMPT_TYPE)
 
 

@@ -53,7 +53,7 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
   if (options.pipeline_depth == 0) {
     return Status(ErrorCode::kInvalidArgument, "pipeline_depth is 0; expected at least 1");
   }
-  // The emulator computes on one unit at a time, whatever the caller's pipeline does.
+  // The emulator computes on one run at a time, whatever the caller's pipeline does.
   const bool is_emulated = options.compute_time > std::chrono::milliseconds(0);
   WorkerSessionOptions session_options{.name = options.name,
                                        .is_loader = options.is_loader,
@@ -61,6 +61,12 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
                                        .max_run_length = options.max_run_length,
                                        .core_count = options.core_count,
                                        .coordinator_timeout = options.coordinator_timeout};
+  // The coordinator chooses a worker's first runs before it has measured this time.
+  if (is_emulated) {
+    session_options.max_run_length =
+        std::clamp<int64_t>(std::chrono::seconds(1) / options.compute_time.value(), 1,
+                            std::max(options.max_run_length, 1U));
+  }
   ASSIGN_OR_RETURN(session_options.coordinators, net::parse_address_list(options.coordinators));
   return session_options;
 }

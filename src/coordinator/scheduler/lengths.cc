@@ -11,7 +11,7 @@ constexpr double kMinRunCount = 8;
 // A run that is this much shorter than the longest takes hardly less time than a longer one.
 constexpr double kMaxLengthRatio = 16;
 // Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
-constexpr base::Duration kMinRunTime = std::chrono::milliseconds(40);
+constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
 constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
 // The window holds this many parts for each worker, so that a slow one does not block it.

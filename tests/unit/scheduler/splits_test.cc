@@ -120,6 +120,34 @@ TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
   EXPECT_GT(fleet.take_measurements().efficiency, 0.9);
 }
 
+TEST(SplitsTest, PreparedRunsLeaveHungAndSlowWorkersBeforeTheyBlockTheWindow) {
+  for (const double speed : {0.0, 0.05}) {
+    FleetOptions options{.compute_time_ms = 250, .uses_cpu = false};
+    options.scheduling.set_prepares_runs(true);
+    FleetSimulation fleet(options);
+    fleet.run_for(5s);
+    fleet.take_measurements();
+    for (size_t index = 0; index < 8; ++index) {
+      fleet.get_worker(index).speed = speed;
+      fleet.run_for(5s);
+    }
+    EXPECT_GT(fleet.take_measurements().efficiency, 0.97) << speed;
+  }
+}
+
+TEST(SplitsTest, NoSplitMovesWhileTheLimitOnUnitsInFlightSetsTheRate) {
+  FleetOptions options = make_split_options(1, 20);
+  options.thread_count = 8;
+  options.connection_units_per_second = 1e6;
+  options.prepare_time = 100us;
+  options.get_unit_time = [](protocol::UnitId) { return 20ms; };
+  options.scheduling.set_max_units_in_flight(8);
+  FleetSimulation fleet(options);
+  fleet.run_for(1s);
+  for (int count = 0; count < 3; ++count) fleet.add_worker();
+  EXPECT_EQ(measure_read_ratio(fleet, 60s), 1);
+}
+
 TEST(SplitsTest, SplitThatFailsEverywherePausesTheJob) {
   for (const pb::FailureKind kind : {pb::FAILURE_REPRODUCIBLE, pb::FAILURE_RETRYABLE}) {
     for (const uint32_t worker_count : {1, 2, 16}) {

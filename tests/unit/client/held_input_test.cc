@@ -1,0 +1,65 @@
+#include "client/held_input.h"
+
+#include <gmock/gmock.h>
+
+namespace spotps::client {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class HeldInputTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    input_.start({.on_assigned = [this](const Assignment& item) { reads_.push_back(item.units); }});
+    assign_units(1, {0, 10});
+  }
+
+  bool assign_units(uint64_t sequence, protocol::UnitRange units) {
+    pb::WorkerUpdate update;
+    update.set_input_sequence(sequence);
+    update.add_assignments()->set_begin(units.begin);
+    update.mutable_assignments(0)->set_end(units.end);
+    return input_.handle_update(update, {});
+  }
+
+  pb::HeldUnits make_report() {
+    pb::WorkerReport report;
+    input_.fill_report(report, {});
+    return report.input();
+  }
+
+  HeldInput input_;
+  std::vector<protocol::UnitRange> reads_;
+};
+
+TEST_F(HeldInputTest, ReadsNoUnitThatItHolds) {
+  input_.add_ready_run({0, 4}, nullptr);
+  EXPECT_FALSE(assign_units(1, {20, 30}));
+  EXPECT_TRUE(assign_units(2, {0, 12}));
+  EXPECT_THAT(reads_, ElementsAre(protocol::UnitRange{0, 10}, protocol::UnitRange{10, 12}));
+}
+
+TEST_F(HeldInputTest, ReleasesAllOfARunThatIsPartlyRevoked) {
+  const auto prepared = std::make_shared<int>();
+  input_.add_ready_run({0, 4}, prepared);
+  input_.release_units({3, 5});
+  input_.add_ready_run({4, 8}, prepared);
+  EXPECT_EQ(prepared.use_count(), 1);
+  EXPECT_THAT(make_report().unprepared_bounds(), ElementsAre(8, 10));
+  EXPECT_THAT(make_report().prepared_bounds(), IsEmpty());
+}
+
+TEST_F(HeldInputTest, RunServesOneAttemptAtATimeAndOnlyItsOwnUnits) {
+  input_.add_ready_run({0, 4}, nullptr);
+  EXPECT_FALSE(input_.start_attempt({0, 3}, 1));
+  EXPECT_TRUE(input_.start_attempt({0, 4}, 2));
+  EXPECT_FALSE(input_.start_attempt({0, 4}, 3));
+  input_.end_attempt({0, 4}, 3, /*keeps_run=*/false);
+  EXPECT_THAT(make_report().ready_run_bounds(), IsEmpty());
+  input_.end_attempt({0, 4}, 2, /*keeps_run=*/true);
+  EXPECT_THAT(make_report().ready_run_bounds(), ElementsAre(0, 4));
+}
+
+}  // namespace
+}  // namespace spotps::client
