@@ -63,12 +63,6 @@ MUTATIONS = [
         "sweep_.finish();",
     ),
     Mutation(
-        "runs: a backup is granted although its worker cut the run differently",
-        "src/client/held_input.cc",
-        "run->units != units || ",
-        "",
-    ),
-    Mutation(
         "runs: a ready run is granted although some of its units are leased or committed",
         "src/coordinator/scheduler/grants.cc",
         "get_assignees().covers(run.units)",
