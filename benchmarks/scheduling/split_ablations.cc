@@ -40,6 +40,18 @@ std::vector<Variant> list_variants() {
     options.store_units_per_second = options.connection_units_per_second = 1e12;
   };
   const auto vary_splits = [](FleetOptions& options) { draw_splits(0.5, options); };
+  const auto slow_reads = [](FleetOptions& options) {
+    options.store_units_per_second *= 1.5;
+    options.connection_units_per_second /= 2;
+    options.prepare_time = options.prepare_time * 4 / 3;
+  };
+  const auto vary_machines = [](FleetSimulation& fleet) {
+    for (size_t index = 0; index < 25; ++index) {
+      FleetSimulation::Worker& worker = fleet.get_worker(index);
+      worker.speed *= std::uniform_real_distribution(0.55, 1.1)(fleet.get_generator());
+      worker.fetch_speed = worker.speed;
+    }
+  };
   const auto lose_third = [](FleetSimulation& fleet) {
     fleet.schedule(15s, [&fleet] {
       for (int count = 0; count < 67; ++count) {
@@ -50,6 +62,7 @@ std::vector<Variant> list_variants() {
   };
   return {
       {"25 x 8", 25, 8},
+      {"25 x 8, uneven and saturated machines", 25, 8, slow_reads, vary_machines},
       {"25 x 8, generated rows", 25, 8, generate_rows},
       {"200 x 1", 200, 1},
       {"200 x 1, 0.8 silent revocations a second", 200, 1, keep_defaults,

@@ -109,6 +109,23 @@ void Scheduler::assign_units() {
   }
 }
 
+// Extends units, within their split, over the unassigned ranges that follow. A lost worker leaves
+// several, which one read serves.
+protocol::UnitIndex Scheduler::find_read_end(const WorkerState& worker, UnitRange units,
+                                             bool is_retried_singly) {
+  const UnitIndex split_end = find_split_end(units.begin).value_or(units.end);
+  while (const auto* next = open_units_.get_ranges(kNoWorker).find(units.end)) {
+    if (units.end >= split_end || fixed_assignment_ ||
+        next->value.is_retried_singly != is_retried_singly ||
+        failure_policy_.has_suspect(next->units) ||
+        !accepts_units(worker, next->units, next->value)) {
+      break;
+    }
+    units.end = next->units.end;
+  }
+  return std::min(units.end, split_end);
+}
+
 // Assigns the first split, part of a split or run of the unassigned units.
 void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   const OpenUnits::Ranges& ranges = open_units_.get_ranges(kNoWorker);
@@ -117,17 +134,8 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   const bool is_suspect = first_retry.is_retry && failure_policy_.has_suspect(units);
   const std::optional<UnitIndex> split_end = find_split_end(units.begin);
   if (split_end) {
-    // A lost worker leaves adjacent ranges, which one read serves.
-    while (const auto* next = ranges.find(units.end)) {
-      if (units.end >= *split_end || fixed_assignment_ || is_suspect ||
-          next->value.is_retried_singly != is_retried_singly ||
-          failure_policy_.has_suspect(next->units) ||
-          !accepts_units(worker, next->units, next->value)) {
-        break;
-      }
-      units.end = next->units.end;
-    }
-    units.end = std::min(units.end, *split_end);
+    units.end = is_suspect ? std::min(units.end, *split_end)
+                           : find_read_end(worker, units, is_retried_singly);
     const int64_t part_count = units.size() / choose_part_length(worker, units.begin);
     if (part_count > 1) units.end = units.begin + units.size() / part_count;
   } else {
@@ -140,12 +148,25 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   if (is_retried_singly) run_length = 1;
   if (!split_end) units = numbering_.get_first_run(units, run_length);
 
+  set_assignee(worker, units, run_length);
+  read_limit_.record_request(read_count_, now_);
+  send_assignment(worker, units, run_length);
+}
+
+// The same read serves the rest of the split if that is unassigned, as after a worker's silence.
+void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
+  const bool has_full_length = run.size() >= runs_.at(run.begin).retry.run_length;
+  const UnitIndex end =
+      has_full_length ? find_read_end(worker, run, /*is_retried_singly=*/false) : run.end;
+  set_assignee(worker, {run.end, end}, run.size());
+  send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size());
+}
+
+void Scheduler::set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length) {
   RetryState retry = open_units_.erase_units(units);
   retry.run_length = run_length;
   record_reassignment_time(retry);
   open_units_.insert_units(units, worker.id, std::move(retry));
-  read_limit_.record_request(read_count_, now_);
-  send_assignment(worker, units, run_length);
 }
 
 void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t run_length) {

@@ -84,7 +84,7 @@ void Scheduler::grant_prepared_backup(UnitRange units) {
     run.backup_reader_id = reader->id;
     reader->backup_index = units.begin;
     record_reassignment_time(run.retry);
-    send_assignment(*reader, units, units.size());
+    assign_backup(*reader, units);
   }
 }
 

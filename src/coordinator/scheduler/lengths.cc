@@ -14,6 +14,7 @@ constexpr double kMaxLengthRatio = 16;
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
 constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
+constexpr int kMinComputeToReadRatio = 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
 constexpr double kPartsPerWorker = 4;
 
@@ -88,7 +89,7 @@ int64_t Scheduler::choose_run_length(const WorkerState& worker, UnitIndex index)
 }
 
 // Returns the least length of an assignment that cuts a split: the worker's share of the window,
-// unless it would compute that in less time than a read takes.
+// unless it would compute that in little more time than a read takes.
 int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index) const {
   const double unit_seconds =
       base::to_seconds(timing_.get_expected_time(worker)) / worker.pipeline_depth;
@@ -97,7 +98,8 @@ int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index
                                     base::to_seconds(timing_.get_expected_time(worker)),
                                 1.0);
   const double share = speed / (kPartsPerWorker * trainer_count_);
-  const double min_seconds = base::to_seconds(std::max(kMinPartTime, timing_.get_read_time()));
+  const double min_seconds =
+      base::to_seconds(std::max(kMinPartTime, kMinComputeToReadRatio * timing_.get_read_time()));
   return static_cast<int64_t>(
       std::clamp<double>(std::max(share * static_cast<double>(get_window_end(index) - index),
                                   min_seconds / unit_seconds),

@@ -422,6 +422,7 @@ void Scheduler::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_i
   if (!run.attempt_ids.empty()) return;
   const WorkerId assignee =
       workers_.contains(run.backup_reader_id) ? run.backup_reader_id : kNoWorker;
+  if (assignee != kNoWorker) run.retry.interrupted_at.reset();
   open_units_.insert_units(units, assignee, run.retry);
   withdraw_backup_request(units.begin);
   runs_.erase(units);

@@ -173,6 +173,9 @@ class Scheduler {
   bool may_read_ahead(UnitIndex index) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
+  void assign_backup(WorkerState& worker, UnitRange run);
+  UnitIndex find_read_end(const WorkerState& worker, UnitRange units, bool is_retried_singly);
+  void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
   void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length);
   void send_revocation(WorkerState& worker, UnitRange units);
   pb::WorkerUpdate& start_input_update(WorkerState& worker);
