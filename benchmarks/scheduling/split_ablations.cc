@@ -63,6 +63,18 @@ std::vector<Variant> list_variants() {
   return {
       {"25 x 8", 25, 8},
       {"25 x 8, uneven and saturated machines", 25, 8, slow_reads, vary_machines},
+      {"25 x 8, uneven and saturated machines, no read ordering", 25, 8,
+       [=](FleetOptions& options) {
+         slow_reads(options);
+         options.scheduler.enable_read_ordering = false;
+       },
+       vary_machines},
+      {"25 x 8, uneven and saturated machines, no moves", 25, 8,
+       [=](FleetOptions& options) {
+         slow_reads(options);
+         disable_moves(options);
+       },
+       vary_machines},
       {"25 x 8, generated rows", 25, 8, generate_rows},
       {"200 x 1", 200, 1},
       {"200 x 1, 0.8 silent revocations a second", 200, 1, keep_defaults,

@@ -10,6 +10,9 @@ constexpr size_t kMaxAssignmentsPerRead = 2;
 // A worker that is not preferred, or is slower than this, counts as several times as loaded.
 constexpr double kMinRelativeSpeed = 0.5;
 constexpr int64_t kUnpreferredLoadFactor = 4;
+// A reader that takes this many times the usual time is slow; beyond the second, it gets no split.
+constexpr double kMaxNormalReadTimeRatio = 1.2;
+constexpr size_t kMaxReadTimeRatio = 10;
 
 // Returns the length that cuts unit_count units evenly into the fewest runs of at most max_length.
 int64_t get_even_length(int64_t unit_count, int64_t max_length) {
@@ -92,17 +95,65 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
               2 * read_limit_.get_min_limit());
 }
 
+// Returns whether the unassigned units go ahead of what workers hold, and of the limits on reads.
+bool Scheduler::is_urgent(UnitRange units) const {
+  const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units.begin)->value;
+  return retry.is_retry || retry.run_length > 0 || units.begin == get_oldest_index();
+}
+
+// Returns the unassigned units to read next, from units on, so that reads finish in about the
+// input's order: a long split starts early, and a slow reader gets a late one or none.
+std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& worker,
+                                                           UnitRange units) const {
+  if (!find_split_end(units.begin) || fixed_assignment_) return units;
+  const int64_t mean_length = std::max<int64_t>(split_ends_.back() / std::ssize(split_ends_), 1);
+  const base::Duration compute_time = mean_length * timing_.get_typical_compute_time();
+  if (!options_.enable_read_ordering ||
+      compute_time > worker.pipeline_depth * timing_.get_read_time())
+    return units;
+
+  const double time_ratio = std::max(timing_.get_read_time_ratio(worker, now_), 1.0);
+  const bool is_slow = time_ratio > kMaxNormalReadTimeRatio;
+  std::optional<UnitRange> latest_split;
+  double max_delay = 0;
+  UnitRange split{units.begin, units.begin};
+  for (size_t count = 0; count <= kMaxReadTimeRatio * read_count_; ++count) {
+    const auto* entry = open_units_.get_ranges(kNoWorker).find_next(split.end);
+    if (entry == nullptr) break;
+    split.begin = std::max(split.end, entry->units.begin);
+    const std::optional<UnitIndex> split_end = find_split_end(split.begin);
+    if (!split_end) break;
+    split.end = std::min(entry->units.end, *split_end);
+    if (entry->value.is_retry) continue;
+    // In units by which the fleet's reads advance until this one would finish.
+    const double delay =
+        (time_ratio * split.size() - mean_length) * read_count_ - (split.begin - units.begin);
+    if (is_slow && delay <= 0) return split;
+    if (!is_slow && (!latest_split || delay > max_delay)) {
+      latest_split = split;
+      max_delay = delay;
+    }
+  }
+  return latest_split;
+}
+
 void Scheduler::assign_units() {
   if (now_ < assignments_start_at_) return;
   while (WorkerState* worker = read_queue_.find_first()) {
-    const std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
-    const bool is_newest = !units || open_units_.get_assignees().find_next(units->end) == nullptr;
-    const bool is_allowed = units && (!is_newest || may_read_ahead(units->begin));
-    if (is_allowed && has_read_capacity(*worker, units->begin)) {
+    std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
+    const bool has_other_offer = has_skipped_units(0, units);
+    if (units && is_urgent(*units)) {
+      if (!has_read_capacity(*worker, units->begin)) units.reset();
+    } else if (!units || !may_read_ahead(units->begin) ||
+               read_queue_.get_priority(*worker)[0] > 0) {
+      if (!has_other_offer) return;
+      units.reset();
+    } else {
+      units = has_read_capacity(*worker, protocol::kAllUnits.end) ? choose_split(*worker, *units)
+                                                                  : std::nullopt;
+    }
+    if (units) {
       assign_split(*worker, *units);
-    } else if (is_newest && !has_skipped_units(0, units) &&
-               (!is_allowed || read_queue_.get_priority(*worker)[0] > 0)) {
-      return;
     } else {
       defer_worker(read_queue_, *worker);
     }

@@ -68,6 +68,8 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& inpu
 
 void Scheduler::update_reads(WorkerState& worker) {
   for (ReadState& read : worker.reads) {
+    if (read.is_timed && worker.ready_runs.overlaps(read.units))
+      timing_.record_partial_read(read, now_);
     if (!worker.is_waiting_for_memory || !worker.unprepared_units.overlaps(read.units)) continue;
     read.started_at = now_;
     read.is_timed = false;
@@ -75,9 +77,9 @@ void Scheduler::update_reads(WorkerState& worker) {
   std::erase_if(worker.reads, [&](const ReadState& read) {
     if (worker.unprepared_units.overlaps(read.units)) return false;
     if (read.is_timed && !worker.failures && !worker.is_draining) {
-      timing_.record_read(read, now_);
+      timing_.record_read(worker, read, now_);
       read_limit_.add_sample(now_ - read.started_at, read_count_);
-      move_budget_.record_commit(workers_.size(), now_);
+      move_credit_ = std::min(move_credit_ + kMoveFraction, kMaxMoveCredit);
     }
     --read_count_;
     return true;

@@ -18,8 +18,6 @@ constexpr base::Duration kMaxFailoverDuration =
 constexpr double kMinConcurrentReadCount = 128;
 constexpr double kMinWaitingRunCount = 64;
 constexpr base::Duration kToleratedLatency = std::chrono::milliseconds(250);
-// The share of reads that may be repeated only because they are slow.
-constexpr double kMoveFraction = 0.1;
 
 protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
   const protocol::UnitNumbering numbering(state.get_spec());
@@ -69,7 +67,7 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       assignments_start_at_(now),
       timing_(options, is_loading() ? base::Duration{0} : emulated_time_),
       backup_budget_(options.backup_fraction, now),
-      move_budget_(kMoveFraction, now),
+      move_credit_(std::min(kMoveFraction * spec_.split_unit_counts_size(), kMaxMoveCredit)),
       read_limit_(kMinConcurrentReadCount, kToleratedLatency),
       server_limit_(kMinWaitingRunCount, kToleratedLatency),
       failure_policy_(numbering_, options.outage_timeout, now),

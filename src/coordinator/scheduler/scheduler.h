@@ -113,6 +113,9 @@ class Scheduler {
 
   // A search among workers or units looks at this many, which bounds an event's cost.
   static constexpr size_t kMaxCandidateCount = 64;
+  // The share of reads that may be repeated only because they are slow, and the most at once.
+  static constexpr double kMoveFraction = 0.1;
+  static constexpr double kMaxMoveCredit = 32;
 
   struct WorkerCheck {
     base::TimePoint due_at;
@@ -171,6 +174,8 @@ class Scheduler {
   bool has_read_capacity(const WorkerState& worker, UnitIndex index) const;
   base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
   bool may_read_ahead(UnitIndex index) const;
+  bool is_urgent(UnitRange units) const;
+  std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
   void assign_backup(WorkerState& worker, UnitRange run);
@@ -202,6 +207,7 @@ class Scheduler {
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                             const Prediction& prediction);
   void check_running_attempt(AttemptState& attempt, const Prediction& prediction);
+  bool is_overtaken(UnitRange units) const;
   bool is_delaying_grants(const WorkerState& worker) const;
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
@@ -265,7 +271,7 @@ class Scheduler {
 
   TimingModel timing_;
   BackupBudget backup_budget_;
-  BackupBudget move_budget_;
+  double move_credit_;
   ConcurrencyLimit read_limit_;
   ConcurrencyLimit server_limit_;
   FailurePolicy failure_policy_;

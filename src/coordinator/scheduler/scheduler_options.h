@@ -32,6 +32,7 @@ struct SchedulerOptions {
   bool enable_backups = true;
   bool enable_recalls = true;
   bool enable_moves = true;
+  bool enable_read_ordering = true;
   bool enable_concurrency_limits = true;
 };
 

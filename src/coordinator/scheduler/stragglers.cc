@@ -154,6 +154,12 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   backup_requests_.insert(units.begin);
 }
 
+// Returns whether later units have taken a quarter of the window that these leave open.
+bool Scheduler::is_overtaken(UnitRange units) const {
+  const auto granted_count = static_cast<int64_t>(committed_unit_count_ + in_flight_unit_count_);
+  return 4 * (granted_count - units.end) > get_window_end(units.begin) - units.begin;
+}
+
 // Returns whether a ready run waits for nothing but a slot of its worker.
 bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
   const std::optional<UnitRange> run = find_ready_run(worker);
@@ -180,8 +186,13 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   const base::Duration move_time =
       timing_.get_read_time(part_length) +
       timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
-  if (!needs_backup(prediction, base::Duration{0},
-                    move_time * (1 << std::min(move_count, kMaxDoublingCount)))) {
+  const int backoff_factor = 1 << std::min(move_count, kMaxDoublingCount);
+  const bool is_about_to_block =
+      is_read_slow && is_overtaken(units) &&
+      now_ - read->started_at >
+          (timing_.get_read_time(read->units.size()) + kSuspicionTimeout) * backoff_factor;
+  if (!is_about_to_block &&
+      !needs_backup(prediction, base::Duration{0}, move_time * backoff_factor)) {
     return;
   }
   if (!is_read_slow && units.size() >= 2 * part_length) {
@@ -193,11 +204,11 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   // When many reads are slow, the store is, and repeating them would add to its load.
-  const bool is_urgent = prediction.remaining_time == Prediction::kInfinite ||
-                         (prediction.misses_deadline && units.contains(get_oldest_index()));
-  if (is_read_slow && !is_urgent) {
-    if (!move_budget_.allows_backup({}, now_)) return;
-    move_budget_.charge_backup({}, move_time, now_);
+  const bool is_required = prediction.remaining_time == Prediction::kInfinite ||
+                           (prediction.misses_deadline && units.contains(get_oldest_index()));
+  if (is_read_slow && !is_required) {
+    if (move_credit_ < 1) return;
+    --move_credit_;
   }
   unassign_units(worker, units, cause);
   if (prediction.misses_deadline) count_reassignment(worker);

@@ -28,6 +28,12 @@ base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_at
          (1 << std::min(prior_attempt_count, kMaxDoublingCount));
 }
 
+double get_ratio(base::Duration duration, base::Duration typical_duration) {
+  return std::min<double>(
+      base::to_seconds(duration + 1ms) / base::to_seconds(typical_duration + 1ms),
+      kMaxOutlierRatio);
+}
+
 double get_speed(const WorkerState& worker) {
   const base::Duration unit_time = worker.get_compute_time();
   return unit_time > kZero ? 1 / base::to_seconds(unit_time) : 0;
@@ -83,10 +89,26 @@ base::Duration TimingModel::record_commit(const AttemptState& attempt, base::Tim
   return server_wait;
 }
 
-void TimingModel::record_read(const ReadState& read, base::TimePoint now) {
+void TimingModel::record_read(WorkerState& worker, const ReadState& read, base::TimePoint now) {
   read_times_.add_sample(now - read.started_at, kMinSampleSpan);
   mean_read_length_ += (static_cast<double>(read.units.size()) - mean_read_length_) /
                        static_cast<double>(std::min(read_times_.get_count(), kMinSampleSpan));
+  const double ratio = get_ratio(now - read.started_at, get_read_time(read.units.size()));
+  worker.read_time_ratio =
+      worker.read_time_ratio == 0 ? ratio : std::lerp(worker.read_time_ratio, ratio, 1.0 / 4);
+}
+
+void TimingModel::record_partial_read(const ReadState& read, base::TimePoint now) {
+  partial_read_time_ = std::max(partial_read_time_, now - read.started_at);
+}
+
+double TimingModel::get_read_time_ratio(const WorkerState& worker, base::TimePoint now) const {
+  double ratio = worker.read_time_ratio == 0 ? 1 : worker.read_time_ratio;
+  if (read_times_.is_empty()) return ratio;
+  for (const ReadState& read : worker.reads) {
+    ratio = std::max(ratio, get_ratio(now - read.started_at, get_read_time(read.units.size())));
+  }
+  return ratio;
 }
 
 // The end of a pull is not reported, so it is assumed to take as long as a push.
@@ -95,7 +117,7 @@ base::Duration TimingModel::get_exchange_time() const {
 }
 
 base::Duration TimingModel::get_read_time(int64_t unit_count) const {
-  if (read_times_.is_empty()) return kZero;
+  if (read_times_.is_empty()) return partial_read_time_;
   return base::scale_duration(read_times_.get_mean(),
                               std::max(static_cast<double>(unit_count) / mean_read_length_, 1.0));
 }

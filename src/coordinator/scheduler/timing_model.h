@@ -53,7 +53,9 @@ class TimingModel {
   // Returns the time for which the attempt waited for servers.
   base::Duration record_commit(const AttemptState& attempt, base::TimePoint now);
   // Call when all its units are prepared.
-  void record_read(const ReadState& read, base::TimePoint now);
+  void record_read(WorkerState& worker, const ReadState& read, base::TimePoint now);
+  // Call when some of its units are prepared. This is the estimate until a read has finished.
+  void record_partial_read(const ReadState& read, base::TimePoint now);
 
   base::Duration get_typical_compute_time() const { return compute_times_.get_mean(); }
   base::Duration get_typical_server_wait() const { return server_waits_.get_mean(); }
@@ -65,6 +67,9 @@ class TimingModel {
   // Returns the time from an assignment of unit_count units until all are prepared, or zero before
   // the first. A short one is assumed to take as long as the usual one.
   base::Duration get_read_time(int64_t unit_count = 1) const;
+
+  // Returns the worker's recent read time over the fleet's, or 1 if that is unknown.
+  double get_read_time_ratio(const WorkerState& worker, base::TimePoint now) const;
 
   // Returns the time from a request for an attempt of unit_count units to its commit.
   base::Duration get_attempt_time(int64_t unit_count) const;
@@ -97,6 +102,7 @@ class TimingModel {
   double mean_speed_ = 0;  // In units per second.
   double mean_run_length_ = 1;
   double mean_read_length_ = 0;
+  base::Duration partial_read_time_{0};
   RecentDurations read_times_;
   RecentDurations push_times_;
   RecentDurations compute_times_;

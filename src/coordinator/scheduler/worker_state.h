@@ -87,6 +87,7 @@ struct WorkerState {
   bool is_waiting_for_memory = false;
   base::Duration reader_inactive_time{0};
   std::vector<ReadState> reads;
+  double read_time_ratio = 0;            // Over the fleet's mean; 0 before its first read.
   protocol::UnitIndex backup_index = 0;  // Of the last run that it was to prepare for a backup.
   uint64_t input_sequence = 0;
   std::optional<base::TimePoint> input_sent_at;  // Unset once input_sequence is acknowledged.
