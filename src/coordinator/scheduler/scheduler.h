@@ -114,7 +114,7 @@ class Scheduler {
   // A search among workers or units looks at this many, which bounds an event's cost.
   static constexpr size_t kMaxCandidateCount = 64;
   // The share of reads that may be repeated only because they are slow, and the most at once.
-  static constexpr double kMoveFraction = 0.1;
+  static constexpr double kMoveFraction = 0.05;
   static constexpr double kMaxMoveCredit = 32;
 
   struct WorkerCheck {
