@@ -12,7 +12,6 @@
 #include "cli/launcher/train_state.h"
 #include "cli/outage_option.h"
 #include "cli/run_options.h"
-#include "etcd/etcd_executable.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
@@ -84,8 +83,6 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
-  ASSIGN_OR_RETURN(const std::string etcd_path, etcd::find_etcd_executable());
-  arguments.launch.coordinator_environment = etcd::make_checked_etcd_environment(etcd_path);
   std::error_code error;
   submit::RunOptions& run = arguments.run;
   object_store::set_outage_timeout(std::chrono::milliseconds(arguments.launch.outage_timeout_ms));

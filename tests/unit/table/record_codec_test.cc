@@ -50,6 +50,17 @@ TEST(RecordCodecTest, StoresOnlyTheDifferencesOfAscendingHashes) {
   EXPECT_LT(compress_records(records.span(), 16).size(), 10000 * 9.5);
 }
 
+TEST(RecordCodecTest, StoresARepeatedRowOnce) {
+  const Buffer records = make_records(10000, 16);
+  for (size_t index = 200; index < 10000; index += 2) {
+    std::memcpy(records.data() + index * 16 + 8, records.data() + mix64(index) % 200 * 16 + 8, 8);
+  }
+  const Buffer compressed = compress_records(records.span(), 16);
+  EXPECT_LT(compressed.size(), 10000 * 10.5);
+  EXPECT_EQ(decompress_records(compressed.view(), 16, records.size()).value_or(Buffer()).view(),
+            records.view());
+}
+
 TEST(RecordCodecTest, RefusesTruncatedPaddedAndOversizedInput) {
   const std::string compressed(compress_records(make_records(10, 16).span(), 16).view());
   for (size_t size = 0; size < compressed.size(); ++size) {
