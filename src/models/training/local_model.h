@@ -72,6 +72,10 @@ struct ModelArrays {
 class LocalModel : public ModelArrays {
  public:
   explicit LocalModel(const LearnerSettings& settings);
+  // Reuses the memory of previous_model.
+  LocalModel(const LearnerSettings& settings, LocalModel&& previous_model) : LocalModel(settings) {
+    memory_ = std::move(previous_model.memory_);
+  }
 
   // Discards all keys. The caller must then set the states and factors of each. Unless row_count
   // is 0, the model has row terms, which are 0.

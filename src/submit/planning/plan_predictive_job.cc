@@ -74,6 +74,10 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
+  const bool has_one_epoch = options.epoch_count
+                                 ? options.epoch_count == 1
+                                 : workload.manifest().label_type() != pb::LABEL_REAL;
+  if (has_one_epoch) merge_singleton_keys(sample);
   std::future<double> coupling =
       std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
   const Hyperparameters parameters = search_hyperparameters(options, workload, sample);

@@ -101,6 +101,25 @@ bool is_grouped_by_label(const SampledRows& sample) {
   return excess_sum < 0;
 }
 
+void merge_singleton_keys(SampledRows& sample) {
+  // A row rarely has one of these twice, so their initial factors stay independent.
+  constexpr uint32_t kMergedKeyCount = 1 << 14;
+  models::UnitExamples& examples = sample.examples;
+  const std::span features(examples.key_indexes.data(), examples.get_feature_count());
+  std::vector<uint8_t> counts(examples.keys.size());
+  for (const uint32_t key : features) counts[key] += counts[key] < 2;
+  if (std::ranges::count(counts, 1) <= kMergedKeyCount) return;
+  std::vector<uint64_t> keys(kMergedKeyCount);
+  std::vector<uint32_t> new_indexes(counts.size());
+  for (uint32_t key = 0; key < counts.size(); ++key) {
+    new_indexes[key] = counts[key] == 1 ? key % kMergedKeyCount : keys.size();
+    if (counts[key] != 1) keys.push_back(examples.keys[key]);
+  }
+  for (uint32_t& key : features) key = new_indexes[key];
+  examples.keys = std::move(keys);
+  sample.merged_key_count = kMergedKeyCount;
+}
+
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type) {
   const models::UnitExamples& examples = sample.examples;
   const auto sum_rows = [&](auto get_term) {

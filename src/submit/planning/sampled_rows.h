@@ -12,6 +12,8 @@ namespace spotps::submit {
 struct SampledRows {
   models::UnitExamples examples;
   size_t input_row_count = 0;
+  // This many first keys stand for keys that occur once, and must not be trained.
+  size_t merged_key_count = 0;
 };
 
 struct SampleOptions {
@@ -27,6 +29,10 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
 
 // Returns whether adjacent labels of the input have a correlation above 1/2.
 bool is_grouped_by_label(const SampledRows& sample);
+
+// Replaces the keys that occur once, whose steps no other row of one epoch reads, with a few merged
+// keys. That shrinks a model of the sample about threefold. Requires the intercept.
+void merge_singleton_keys(SampledRows& sample);
 
 // Returns the fields that describe the input: the mean label and the scales.
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type);

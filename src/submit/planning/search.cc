@@ -95,7 +95,7 @@ class Search {
     }
     if (scores_forecasts_) split_rows(Purpose::kFuture);
     if (model_.has_factors() || is_order_decided_ || scores_forecasts_) search_weights(best);
-    return trained_feature_count_ == 0 ? run_trial(best).parameters : best;
+    return trained_feature_count_ == 0 ? run_trials({best})[0].parameters : best;
   }
 
  private:
@@ -236,11 +236,12 @@ class Search {
 
   std::vector<Trial> run_trials(const std::vector<Hyperparameters>& candidates) {
     std::vector<Trial> trials(candidates.size());
-    const Status status = base::run_parallel_tasks(trials.size(), static_cast<int>(trials.size()),
-                                                   [&](uint64_t index) {
-                                                     trials[index] = run_trial(candidates[index]);
-                                                     return Status();
-                                                   });
+    while (models_.size() < trials.size()) models_.emplace_back(models::LearnerSettings());
+    const Status status = base::run_parallel_tasks(
+        trials.size(), static_cast<int>(trials.size()), [&](uint64_t index) {
+          trials[index] = run_trial(candidates[index], models_[index]);
+          return Status();
+        });
     SPOTPS_CHECK(status.ok());
     trained_feature_count_ +=
         size_t{examples_.row_offsets[sample_.input_row_count]} * defaults_.epoch_count;
@@ -248,8 +249,8 @@ class Search {
   }
 
   // Unless options has the epoch count, the result has the best one up to the default.
-  Trial run_trial(const Hyperparameters& parameters) const {
-    models::LocalModel model = make_initial_model(parameters);
+  Trial run_trial(const Hyperparameters& parameters, models::LocalModel& model) const {
+    model = make_initial_model(parameters, std::move(model));
     std::vector<uint32_t> rows = training_rows_;
     const auto evaluate_model = [&] {
       return model.evaluate(examples_, final_rows_) + model.evaluate(examples_, held_out_rows_);
@@ -288,7 +289,8 @@ class Search {
     return std::isfinite(best.loss) ? best : Trial{parameters};
   }
 
-  models::LocalModel make_initial_model(const Hyperparameters& parameters) const {
+  models::LocalModel make_initial_model(const Hyperparameters& parameters,
+                                        models::LocalModel previous_model) const {
     const uint32_t factor_count =
         parameters.factor_learning_rate > 0 ? workload_.model().factor_count() : 0;
     models::LocalModel model(
@@ -299,15 +301,19 @@ class Search {
          .factor_learning_rate = parameters.factor_learning_rate,
          .factor_decay = parameters.factor_decay,
          .cooldown_row_count = parameters.cooldown_row_count,
-         .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())});
+         .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())},
+        std::move(previous_model));
     const size_t key_count = examples_.keys.size();
     model.resize(key_count);
     // A uniform int8_t has a standard deviation of 256 / sqrt(12).
     const float factor_scale = parameters.get_factor_stddev() * std::sqrt(12.0F) / 256;
     for (size_t key = 0; key < key_count; ++key) {
-      model.get_states(key)[0] = {.accumulator = parameters.initial_accumulator};
+      const float extra_accumulator = key < sample_.merged_key_count ? 1e30F : 0;
+      model.get_states(key)[0] = {.accumulator =
+                                      extra_accumulator + parameters.initial_accumulator};
       if (factor_count == 0) continue;
-      model.get_states(key)[1] = {.accumulator = parameters.factor_initial_accumulator};
+      model.get_states(key)[1] = {.accumulator =
+                                      extra_accumulator + parameters.factor_initial_accumulator};
       uint64_t bits = 0;
       for (size_t index = 0; index < model.get_factor_stride(); ++index, bits >>= 8) {
         if (index % sizeof(bits) == 0) bits = base::mix64(key * models::kMaxFactorCount + index);
@@ -334,6 +340,8 @@ class Search {
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
   std::vector<uint32_t> final_rows_;  // Also held out.
+  std::vector<models::LocalModel>
+      models_;  // Of the parallel trials. Page faults cost as much as training.
   // Features that the longest trial of each parallel batch has trained on.
   size_t trained_feature_count_ = 0;
 };
