@@ -12,8 +12,6 @@ constexpr double kMinInFlightFraction = 0.01;
 constexpr double kMaxInFlightFraction = 0.08;
 // Less than two planned units.
 constexpr double kMaxSequentialRowCount = 8192;
-// The default staleness bound of 3 then gives a window of twice kMaxInFlightFraction.
-constexpr double kClockFraction = kMaxInFlightFraction / 2;
 // The ramp starts, and the taper ends, at the limit divided by this, so that a larger job takes no
 // more push latencies.
 constexpr uint64_t kMaxRampRatio = 32;
@@ -59,7 +57,7 @@ double get_clock_fraction(const pb::Workload& workload) {
       workload.has_training() ? workload.training().in_flight_fraction() : kMinInFlightFraction;
   return in_flight_fraction * get_job_row_count(workload) < kMaxSequentialRowCount
              ? in_flight_fraction
-             : kClockFraction;
+             : kMaxInFlightFraction;
 }
 
 void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec) {

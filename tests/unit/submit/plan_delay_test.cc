@@ -55,7 +55,7 @@ TEST(PlanDelayTest, JobOfAnySizeTakesAtMost35PushLatencies) {
       round_count += 1.0 / protocol::get_in_flight_limit(spec.scheduling(), index, unit_count);
     }
     EXPECT_LE(round_count, 35) << partition_count;
-    EXPECT_DOUBLE_EQ(get_clock_fraction(workload), 0.04);
+    EXPECT_DOUBLE_EQ(get_clock_fraction(workload), 0.08);
   }
 }
 

@@ -36,8 +36,8 @@ models::EncodedRun read_unit(const Plan& plan, int64_t clock) {
 TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
-  EXPECT_EQ(plan.spec.clock_count(), 25);
-  const double unit_row_count = 3e9 / 25 / plan.spec.partition_count();
+  EXPECT_EQ(plan.spec.clock_count(), 13);
+  const double unit_row_count = 3e9 / 13 / plan.spec.partition_count();
   EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 520'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
