@@ -31,6 +31,7 @@ class Result:
     constant_loss: float
     baseline_loss: float | None  # Vowpal Wabbit's, or for mf that of user and item offsets.
     calibration_ratio: float  # The mean prediction over the sequential model's.
+    label_ratio: float  # The mean prediction over the mean held-out label.
     revocation_count: int
     wall_seconds: float
 
@@ -67,15 +68,24 @@ def write_scenario(worker_count: int, path: Path) -> None:
 class Comparison:
     """A case with its inputs and references."""
 
-    def __init__(self, case: Case, directory: Path, cache_directory: Path) -> None:
+    def __init__(self, case: Case, directory: Path, cache_directory: Path,
+                 reference_binary: Path | None = None) -> None:
+        """A cluster of reference_binary, if given, replaces all the references."""
         self.case = case
         self.directory = directory
         self.cache_directory = cache_directory
         self.inputs = case.prepare_inputs(directory)
         self.labels = np.array([label for label, _ in read_rows(self.inputs.held_out)])
+        self.baseline_loss = None
+        if reference_binary:
+            predictions, _ = self.train_and_predict(reference_binary, 8, [])
+            constants = np.full_like(self.labels, np.maximum(self.labels, 0).mean())
+            self.sequential = {"loss": self.compute_loss(predictions),
+                               "base_loss": self.compute_loss(constants),
+                               "mean_prediction": predictions.mean()}
+            return
         self.sequential = self.compute_once(
             "sequential", lambda: tune_sequential_model(case.model, self.inputs))
-        self.baseline_loss = None
         if case.model == "mf":
             self.baseline_loss = self.compute_once(
                 "offsets", lambda: tune_sequential_model("offsets", self.inputs)["loss"])
@@ -98,31 +108,40 @@ class Comparison:
         return -float(np.mean(labels * np.log(probabilities)
                               + (1 - labels) * np.log1p(-probabilities)))
 
-    def train_model(self, worker_count: int, output_directory: Path, *arguments: object) -> Any:
+    def train_model(self, binary: Path, worker_count: int, output_directory: Path,
+                    *arguments: object) -> Any:
         """Returns the job's report."""
         scenario_path = output_directory.with_suffix(".toml")
         write_scenario(worker_count, scenario_path)
         run_command(sys.executable, "-m", "spotps.faults", scenario_path, "--",
-                    SPOTPS_BINARY, "train", "--model", self.case.model, "--workers", worker_count,
+                    binary, "train", "--model", self.case.model, "--workers", worker_count,
                     "--servers", max(worker_count // 100, 3), "--output", output_directory,
                     *arguments, is_quiet=True)
         return json.loads((output_directory / "report.json").read_text())
 
+    def train_and_predict(self, binary: Path, worker_count: int,
+                          train_options: list[str]) -> tuple[Floats, Any]:
+        """Returns the predictions for the held-out rows, and the job's report."""
+        arguments = ["--data", self.inputs.training, *train_options]
+        with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:
+            if self.inputs.initial:
+                self.train_model(binary, 8, Path(run_directory, "initial"),
+                                 "--data", self.inputs.initial)
+                arguments += ["--init-model", f"{run_directory}/initial/model"]
+            report = self.train_model(binary, worker_count, Path(run_directory, "output"),
+                                      *arguments)
+            output = run_command(binary, "predict", "--data", self.inputs.held_out,
+                                 "--model", f"{run_directory}/output/model", is_quiet=True)
+        return np.array(output.split(), dtype=np.float64), report
+
     def run_cluster(self, worker_count: int, passes_validation: bool,
                     train_options: list[str]) -> Result:
         """The job sees the held-out rows only if passes_validation, and then with 0/1 labels."""
-        arguments = ["--data", self.inputs.training, *train_options]
-        if passes_validation:
-            arguments += ["--validation", self.inputs.held_out.replace(",soft_labels=1", "")]
-        with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:
-            if self.inputs.initial:
-                self.train_model(8, Path(run_directory, "initial"), "--data", self.inputs.initial)
-                arguments += ["--init-model", f"{run_directory}/initial/model"]
-            report = self.train_model(worker_count, Path(run_directory, "output"), *arguments)
-            output = run_command(SPOTPS_BINARY, "predict", "--data", self.inputs.held_out,
-                                 "--model", f"{run_directory}/output/model", is_quiet=True)
-        predictions = np.array(output.split(), dtype=np.float64)
+        validation = ["--validation", self.inputs.held_out.replace(",soft_labels=1", "")]
+        predictions, report = self.train_and_predict(
+            SPOTPS_BINARY, worker_count, train_options + validation * passes_validation)
         return Result(self.compute_loss(predictions), self.sequential["loss"],
                       self.sequential["base_loss"], self.baseline_loss,
                       predictions.mean() / self.sequential["mean_prediction"],
+                      predictions.mean() / np.maximum(self.labels, 0).mean(),
                       report["revocation_count"], report["wall_seconds"])

@@ -8,6 +8,7 @@ import re
 import statistics
 import sys
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 from benchmarks.common import CACHE_DIRECTORY
@@ -17,6 +18,7 @@ from benchmarks.quality.comparison import Comparison, Result
 SUITES = ["real", "drift", "noise", "synthetic", "planted", "mf", "small", "delay", "large",
           "stress"]
 MAX_SPREAD_PERCENT = 0.5
+MAX_REGRESSION_PERCENT = 0.1
 
 
 def print_result(case: Case, worker_count: int, result: Result, misses: list[str]) -> None:
@@ -24,7 +26,8 @@ def print_result(case: Case, worker_count: int, result: Result, misses: list[str
     print(f"| {case.suite}: {case.get_name()} | {worker_count} | {result.revocation_count} "
           f"| {baseline} | {result.sequential_loss:.5f} | {result.loss:.5f} "
           f"| {result.get_excess_percent():+.2f}% | {result.get_kept_gain_percent():.1f}% "
-          f"| {result.calibration_ratio:.3f} | {result.wall_seconds:.1f} | {' '.join(misses)} |",
+          f"| {result.calibration_ratio:.3f} | {result.label_ratio:.3f} "
+          f"| {result.wall_seconds:.1f} | {' '.join(misses)} |",
           flush=True)
 
 
@@ -49,6 +52,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=201, help="of the generated inputs")
     parser.add_argument("--with-validation", action="store_true",
                         help="pass the held-out rows to the job as --validation")
+    parser.add_argument("--against", type=Path, metavar="BINARY",
+                        help="compare with 8 workers of another spotps build instead")
     parser.add_argument("--cache", type=Path, default=CACHE_DIRECTORY / "quality",
                         help="directory of the references' results")
     parser.add_argument("--scratch", type=Path, help="directory for inputs and clusters' files")
@@ -60,8 +65,10 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[list[Result], int
     """Prints and returns the case's results, and returns their number of misses."""
     all_results: list[Result] = []
     miss_count = 0
+    if options.against:
+        case = replace(case, max_excess_percent=MAX_REGRESSION_PERCENT)
     with tempfile.TemporaryDirectory(prefix="spotps-quality-", dir=options.scratch) as directory:
-        comparison = Comparison(case, Path(directory), options.cache)
+        comparison = Comparison(case, Path(directory), options.cache, options.against)
         for worker_count in options.workers:
             results = [comparison.run_cluster(worker_count, options.with_validation,
                                               options.train_options)
@@ -83,7 +90,7 @@ def main() -> None:
     if not cases:
         sys.exit("no case matches --suite and --match; the suite 'real' requires --real-data")
     print("| Case | Workers | Revocations | Baseline | Sequential | Cluster | Excess | Gain kept "
-          "| Calibration | Seconds | Misses |\n" + "|---" * 11 + "|")
+          "| Calibration | Over labels | Seconds | Misses |\n" + "|---" * 12 + "|")
     total_miss_count = 0
     small_ratios = []
     for case in cases[options.shard]:
