@@ -91,9 +91,9 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
       std::floor(max_clock_row_count / unit_row_count), 1, max_partition_count)));
   const double block_row_count = unit_row_count / kShuffledBlocksPerUnit;
   // Rows are mixed only within a unit. The long steps of a small job would follow each block's
-  // similar rows, and it has no use for small units.
+  // similar rows, and it has no use for small units, unless they are to take --compute-time-ms.
   if (has_runs && model.is_predictive() && order == RowOrder::kShuffle &&
-      spec.partition_count() == 1) {
+      spec.partition_count() == 1 && options.compute_time_ms == 0) {
     unit_row_count = std::max(unit_row_count, std::min<double>(get_max_unit_row_count(workload),
                                                                manifest.estimated_row_count()));
   }
