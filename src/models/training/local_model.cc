@@ -36,12 +36,15 @@ auto select_pass(const UnitExamples& examples, size_t factor_stride) {
 }
 
 template <bool kHasValues>
-RowCurvatures measure_curvatures(const LearnerSettings& settings, const ModelArrays& model,
-                                 const UnitExamples& examples, std::span<const uint32_t> rows) {
+SPOTPS_VECTORIZED [[gnu::flatten]] RowCurvatures measure_curvatures(
+    const LearnerSettings& settings, const ModelArrays& model, const UnitExamples& examples,
+    std::span<const uint32_t> rows) {
   if (settings.factor_count == 0) {
-    return RowLearner<kHasValues, FactorShape<0>, false>(settings, model, examples).measure_curvatures(rows);
+    return RowLearner<kHasValues, FactorShape<0>, false>(settings, model, examples)
+        .measure_curvatures(rows);
   }
-  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples).measure_curvatures(rows);
+  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples)
+      .measure_curvatures(rows);
 }
 
 // An occurrence counts as the square of its value, as it does in the key's accumulator.
@@ -88,8 +91,8 @@ void LocalModel::amplify_keys(const UnitExamples& examples, std::span<const uint
   std::fill(displacement_memory_.begin(), displacement_memory_.end(), 0);
   factor_displacements = displacement_memory_.data();
   const RowCurvatures curvatures = examples.values.empty()
-      ? measure_curvatures<false>(settings_, *this, examples, rows)
-      : measure_curvatures<true>(settings_, *this, examples, rows);
+                                       ? measure_curvatures<false>(settings_, *this, examples, rows)
+                                       : measure_curvatures<true>(settings_, *this, examples, rows);
   count_occurrences(examples, occurrence_counts_);
   set_amplifications(settings_, curvatures, concurrent_pass_count, occurrence_counts_, *this);
 }
@@ -99,14 +102,16 @@ double LocalModel::train(const UnitExamples& examples, std::span<const uint32_t>
   if (rows.empty()) return 0;
   const bool is_amplified = schedule.concurrent_pass_count > 1;
   if (is_amplified) amplify_keys(examples, rows, schedule.concurrent_pass_count);
-  const auto pass = is_amplified ? select_pass<true>(examples, factor_stride) : select_pass<false>(examples, factor_stride);
+  const auto pass = is_amplified ? select_pass<true>(examples, factor_stride)
+                                 : select_pass<false>(examples, factor_stride);
   const PassTotals totals = pass(settings_, *this, examples, rows, &schedule);
   mean_decay_ = static_cast<float>(totals.decay_sum / static_cast<double>(rows.size()));
   return totals.loss_sum;
 }
 
 double LocalModel::evaluate(const UnitExamples& examples, std::span<const uint32_t> rows) const {
-  return select_pass<false>(examples, factor_stride)(settings_, *this, examples, rows, nullptr).loss_sum;
+  return select_pass<false>(examples, factor_stride)(settings_, *this, examples, rows, nullptr)
+      .loss_sum;
 }
 
 }  // namespace spotps::models
