@@ -113,8 +113,8 @@ MUTATIONS = [
     Mutation(
         "closing a window as soon as the bound requires",
         "src/server/replication/apply_round.cc",
-        "if (batch.min_clock > previous_min_clock) {",
-        "if (batch.min_clock > previous_min_clock && batch.min_clock != 1) {",
+        "if (batch.window_number > previous_window_number) {",
+        "if (batch.window_number > previous_window_number && batch.window_number != 1) {",
     ),
     Mutation(
         "keeping an open window across a checkpoint or snapshot",

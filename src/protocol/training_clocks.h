@@ -10,4 +10,19 @@ inline Clock get_training_clock_count(const pb::JobSpec& spec) {
   return spec.clock_count() - spec.validation_clock_count();
 }
 
+// Returns a number that grows whenever the windowed optimizers take a step. Pulls wait for
+// min_clock, so a step whenever that advances meets the staleness bound.
+inline int64_t get_window_number(const pb::JobSpec& spec, Clock min_clock,
+                                 uint64_t committed_unit_count) {
+  return min_clock + (spec.window_unit_count() == 0
+                          ? 0
+                          : static_cast<int64_t>(committed_unit_count / spec.window_unit_count()));
+}
+
+// Returns the window number at the end of the training.
+inline int64_t get_window_count(const pb::JobSpec& spec) {
+  const Clock clock_count = get_training_clock_count(spec);
+  return get_window_number(spec, clock_count, clock_count * spec.partition_count());
+}
+
 }  // namespace spotps::protocol

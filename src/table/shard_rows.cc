@@ -90,12 +90,12 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
   });
 }
 
-void ShardRows::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
+void ShardRows::close_window(int64_t previous_window_number, int64_t window_number) {
   for (uint32_t table = 0; table < tables_.size(); ++table) {
     absl::btree_set<uint64_t>& hashes = tables_[table].window_hashes;
     modify_rows(table, std::vector(hashes.begin(), hashes.end()), [&](const RowBatch& batch) {
       for (std::byte* const row : batch.rows) {
-        schema_.find_window_optimizer(table)->take_step(row, previous_min_clock, min_clock);
+        schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number);
       }
     });
     hashes.clear();

@@ -30,8 +30,8 @@ class ShardRows {
   void write_rows(const protocol::Block& block, size_t first_index,
                   std::span<const uint64_t> hashes, float staleness_fraction);
 
-  // Takes the step of the windowed optimizers for a log batch that advances min_clock.
-  void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
+  // Takes the step of the windowed optimizers for a log batch that advances window_number.
+  void close_window(int64_t previous_window_number, int64_t window_number);
   bool has_windowed_table() const { return has_windowed_table_; }
 
   // Assigns packed (key, row) pairs, which is fastest in order of hash. Returns kDataLoss if table

@@ -34,10 +34,10 @@ void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction) {
   }
 }
 
-void Sweep::close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock) {
+void Sweep::close_window(int64_t previous_window_number, int64_t window_number) {
   if (!rows_.has_windowed_table()) return;
   finish();
-  rows_.close_window(previous_min_clock, min_clock);
+  rows_.close_window(previous_window_number, window_number);
 }
 
 void Sweep::finish() {

@@ -17,7 +17,7 @@ class Sweep {
 
   void add_read(const protocol::Slice& slice, std::byte* output);
   void add_update(const protocol::Slice& slice, float staleness_fraction);
-  void close_window(protocol::Clock previous_min_clock, protocol::Clock min_clock);
+  void close_window(int64_t previous_window_number, int64_t window_number);
 
   // Completes the added operations. More may be added afterwards.
   void finish();

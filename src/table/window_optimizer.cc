@@ -103,12 +103,11 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void add_wire_values(protocol::WireValues<Ele
   for (size_t index = 0; index < sums.size(); ++index) sums[index] += updates[index];
 }
 
-double compute_clock_fraction(const pb::JobSpec& job) {
+double compute_window_fraction(const pb::JobSpec& job) {
   const auto example_count = static_cast<double>(job.estimated_example_count());
   const double run_fraction =
       example_count > 0 ? example_count / (example_count + job.initial_example_count()) : 1;
-  return run_fraction /
-         std::max(protocol::get_training_clock_count(job), protocol::kMinWindowCount);
+  return run_fraction / std::max(protocol::get_window_count(job), protocol::kMinWindowCount);
 }
 
 }  // namespace
@@ -118,8 +117,8 @@ WindowOptimizer::WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& ta
       is_adam_(table.optimizer() == pb::OPTIMIZER_ADAM),
       learning_rate_(table.column_groups(0).learning_rate()),
       weight_decay_(table.column_groups(0).weight_decay()),
-      training_clock_count_(protocol::get_training_clock_count(job)),
-      clock_fraction_(compute_clock_fraction(job)) {}
+      window_count_(protocol::get_window_count(job)),
+      window_fraction_(compute_window_fraction(job)) {}
 
 void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values) const {
   const std::span<float> sums(
@@ -133,8 +132,8 @@ void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values)
   protocol::write_row_metadata(layout_, {}, row);
 }
 
-void WindowOptimizer::take_step(std::byte* row, protocol::Clock previous_min_clock,
-                                protocol::Clock min_clock) const {
+void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
+                                int64_t window_number) const {
   const std::vector<MatrixView> matrices =
       list_updated_matrices(reinterpret_cast<float*>(row), layout_.dimension);
   if (matrices.empty()) return;
@@ -149,13 +148,13 @@ void WindowOptimizer::take_step(std::byte* row, protocol::Clock previous_min_clo
                      learning_rate_);
     }
   } else {
-    // A window that completes several clocks has less noise, and takes a longer step.
-    const double window_fraction = clock_fraction_ * (min_clock - previous_min_clock);
+    // A step that closes several windows has less noise, and is longer.
+    const double step_fraction = window_fraction_ * (window_number - previous_window_number);
     const double remaining_fraction =
-        std::clamp(1 - static_cast<double>(previous_min_clock) / training_clock_count_, 0.0, 1.0);
+        std::clamp(1 - static_cast<double>(previous_window_number) / window_count_, 0.0, 1.0);
     for (const MatrixView& matrix : matrices) {
-      update_momenta_and_decay(matrix, remaining_fraction * weight_decay_ * window_fraction);
-      take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(window_fraction));
+      update_momenta_and_decay(matrix, remaining_fraction * weight_decay_ * step_fraction);
+      take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(step_fraction));
     }
   }
   for (const MatrixView& matrix : matrices) std::ranges::fill(matrix.gradients, 0.0F);

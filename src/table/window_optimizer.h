@@ -22,16 +22,15 @@ class WindowOptimizer {
   void add_gradient(std::byte* row, const std::byte* wire_values) const;
 
   // Closes the row's window. A matrix whose gradient sum is zero stays as it is, with its momentum.
-  void take_step(std::byte* row, protocol::Clock previous_min_clock,
-                 protocol::Clock min_clock) const;
+  void take_step(std::byte* row, int64_t previous_window_number, int64_t window_number) const;
 
  private:
   protocol::RowLayout layout_;
   bool is_adam_;
   float learning_rate_;
   float weight_decay_;
-  protocol::Clock training_clock_count_;
-  double clock_fraction_;  // One clock's share of the examples of this run and all earlier ones.
+  int64_t window_count_;
+  double window_fraction_;  // One window's share of the examples of this run and all earlier ones.
 };
 
 }  // namespace spotps::table

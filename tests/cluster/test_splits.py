@@ -3,6 +3,7 @@
 import gzip
 import itertools
 import random
+import string
 import subprocess
 import sys
 import threading
@@ -182,24 +183,17 @@ def test_the_planner_opens_only_a_sample_of_many_files(server, start_job, reques
 
 @pytest.mark.parametrize("model", ["lr", "fm", "custom"])
 def test_a_burst_of_long_rows_trains_without_a_pause(start_train, tmp_path, model):
-    generator = random.Random(1)
-
-    def make_row(list_length):
-        label = generator.randrange(2)
-        return f"{label}," + ",".join(
-            "|".join(f"v{2 * value + label}" for value in generator.sample(range(100), list_length))
-            for _ in range(2)) + "\n"
-    short_rows = "".join(make_row(1) for _ in range(10_000))
-    # Behind the last offset that the planner samples, the long rows are unexpected.
-    padding = "x" * 200
-    short_rows = short_rows.replace("\n", f",{padding}\n")
-    (tmp_path / "rows.csv").write_text("".join(
-        ["label,a,b,note\n", short_rows * 100, *(make_row(60)[:-1] + ",\n" for _ in range(4000))]))
+    """The long rows are behind the last offset that the planner samples, and as short in bytes."""
+    short_rows = "".join(f"{row % 2},{row % 10},{row % 7},{'x' * 240}\n" for row in range(10_000))
+    elements = "|".join((string.ascii_letters + string.digits)[:60])
+    (tmp_path / "rows.csv").write_text(
+        f"label,a,b,note\n{short_rows * 100}" + f"0,{elements},{elements},\n" * 4000)
     script = "import spotps\nfor unit in spotps.Worker().units(): unit.examples; unit.push()"
-    arguments = ["--table", "sums:int64:1:add", "--worker-command",
+    arguments = ["--table", "sums:int64:1:add", "--unit-size", 4096, "--worker-command",
                  f"{sys.executable} -c '{script}'"] if model == "custom" else []
     train = start_train("--data", tmp_path / "rows.csv", "--list-columns", "a,b", "--cross", "a,b",
                         "--ignore-columns", "note", "--model", model, "--epochs", 1, "--order",
                         "time", "--workers", 1, *SMALL_CLUSTER, *arguments)
     train.wait_for_success()
     assert train.read_report()["example_count"] == 1_004_000
+    (tmp_path / "rows.csv").unlink()

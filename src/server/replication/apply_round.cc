@@ -23,14 +23,14 @@ bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
 ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
                        protocol::LogIndex applied_index, std::span<const protocol::ShardId> shards,
                        uint64_t quantum_bytes)
-    : start_min_clock_(log.get_entry(applied_index).min_clock),
+    : start_window_number_(log.get_entry(applied_index).window_number),
       end_position_(log.get_entry(applied_index).position) {
   while (shard_bytes_ < quantum_bytes && end_position_.index < log.get_last_index()) {
     const LogEntry& entry = log.get_entry(end_position_.index + 1);
     if (!can_apply_batch(entry, staged, shards)) break;
     end_position_ = entry.position;
     shard_bytes_ += kBatchOverheadBytes;
-    Batch& batch = batches_.emplace_back(Batch{.min_clock = entry.min_clock});
+    Batch& batch = batches_.emplace_back(Batch{.window_number = entry.window_number});
     batch.commits.reserve(entry.commits.size());
     for (const LogEntry::Commit& commit : entry.commits) {
       const StageList& stages = staged.get_stages(commit.attempt_id);
@@ -42,16 +42,15 @@ ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
 }
 
 void ApplyRound::add_to_sweep(size_t shard, table::Sweep& sweep) {
-  protocol::Clock previous_min_clock = start_min_clock_;
+  int64_t previous_window_number = start_window_number_;
   for (const Batch& batch : batches_) {
     for (const Commit& commit : batch.commits) {
       sweep.add_update(*find_slice(commit.stages, shard), commit.staleness_fraction);
     }
-    // Pulls wait for min_clock, so closing a window whenever it advances meets the staleness bound.
-    if (batch.min_clock > previous_min_clock) {
-      sweep.close_window(previous_min_clock, batch.min_clock);
+    if (batch.window_number > previous_window_number) {
+      sweep.close_window(previous_window_number, batch.window_number);
     }
-    previous_min_clock = batch.min_clock;
+    previous_window_number = batch.window_number;
   }
 }
 

@@ -44,10 +44,10 @@ class ApplyRound final : public SweepTask {
 
   struct Batch {
     std::vector<Commit> commits;
-    protocol::Clock min_clock = 0;  // After the batch.
+    int64_t window_number = 0;  // After the batch.
   };
 
-  const protocol::Clock start_min_clock_;
+  const int64_t start_window_number_;
   std::vector<Batch> batches_;
   protocol::LogPosition end_position_;
   uint64_t shard_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "server/replication/retained_log.h"
 
+#include "protocol/training_clocks.h"
+
 namespace spotps::server {
 
 std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
@@ -42,6 +44,8 @@ void RetainedLog::advance_base(protocol::LogIndex index) {
 LogEntry RetainedLog::make_entry() const {
   return {.position = {state_.get_log_index(), state_.get_log_hash()},
           .min_clock = state_.get_min_clock(),
+          .window_number = protocol::get_window_number(state_.get_spec(), state_.get_min_clock(),
+                                                       state_.get_committed_unit_count()),
           .progress = state_.get_progress()};
 }
 

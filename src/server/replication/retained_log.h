@@ -19,6 +19,7 @@ struct LogEntry {
 
   protocol::LogPosition position;
   protocol::Clock min_clock = 0;  // After the batch.
+  int64_t window_number = 0;      // After the batch.
   uint64_t progress = 0;          // After the batch.
   std::vector<Commit> commits;
 };

@@ -26,6 +26,8 @@ constexpr double kMinUnitRowCount = 512;
 constexpr double kMaxUnitFeatureCount = 1 << 18;
 // Units grow beyond the minimum once this many can be in flight.
 constexpr double kPlannedPartitionCount = 1024;
+constexpr int64_t kMergedClockCount = 25;
+constexpr int64_t kMaxMergedPartitionCount = 1 << 18;
 // Summed gradients oscillate under early delay, which inflates their accumulators for good.
 constexpr double kMaxRampFraction = 1.0 / 32;
 constexpr double kRowLearningRate = 2.3;
@@ -118,6 +120,18 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
       std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
 }
 
+// Only the workers whose splits are within the staleness bound can compute. So if splits are long,
+// a clock has many rounds, and the dense optimizers' windows end by the number of commits.
+void merge_clocks(pb::JobSpec& spec) {
+  const int64_t unit_count = spec.clock_count() * spec.partition_count();
+  const int64_t partition_count =
+      std::min(unit_count / kMergedClockCount, kMaxMergedPartitionCount);
+  if (partition_count <= spec.partition_count()) return;
+  spec.set_window_unit_count(spec.partition_count());
+  spec.set_partition_count(partition_count);
+  spec.set_clock_count(unit_count / partition_count);
+}
+
 // The planner cannot run a custom model, so it takes the order that suits logistic regression.
 Result<bool> needs_shuffle(const JobOptions& options, const std::string& scratch_directory,
                            pb::Workload workload, pb::JobSpec spec) {
@@ -154,6 +168,7 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
   if (!options.input.locations.empty()) {
     RETURN_IF_ERROR(add_manifest(options, scratch_directory, workload));
     divide_input(options, workload, spec);
+    if (!options.partition_count && !data::has_free_seeks(workload.manifest())) merge_clocks(spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
   if (workload.has_manifest()) {
