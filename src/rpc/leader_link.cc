@@ -116,6 +116,7 @@ void LeaderLink::accept_candidate(net::ConnectionId connection) {
   const Peer previous_session = std::exchange(session_, take_peer(connection));
   cancel_hellos();  // Each could start a second session.
   detector_ = {heartbeat_interval_, clock_.now()};
+  next_standby_connect_time_ = clock_.now() + kNodeTimeout;
   errors_by_address_.clear();
   if (previous_session.connection == 0) return;
   transport_.close(previous_session.connection);

@@ -65,7 +65,8 @@ class LeaderLink {
 
   // Opens the missing connections to the standbys, so that a failover needs no handshakes. A
   // connection needs a first message to stay open; first_message must have no effect. Does nothing
-  // without a session, or if it has done so in the last kMaxTimeoutExtension.
+  // before a session has lasted kNodeTimeout, or if it has done so in the last
+  // kMaxTimeoutExtension.
   void connect_to_standbys(const pb::Message& first_message);
 
   // Empty without a session.
