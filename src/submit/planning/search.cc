@@ -93,13 +93,15 @@ class Search {
       search_factors(best);
       search_order(best);
     }
-    if (scores_forecasts_) split_rows(Purpose::kFuture);
-    if (model_.has_factors() || is_order_decided_ || scores_forecasts_) search_weights(best);
+    if (has_similar_neighbors_ && best.order == RowOrder::kTime) split_rows(Purpose::kFuture);
+    if (model_.has_factors() || is_order_decided_ || scores_forecasts()) search_weights(best);
     return trained_feature_count_ == 0 ? run_trials({best})[0].parameters : best;
   }
 
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
+  // The final rows alone show only one moment of a changing input.
+  bool scores_forecasts() const { return purpose_ == Purpose::kFuture && !has_validation(); }
   bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
   double get_size_ratio() const {
     return static_cast<double>(workload_.manifest().estimated_row_count()) /
@@ -139,7 +141,7 @@ class Search {
     const Hyperparameters start = best;
     search_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator, best);
     // Drift needs a higher rate. Final rows that ask for a lower one are only unlike the others.
-    if (scores_forecasts_ && best.learning_rate < start.learning_rate) best = start;
+    if (scores_forecasts() && best.learning_rate < start.learning_rate) best = start;
   }
 
   void search_factors(Hyperparameters& best) {
@@ -214,23 +216,25 @@ class Search {
     const auto is_clear = [](double difference, double loss) {
       return difference > kPriorStrength + kOrderMargin * loss;
     };
+    // All training rows count here, so this finds a drift that the final rows hide by chance. The
+    // losses of factors vary too much with the order to show a drift by themselves.
+    const bool is_linear = best.factor_learning_rate == 0;
+    has_similar_neighbors_ |=
+        is_linear && best.order == RowOrder::kTime &&
+        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     const bool is_drifting =
         best.order == RowOrder::kTime &&
+        (is_linear || has_similar_neighbors_ || model_.has_real_labels()) &&
         (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
-    // All training rows count here, so this also finds a drift that the final rows hide by chance.
-    const bool has_similar_neighbors =
-        best.order == RowOrder::kTime &&
-        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     if (!options_.order && final_gain >= 0 &&
         is_clear(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
       best = trials[1].parameters;
       is_order_decided_ = true;
       split_rows(Purpose::kWholePeriod);
-    } else if (is_drifting || has_similar_neighbors) {
-      if (is_drifting) best.cooldown_row_count = 0;
-      is_order_decided_ = is_drifting;
-      scores_forecasts_ = !has_validation();
-      if (is_drifting) split_rows(Purpose::kFuture);
+    } else if (is_drifting) {
+      best.cooldown_row_count = 0;
+      is_order_decided_ = true;
+      split_rows(Purpose::kFuture);
     }
   }
 
@@ -264,7 +268,7 @@ class Search {
         const size_t end = (index + 1) * rows.size() / block_count;
         const auto block = std::span(rows).first(end).subspan(index * rows.size() / block_count);
         if (2 * index == block_count) losses.push_back(evaluate_model());
-        if (scores_forecasts_ && 2 * index >= block_count) {
+        if (scores_forecasts() && 2 * index >= block_count) {
           best.forecast_loss += model.evaluate(examples_, block);
         }
         const size_t later_row_count = (defaults_.epoch_count - epoch + 1) * rows.size() - end;
@@ -334,8 +338,7 @@ class Search {
   const models::UnitExamples& examples_;
   const Hyperparameters defaults_;
   bool is_order_decided_ = false;
-  // The final rows alone show only one moment of a changing input.
-  bool scores_forecasts_ = false;
+  bool has_similar_neighbors_ = false;
   Purpose purpose_ = Purpose::kUnknown;
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
