@@ -1,5 +1,6 @@
 #include "models/model_loader.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include "client/runtime/worker_runtime.h"
@@ -52,7 +53,10 @@ ModelLoader::ModelLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::Job
       units_(std::move(units)),
       on_failure_(std::move(on_failure)) {
   runtime_->set_load_handler([this](const client::Grant& grant) {
-    threads_.submit([this, grant] { run_attempt(grant.attempt_id, grant.unit.partition); });
+    threads_.submit([this, grant] {
+      pthread_setname_np(pthread_self(), "spotps-loader");
+      run_attempt(grant.attempt_id, grant.unit.partition);
+    });
   });
 }
 

@@ -131,7 +131,10 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
   std::set<std::string> missing_locations = stored_locations;
   std::string new_location;
   for (const std::string& location : command.job.input.locations) {
-    const auto files = list_remaining_files(location);
+    const auto& listings = command.job.input.listings;
+    const Result<std::vector<pb::InputFile>> files = listings && listings->contains(location)
+                                                         ? listings->at(location)
+                                                         : list_remaining_files(location);
     // The job's own signature shows that the command is not a later night's.
     if (is_expired_url(location, files.status()) &&
         has_source_location(workload.manifest(), location)) {
