@@ -28,7 +28,7 @@ Status check_format(const std::string& text) {
     return make_error(ErrorCode::kDataLoss, "expected \"format\": \"{}\"", kFormatName);
   }
   const protocol::Json version = json.value("format_version", protocol::Json());
-  if (version == 1 || version == kModelFormatVersion) return {};
+  if (version.is_number_unsigned() && version >= 1 && version <= kModelFormatVersion) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "format_version is {}; this version of spotps reads 1 to {}", version.dump(),
                     kModelFormatVersion);
