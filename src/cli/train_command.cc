@@ -48,7 +48,7 @@ Status validate_arguments(const TrainArguments& arguments) {
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const LaunchOptions& launch = arguments.launch;
   submit::RunOptions& run = arguments.run;
-  LocalCluster* const cluster = state.cluster.get();
+  const std::unique_ptr<LocalCluster> cluster = std::move(state.cluster);
   cluster->begin_job();
   run.cluster = {get_coordinator_addresses(launch.layout),
                  get_credentials_directory(launch, "operator")};
