@@ -13,7 +13,6 @@
 #include "cli/connection_options.h"
 #include "cli/heap_retention.h"
 #include "migration/file_conversion.h"
-#include "migration/spec_conversion.h"
 #include "net/address.h"
 #include "net/threaded_transport.h"
 #include "protocol/messaging.h"
@@ -57,7 +56,6 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   options.convert_job_files = [thread_count = options.max_checkpoint_count](auto&&... parameters) {
     return migration::convert_job_files(parameters..., static_cast<int>(thread_count));
   };
-  options.convert_tables = migration::convert_tables;
   options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/messaging.h"
+#include "protocol/spec_version.h"
 #include "rpc/leader_link.h"
 #include "server/hosted_job.h"
 #include "server/job_directories.h"
@@ -234,7 +235,10 @@ class ServerNode::Implementation final : public net::TransportHandler,
     if (job_ && has_hosted_job_ended()) end_hosted_job();
     if (job_) return check_identity();
     const std::optional<protocol::ServerId> server_id = find_own_server_id();
-    if (server_id && has_unfinished_job(state)) {
+    // The conversion of an earlier release's spec can change its tables.
+    const bool awaits_conversion =
+        get_options().convert_job_files && protocol::needs_conversion(state.get_spec());
+    if (server_id && has_unfinished_job(state) && !awaits_conversion) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
       get_options().set_heap_retention(true);
       job_ = std::make_unique<HostedJob>(

@@ -11,7 +11,6 @@
 #include "base/file_system.h"
 #include "net/connection_limits.h"
 #include "protocol/identifiers.h"
-#include "protocol/job.pb.h"
 #include "rpc/timing.h"
 #include "server/upload_directory.h"
 
@@ -89,8 +88,6 @@ struct ServerOptions {
   std::function<Status(base::FileSystem&, const std::string& job_directory, const RetainedLog&,
                        std::span<const protocol::ShardId>)>
       convert_job_files;
-  // Gives an earlier release's job the tables that it will have after its conversion.
-  std::function<Status(pb::JobSpec&)> convert_tables = [](pb::JobSpec&) { return Status(); };
   // Without it, the server uploads no shards.
   std::function<decltype(server::open_upload_directory)> open_upload_directory;
 

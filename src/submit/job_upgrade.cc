@@ -6,6 +6,10 @@
 #include "models/workload.h"
 #include "protocol/spec_version.h"
 #include "submit/commit_history.h"
+#include "submit/planning/model_settings.h"
+#include "submit/planning/plan_delay.h"
+#include "submit/planning/plan_predictive_job.h"
+#include "submit/prepare_job.h"
 
 namespace spotps::submit {
 namespace {
@@ -24,11 +28,48 @@ Result<pb::JobSpec> revise_converted_spec(const pb::JobSpec& requested_spec, pb:
   return spec;
 }
 
+// Plans the stored input as a new job with the same options, and takes all but its units.
+Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSpec& spec) {
+  JobOptions options;
+  pb::ModelMetadata stored_options;
+  *stored_options.mutable_job_settings() = spec.settings();
+  RETURN_IF_ERROR(inherit_model_settings(stored_options, options));
+  options.model = spec.model();
+  options.seed = spec.seed();
+  options.input.max_bad_row_count = workload.manifest().max_bad_row_count();
+  options.validation_locations = run.validation_paths;
+  options.epoch_count = workload.layout().epoch_count();
+  options.order = workload.layout().shuffle_block_size() > 0 ? RowOrder::kShuffle : RowOrder::kTime;
+
+  pb::Workload new_workload = workload;
+  new_workload.clear_layout();
+  pb::JobSpec new_spec;
+  RETURN_IF_ERROR(
+      plan_predictive_job(options, get_validation_scratch_directory(run), new_workload, new_spec));
+  *spec.mutable_tables(0)->mutable_column_groups() = new_spec.tables(0).column_groups();
+  *workload.mutable_training() = new_workload.training();
+  options.unit_size = migration::get_unit_row_count(spec);
+  const uint32_t staleness_bound = spec.staleness_bound();
+  plan_delay(options, workload, spec);
+  spec.set_staleness_bound(staleness_bound);
+  return {};
+}
+
 }  // namespace
 
-Result<pb::JobSpec> upgrade_resumed_spec(const pb::JobSpec& requested_spec,
-                                         client::OperatorClient& client, base::Duration timeout,
-                                         pb::JobReply& job) {
+Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& legacy_spec,
+                                 const protocol::IntervalSet& committed_units) {
+  spdlog::info("converting job {}, which an earlier release started", legacy_spec.job_id());
+  return migration::convert_job_spec(legacy_spec, committed_units,
+                                     [&](pb::Workload& workload, pb::JobSpec& spec) {
+                                       return tune_update_rule(options, workload, spec);
+                                     });
+}
+
+Result<pb::JobSpec> upgrade_resumed_spec(const RunOptions& options,
+                                         const pb::JobSpec& requested_spec,
+                                         client::OperatorClient& client, pb::JobReply& job) {
+  const base::Duration timeout = options.outage_timeout;
   const uint64_t job_id = requested_spec.job_id();
   protocol::IntervalSet committed_units;
   if (protocol::needs_conversion(job.spec())) {
@@ -44,8 +85,7 @@ Result<pb::JobSpec> upgrade_resumed_spec(const pb::JobSpec& requested_spec,
   if (!protocol::needs_conversion(job.spec())) {
     return revise_converted_spec(requested_spec, job.spec());
   }
-  spdlog::info("converting job {}, which an earlier release started", job_id);
-  return migration::convert_job_spec(requested_spec, committed_units);
+  return upgrade_spec(options, requested_spec, committed_units);
 }
 
 }  // namespace spotps::submit

@@ -1,14 +1,20 @@
 #pragma once
 
 #include "client/operator_client.h"
+#include "protocol/interval_set.h"
+#include "submit/run_job.h"
 
 namespace spotps::submit {
+
+// As migration::convert_job_spec. A new update rule is tuned on a sample of the input.
+Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& legacy_spec,
+                                 const protocol::IntervalSet& committed_units);
 
 // Returns the converted form of requested_spec, with an unpacked workload. requested_spec is the
 // spec that an earlier release made for the unfinished job, with the command's revisions. The
 // cluster may have converted it already. May replace job with a later reply.
-Result<pb::JobSpec> upgrade_resumed_spec(const pb::JobSpec& requested_spec,
-                                         client::OperatorClient& client, base::Duration timeout,
-                                         pb::JobReply& job);
+Result<pb::JobSpec> upgrade_resumed_spec(const RunOptions& options,
+                                         const pb::JobSpec& requested_spec,
+                                         client::OperatorClient& client, pb::JobReply& job);
 
 }  // namespace spotps::submit

@@ -6,7 +6,6 @@
 
 #include "base/file_system.h"
 #include "client/job_status.h"
-#include "migration/spec_conversion.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
@@ -101,7 +100,7 @@ class JobRunner {
     if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
     // The `train` of an earlier release may have ended between planning and submitting.
     if (protocol::needs_conversion(requested_spec)) {
-      ASSIGN_OR_RETURN(requested_spec, migration::convert_job_spec(requested_spec, {}));
+      ASSIGN_OR_RETURN(requested_spec, upgrade_spec(options_, requested_spec, {}));
       RETURN_IF_ERROR(pack_workload(requested_spec));
     }
     pb::Message request;
@@ -140,7 +139,7 @@ class JobRunner {
                         options_.discard_instruction);
     }
     if (protocol::needs_conversion(spec)) {
-      ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(spec, client_, options_.outage_timeout, job));
+      ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
       ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
       RETURN_IF_ERROR(pack_workload(spec));
     }

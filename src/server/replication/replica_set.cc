@@ -42,12 +42,6 @@ void submit_next_sweep(const std::shared_ptr<RunningSweeps>& sweeps) {
   });
 }
 
-std::shared_ptr<const table::TableSchema> make_schema(NodeContext& context, pb::JobSpec spec) {
-  const Status error = context.get_options().convert_tables(spec);
-  if (!error.ok()) context.stop_with_error(error);
-  return std::make_shared<table::TableSchema>(spec);
-}
-
 }  // namespace
 
 ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::ServerId server_id,
@@ -56,7 +50,7 @@ ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::S
       log_(log),
       server_id_(server_id),
       on_progress_(std::move(on_progress)),
-      schema_(make_schema(context, log.get_state().get_spec())),
+      schema_(std::make_shared<table::TableSchema>(log.get_state().get_spec())),
       pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)),
       memory_(context, pool_) {
   follow_shard_map();
