@@ -39,6 +39,9 @@ idle core, and about 8% beside a busy hyperthread.
 | `mf` with 8-bit factors: noise 1, the default noise, 0.25 and 0.05 | -0.2%, -0.1%, +0.2%, **+2.6% to +3.0%** |
 | `mf` with 16-bit factors and float32 weights | -0.1%, -0.1%, -0.6%, -3.4% to -4.2% |
 
+With up to 8% in flight, five generated `lr` sets of 6M rows, with 16 and 200 workers, differ by -0.04% to +0.02% from float32
+without singletons.
+
 The earlier simulations had only binary labels, whose noise hides rounding. Ratings with little noise do not, so `mf`
 uses 16 bits, which is more precise than bfloat16 was.
 
