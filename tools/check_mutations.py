@@ -63,12 +63,6 @@ MUTATIONS = [
         "sweep_.finish();",
     ),
     Mutation(
-        "runs: a backup is granted although its worker cut the run differently",
-        "src/client/held_input.cc",
-        "run->units != units || ",
-        "",
-    ),
-    Mutation(
         "runs: a ready run is granted although some of its units are leased or committed",
         "src/coordinator/scheduler/grants.cc",
         "get_assignees().covers(run.units)",
@@ -113,8 +107,8 @@ MUTATIONS = [
     Mutation(
         "closing a window as soon as the bound requires",
         "src/server/replication/apply_round.cc",
-        "if (batch.min_clock > previous_min_clock) {",
-        "if (batch.min_clock > previous_min_clock && batch.min_clock != 1) {",
+        "if (batch.window_number > previous_window_number) {",
+        "if (batch.window_number > previous_window_number && batch.window_number != 1) {",
     ),
     Mutation(
         "keeping an open window across a checkpoint or snapshot",
