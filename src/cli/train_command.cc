@@ -12,7 +12,6 @@
 #include "cli/launcher/train_state.h"
 #include "cli/outage_option.h"
 #include "cli/run_options.h"
-#include "etcd/etcd_executable.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
@@ -49,7 +48,7 @@ Status validate_arguments(const TrainArguments& arguments) {
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const LaunchOptions& launch = arguments.launch;
   submit::RunOptions& run = arguments.run;
-  LocalCluster* const cluster = state.cluster.get();
+  const std::unique_ptr<LocalCluster> cluster = std::move(state.cluster);
   cluster->begin_job();
   run.cluster = {get_coordinator_addresses(launch.layout),
                  get_credentials_directory(launch, "operator")};
@@ -84,8 +83,6 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
-  ASSIGN_OR_RETURN(const std::string etcd_path, etcd::find_etcd_executable());
-  arguments.launch.coordinator_environment = etcd::make_checked_etcd_environment(etcd_path);
   std::error_code error;
   submit::RunOptions& run = arguments.run;
   object_store::set_outage_timeout(std::chrono::milliseconds(arguments.launch.outage_timeout_ms));
