@@ -25,12 +25,12 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   weights.set_column_count(1);
   weights.set_l1(options.l1.value_or(0));
   if (workload.model().factor_count() == 0) return;
-  // The frequent keys' longer steps enlarge the gradients of the rare ones.
-  const float accumulator_ratio = std::sqrt(models::get_initial_factor_rate_ratio(workload));
-  pb::ColumnGroup& factors = add_group(parameters.factor_learning_rate,
-                                       accumulator_ratio * parameters.factor_initial_accumulator);
+  // A large job can grow its factors from less noise, which then stays out of the rare keys.
+  const float stddev_divisor = std::sqrt(models::get_initial_factor_rate_ratio(workload));
+  pb::ColumnGroup& factors =
+      add_group(parameters.factor_learning_rate, parameters.factor_initial_accumulator);
   factors.set_column_count(workload.model().factor_count());
-  factors.set_initial_stddev(parameters.get_factor_stddev() *
+  factors.set_initial_stddev(parameters.get_factor_stddev() / stddev_divisor *
                              models::get_label_scale(workload.training(), 1));
   factors.set_shares_accumulator(true);
 }
