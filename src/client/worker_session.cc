@@ -342,7 +342,10 @@ void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
 }
 
 void WorkerSession::update_shard_map(const pb::ShardMap& map) {
+  const bool is_first_map = channels_.get_shard_map().shards().empty();
   channels_.update_shard_map(spec_.job_id(), map);
+  // The connections, which can take seconds, then open during the first read and not in an attempt.
+  if (is_first_map && spec_.scheduling().prepares_runs()) channels_.probe_idle_servers();
   push_tracker_.handle_map_change();
 }
 

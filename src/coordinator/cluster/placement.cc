@@ -36,14 +36,19 @@ std::vector<protocol::ServerId> list_targets(const pb::ShardMap& map,
 // A shard map under modification, with the counts that placement decisions compare.
 class Layout {
  public:
-  Layout(const pb::ShardMap& map, std::span<const ServerCapacity> capacities)
+  Layout(const pb::ShardMap& map, uint32_t shard_count, std::span<const ServerCapacity> capacities)
       : map_(map),
         capacities_(capacities),
         replica_counts_(capacities.size()),
         preferred_counts_(capacities.size()),
-        retained_counts_(capacities.size()),
-        even_count_(static_cast<double>(protocol::kReplicaCount * map.shards_size()) /
-                    std::max<size_t>(1, list_targets(map, capacities).size())) {
+        retained_counts_(capacities.size()) {
+    double total_speed = 0;
+    for (const protocol::ServerId server : list_targets(map, capacities)) total_speed += capacities[server].speed;
+    const double shards_per_speed = total_speed > 0 ? shard_count / total_speed : 0;
+    even_count_ = protocol::kReplicaCount * shards_per_speed;
+    for (protocol::ServerId server = 0; server < capacities.size(); ++server) {
+      preferred_counts_[server] = -static_cast<int>(std::lround(shards_per_speed * capacities[server].speed));
+    }
     for (const auto& shard : map.shards()) {
       add_shard({shard.replicas(0).server_id(), shard.replicas(1).server_id()});
       for (const protocol::ServerId server : shard.retired_server_ids()) ++retained_counts_[server];
@@ -53,7 +58,9 @@ class Layout {
 
   protocol::ShardId get_shard_count() const { return pairs_.size(); }
   ServerPair get_pair(protocol::ShardId shard) const { return pairs_[shard]; }
-  int get_replica_count(protocol::ServerId server) const { return replica_counts_[server]; }
+  double get_load(protocol::ServerId server, int added_count) const {
+    return (replica_counts_[server] + added_count) / capacities_[server].speed;
+  }
   bool is_draining(protocol::ServerId server) const { return map_.servers(server).draining(); }
   bool are_colocated(protocol::ServerId left, protocol::ServerId right) const {
     return map_.servers(left).machine() == map_.servers(right).machine();
@@ -109,7 +116,7 @@ class Layout {
   std::optional<protocol::ServerId> select_partner(protocol::ServerId partner) const {
     return select_partner(partner, [&](protocol::ServerId server) {
       return std::tuple(!has_room(server), !is_below_limit(server), get_share_limit(server) == 0,
-                        replica_counts_[server], get_shared_count(server, partner));
+                        get_load(server, 1), get_shared_count(server, partner));
     });
   }
 
@@ -127,7 +134,7 @@ class Layout {
     };
     const auto best = select_partner(partner, [&](protocol::ServerId server) {
       return std::tuple(!can_store(server), !has_room(server), !is_below_limit(server),
-                        replica_counts_[server]);
+get_load(server, 1));
     });
     return best && can_store(*best) ? best : std::nullopt;
   }
@@ -161,7 +168,7 @@ class Layout {
 
   int get_share_limit(protocol::ServerId server) const {
     const double share = is_draining(server) ? 0 : capacities_[server].share;
-    return share < 1 ? static_cast<int>(std::ceil(share * even_count_)) : INT_MAX;
+    return share < 1 ? static_cast<int>(std::ceil(share * even_count_ * capacities_[server].speed)) : INT_MAX;
   }
 
   // Searches breadth-first for a chain of shards from a server that is preferred `level` times to
@@ -208,17 +215,17 @@ class Layout {
   std::vector<ServerPair> original_pairs_;
   std::vector<ServerPair> pairs_;
   std::vector<int> replica_counts_;
-  std::vector<int> preferred_counts_;
+  std::vector<int> preferred_counts_;  // In excess of an even number.
   std::vector<int> retained_counts_;  // Of retired replicas.
-  const double even_count_;
+  double even_count_ = 0;  // At speed 1.
   std::map<std::pair<protocol::ServerId, protocol::ServerId>, int> shared_counts_;
 };
 
 // Moves the most useful replica of a movable shard to target, if that relieves a server or narrows
-// a difference in replica counts. Returns whether it moved one.
+// a difference in loads. Returns whether it moved one.
 bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable, Layout& layout) {
   if (!layout.is_below_limit(target)) return false;
-  std::optional<std::tuple<bool, int, int>> best_gain;
+  std::optional<std::tuple<bool, double, int>> best_gain;
   protocol::ShardId best_shard = 0;
   protocol::ServerId best_partner = 0;
   for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
@@ -227,8 +234,8 @@ bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable
     for (int index = 0; index < protocol::kReplicaCount; ++index) {
       const protocol::ServerId source = pair[index];
       const protocol::ServerId partner = pair[1 - index];
-      const int surplus = layout.get_replica_count(source) - layout.get_replica_count(target);
-      if ((surplus < 2 && !layout.is_above_limit(source)) ||
+      const double surplus = layout.get_load(source, 0) - layout.get_load(target, 1);
+      if ((surplus <= 0 && !layout.is_above_limit(source)) ||
           layout.are_colocated(partner, target)) {
         continue;
       }
@@ -243,13 +250,13 @@ bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable
   return best_gain.has_value();
 }
 
-// Gives each target up to max_move_count replicas, always to the one that has fewest.
+// Gives each target up to max_move_count replicas, always to the least loaded.
 void move_replicas(std::vector<protocol::ServerId> targets, uint32_t max_move_count,
                    const ShardPredicate& is_movable, Layout& layout) {
   std::map<protocol::ServerId, uint32_t> move_counts;
   while (!targets.empty()) {
     const auto target = std::ranges::min_element(
-        targets, {}, [&](protocol::ServerId server) { return layout.get_replica_count(server); });
+        targets, {}, [&](protocol::ServerId server) { return layout.get_load(server, 1); });
     if (!move_replica_to(*target, is_movable, layout) || ++move_counts[*target] >= max_move_count) {
       targets.erase(target);
     }
@@ -262,7 +269,7 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
                                    std::span<const ServerCapacity> capacities) {
   const std::vector<protocol::ServerId> servers = list_targets(map, capacities);
   if (servers.empty()) return {};
-  Layout layout(map, capacities);
+  Layout layout(map, shard_count, capacities);
   for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
     const protocol::ServerId first = servers[shard % servers.size()];
     const auto second = layout.select_partner(first, [&](protocol::ServerId server) {
@@ -279,7 +286,7 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
 
 Replacements plan_replacements(const pb::ShardMap& map,
                                std::span<const ServerCapacity> capacities) {
-  Layout layout(map, capacities);
+  Layout layout(map, map.shards_size(), capacities);
   const auto is_lost = [&](protocol::ServerId server) {
     return capacities[server].availability == Availability::kLost;
   };
@@ -315,7 +322,7 @@ Replacements plan_replacements(const pb::ShardMap& map,
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count) {
-  Layout layout(map, capacities);
+  Layout layout(map, map.shards_size(), capacities);
   const auto is_healthy = [&](protocol::ShardId shard) {
     const auto [first, second] = layout.get_pair(shard);
     return protocol::is_fully_synced(map.shards(shard)) && is_live(capacities[first]) &&

@@ -28,6 +28,8 @@ struct ServerCapacity {
   int max_balanced_replica_count = INT_MAX;
   // The shards that cannot catch up there, for lack of memory or of a source, in ascending order.
   std::span<const protocol::ShardId> stalled_shards;
+  // Positive. An even number of replicas, or of read preferences, is in proportion to it.
+  double speed = 1;
 };
 
 // Places every shard on two live servers of different machines, with even replica counts, even
@@ -47,7 +49,7 @@ struct Replacements {
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their
-// capacity, and from servers with many replicas to those with few; at most max_move_count to each.
+// capacity, and from servers with many replicas for their speed to those with few; at most max_move_count to each.
 // With nothing to move, it evens out the read preferences.
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,

@@ -15,6 +15,9 @@ namespace {
 constexpr double kMaxUtilization = 0.95;
 constexpr double kMaxBalancedUtilization = 0.85;
 
+// Replicas move during a job only off a server that is slower than assumed by this fraction.
+constexpr double kSpeedTolerance = 0.2;
+
 // The loss of both replicas of a shard usually means that all servers restart. Replicas then stay
 // in place until this long after every shard has a server again, or after the last change.
 constexpr base::Duration kMassFailureDelay = 3 * rpc::kNodeTimeout;
@@ -26,7 +29,7 @@ double compute_average_rate(const protocol::JobState& state) {
 }  // namespace
 
 ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log,
-                               const ServerSessions& servers, const WorkerSessions& workers)
+                               ServerSessions& servers, const WorkerSessions& workers)
     : context_(context),
       log_(log),
       servers_(servers),
@@ -44,6 +47,7 @@ void ReplicaManager::tick() {
       context_.get_time_since(slow_check_time_) >= rpc::kHeartbeatInterval) {
     slow_check_time_ = context_.get_running_time();
     update_shares();
+    update_speeds();
     replace_replicas();
     rebalance_replicas();
     log_.allow_truncation(find_truncation_limit());
@@ -182,6 +186,7 @@ std::vector<ServerCapacity> ReplicaManager::list_liveness() const {
     capacities.push_back({server.liveness == Liveness::kLive   ? Availability::kLive
                           : server.liveness == Liveness::kLost ? Availability::kLost
                                                                : Availability::kSuspected});
+    capacities.back().speed = server.speed;
   }
   return capacities;
 }
@@ -284,7 +289,7 @@ void ReplicaManager::update_shares() {
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),
-                            .is_delaying = is_serving && is_delaying});
+                            .is_delaying = is_serving && is_delaying, .speed = server.speed});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
@@ -293,6 +298,29 @@ void ReplicaManager::update_shares() {
     if (shares_.is_evicted(server_id))
       last_errors_[server_id] = "it was too slow: the job waited for it";
   }
+}
+
+void ReplicaManager::update_speeds() {
+  const protocol::JobState& state = log_.get_pending_state();
+  const std::vector<int> replica_counts = count_replicas();
+  std::vector<ServerLoad> loads;
+  // Copying replicas costs CPU time too, and a reduced share inflates the cost of each replica.
+  bool is_steady = std::exchange(metered_map_version_, get_map().version()) == get_map().version() &&
+                   state.count_under_replicated_shards() == 0;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    const protocol::ServerId server_id = loads.size();
+    loads.push_back({replica_counts[server_id], server.report.resources().busy_seconds(), server.speed});
+    is_steady &= replica_counts[server_id] == 0 ||
+                 (server.report.has_resources() && !server.is_suspected && shares_.get_share(server_id) > 0.5);
+  }
+  if (!is_steady) return speed_meter_.reset();
+  speed_meter_.add_sample(loads, context_.executor.now());
+  // Nothing moves after the seal, so the next job's first map gets the exact speeds for free.
+  const std::vector<double> speeds = speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
+  if (!log_.is_job_running()) speed_meter_.reset();
+  if (speeds.empty()) return;
+  spdlog::info("the servers' relative speeds are {:.2f}", fmt::join(speeds, ", "));
+  servers_.set_speeds(speeds);
 }
 
 // Returns whether they have changed.

@@ -5,6 +5,7 @@
 #include "coordinator/cluster/placement.h"
 #include "coordinator/cluster/server_sessions.h"
 #include "coordinator/cluster/share_controller.h"
+#include "coordinator/cluster/speed_meter.h"
 #include "coordinator/job/worker_sessions.h"
 #include "coordinator/log/log_writer.h"
 
@@ -14,7 +15,7 @@ namespace spotps::coordinator {
 // the shard map changes, when grants pause, and how far the log may be truncated.
 class ReplicaManager {
  public:
-  ReplicaManager(CoordinatorContext& context, LogWriter& log, const ServerSessions& servers,
+  ReplicaManager(CoordinatorContext& context, LogWriter& log, ServerSessions& servers,
                  const WorkerSessions& workers);
 
   void tick();
@@ -42,7 +43,7 @@ class ReplicaManager {
 
  private:
   const pb::ShardMap& get_map() const { return log_.get_pending_state().get_shard_map(); }
-  // With Availability only.
+  // With availability and speed only.
   std::vector<ServerCapacity> list_liveness() const;
   std::vector<ServerCapacity> list_capacities() const;
   std::vector<int> count_replicas() const;
@@ -51,6 +52,7 @@ class ReplicaManager {
   void log_liveness_changes();
   void make_first_map();
   void update_shares();
+  void update_speeds();
   bool update_lost_holders();
   void replace_replicas();
   void rebalance_replicas();
@@ -63,9 +65,11 @@ class ReplicaManager {
 
   CoordinatorContext& context_;
   LogWriter& log_;
-  const ServerSessions& servers_;
+  ServerSessions& servers_;
   const WorkerSessions& workers_;
   ShareController shares_;
+  SpeedMeter speed_meter_;
+  uint64_t metered_map_version_ = 0;
   std::string pause_reason_;
   std::set<protocol::ServerId> logged_losses_;
   std::map<protocol::ServerId, std::string> last_errors_;

@@ -1,5 +1,6 @@
 #include "coordinator/cluster/server_monitor.h"
 
+#include <cmath>
 #include <set>
 
 #include "protocol/messaging.h"
@@ -40,6 +41,7 @@ void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb:
   server.liveness = Liveness::kLive;
   server.is_port_closed = false;
   server.descriptor_limit = hello.descriptor_limit();
+  server.speed = std::isnormal(hello.speed()) && hello.speed() > 0 ? hello.speed() : 1;
   record_contact(server_id);
 }
 

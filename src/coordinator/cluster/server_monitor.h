@@ -23,6 +23,7 @@ struct ServerHealth {
   base::Duration silence_duration{};
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
+  double speed = 1;  // See ServerCapacity.
   std::string last_error;          // Why it was last lost in this term.
   bool has_reported_exit = false;  // last_error is the server's own.
 };
@@ -48,6 +49,7 @@ class ServerMonitor {
   void handle_session_end(protocol::ServerId server_id, const std::string& address);
   void record_contact(protocol::ServerId server_id);
   void record_report(protocol::ServerId server_id, const pb::ServerReport& report);
+  void set_speed(protocol::ServerId server_id, double speed) { servers_[server_id].speed = speed; }
   void record_exit(protocol::ServerId server_id, const std::string& error);
 
   // Both ignore a connection that is not a probe.

@@ -97,7 +97,7 @@ void ServerSessions::handle_durable_state() {
     admit_waiting_servers();
   }
   for (auto& [connection, session] : sessions_) {
-    if (session.stream) session.stream->send_updates();
+    if (session.stream) session.stream->send_updates(session.hello.speed());
   }
 }
 
@@ -110,7 +110,7 @@ void ServerSessions::tick() {
   admit_waiting_servers();
   for (auto& [connection, session] : sessions_) {
     if (session.stream) {
-      session.stream->send_updates();
+      session.stream->send_updates(session.hello.speed());
     } else if (context_.get_time_since(session.heartbeat_time) >= rpc::kHeartbeatInterval &&
                context_.transport.get_queued_bytes(connection) == 0) {
       session.heartbeat_time = context_.get_running_time();
@@ -119,6 +119,14 @@ void ServerSessions::tick() {
       heartbeat.mutable_log_update();
       protocol::send_message(context_.transport, connection, heartbeat);
     }
+  }
+}
+
+void ServerSessions::set_speeds(std::span<const double> speeds) {
+  for (auto& [connection, session] : sessions_) {
+    if (!session.server_id) continue;
+    session.hello.set_speed(static_cast<float>(speeds[*session.server_id]));
+    monitor_.set_speed(*session.server_id, session.hello.speed());
   }
 }
 

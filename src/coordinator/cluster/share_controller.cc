@@ -25,10 +25,14 @@ base::Duration get_probation(int fault_count) {
   return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
 }
 
-double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts) {
-  const int max_count = std::ranges::max(replica_counts);
+double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts,
+                   std::span<const ServerObservation> observations) {
+  double max_count = 0;  // At this server's speed.
+  for (size_t index = 0; index < observations.size(); ++index) {
+    max_count = std::max(max_count, replica_counts[index] * (observations[server_id].speed / observations[index].speed));
+  }
   const int count = replica_counts[server_id];
-  return count > 0 && count + 1 >= max_count ? 1 : static_cast<double>(count) / max_count;
+  return count > 0 && count + 1 >= max_count ? 1 : count / max_count;
 }
 
 template <typename Predicate>
@@ -63,7 +67,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     const uint64_t incarnation = map.servers(server_id).incarnation();
     const bool is_holder = interval.replica_counts[server_id] > 0;
     if (server_id == servers_.size()) {
-      servers_.push_back({.share = infer_share(server_id, interval.replica_counts),
+      servers_.push_back({.share = infer_share(server_id, interval.replica_counts, observations),
                           .incarnation = incarnation,
                           .unhealthy_time = now});
       // The previous coordinator may have had a reason to give it few replicas.

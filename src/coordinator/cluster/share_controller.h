@@ -20,6 +20,7 @@ struct ServerObservation {
   bool is_blocking = false;
   // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
   bool is_delaying = false;
+  double speed = 1;  // See ServerCapacity.
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
