@@ -29,8 +29,8 @@ struct WorkerOptions {
   uint32_t pipeline_depth = 1;
   // The largest Unit::get_run_length that the caller handles. Custom jobs have no longer runs.
   uint32_t max_run_length = 1;
-  // Takes the units of clock -1, which load a warm-start model, and no others. A loader takes no
-  // default from the environment.
+  // For the submitter: the session only loads a warm start, and takes no default from the
+  // environment.
   bool is_loader = false;
   // Handles SIGTERM by draining, for as long as the worker exists.
   bool drain_on_sigterm = true;
@@ -53,6 +53,12 @@ struct WorkerOptions {
   // The threads that send to and receive from servers. One limits a worker that computes on 8 or
   // more; see journal/worker-threads.md.
   uint32_t network_thread_count = 1;
+  // The cores that the process can keep busy: the threads that prepare input, and the worker's
+  // weight in the status's useful_worker_count.
+  uint32_t core_count = 1;
+  // The budget for fetched and prepared input. 0 selects half of the memory that the process may
+  // use.
+  uint64_t input_memory_bytes = 0;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.
@@ -99,12 +105,17 @@ class Worker {
   // disconnects. Returns an error if the job or the worker failed, or a wait was interrupted.
   Status finish();
 
+  // For the library's own readers; not part of the stable API.
+  const std::shared_ptr<client::WorkerRuntime>& get_runtime() const { return runtime_; }
+
  private:
   explicit Worker(std::shared_ptr<client::WorkerRuntime> runtime);
 
   std::optional<Unit> take_unit(bool is_blocking);
 
   std::shared_ptr<client::WorkerRuntime> runtime_;
+  std::shared_ptr<void> input_;   // Reads the input of a job with --data.
+  std::shared_ptr<void> loader_;  // Loads its share of a warm start.
 };
 
 }  // namespace spotps

@@ -19,7 +19,7 @@ class TypedChunk final : public data::ColumnChunk {
         converter_(column),
         pages_(*pages),
         reader_(std::static_pointer_cast<Reader>(
-            parquet::ColumnReader::Make(&column, std::move(pages)))) {}
+            parquet::ColumnReader::Make(&column, std::move(pages), get_memory_pool()))) {}
 
   std::vector<data::ByteRange> list_byte_ranges(uint64_t begin_row,
                                                 uint64_t end_row) const override {
@@ -56,6 +56,17 @@ class TypedChunk final : public data::ColumnChunk {
     } else {
       return converter_.convert_value(values_[index]);
     }
+  }
+
+  bool get_texts([[maybe_unused]] std::span<std::string_view> texts) override {
+    if constexpr (std::is_same_v<Value, parquet::ByteArray>) {
+      if (column_.logical_type()->is_string() || column_.logical_type()->is_none()) {
+        for (size_t index = 0; index < texts.size(); ++index)
+          texts[index] = std::string_view(values_[index]);
+        return true;
+      }
+    }
+    return false;
   }
 
  private:
@@ -104,6 +115,7 @@ class TypedChunk final : public data::ColumnChunk {
       throw parquet::ParquetException("a page has fewer values than its header says");
     }
     remaining_count_ -= count;
+    batch.value_count = value_count;
     return batch;
   }
 

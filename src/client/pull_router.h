@@ -1,27 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "client/server_channels.h"
 #include "client/server_latencies.h"
+#include "client/shard_read.h"
 
 namespace spotps::client {
-
-// One shard's part of a pull.
-struct ShardRead {
-  protocol::ShardId shard = 0;
-  base::Buffer slice;
-  size_t value_bytes = 0;  // The size of its answer.
-};
-
-struct PulledValues {
-  std::vector<base::Buffer> values;                          // For each ShardRead, in order.
-  uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
-};
 
 using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 
@@ -31,9 +19,10 @@ class PullRouter {
  public:
   PullRouter(base::Executor& executor, ServerChannels& channels);
 
-  // Requires at least one read.
-  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index, uint64_t term_nonce,
-                  std::vector<ShardRead> reads, PullCallback callback);
+  // Requires at least one read. retaining_attempt_id is PullRequest.attempt_id.
+  void start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
+                  protocol::AttemptId retaining_attempt_id, std::vector<ShardRead> reads,
+                  PullCallback callback);
 
   // Ends every pull with error.
   void abort_pulls(const Status& error);

@@ -72,11 +72,14 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   for (const auto& [state, count] : counts_by_state) {
     metrics.add_series("workers", "Connected workers.", count, {{"state", state}});
   }
+  metrics.add_series("useful_workers", "Workers beyond which the job would be no faster.",
+                     status.useful_worker_count());
   metrics.add_series("excluded_workers", "Excluded workers, including recently exited ones.",
                      status.excluded_worker_count());
   const pb::JobCounters& counters = status.counters();
   metrics.add_series("revocations_total", "Workers lost or drained.", counters.revocation_count());
-  metrics.add_series("reassignments_total", "Units taken from a lost or stalled worker.",
+  metrics.add_series("reassignments_total",
+                     "Times that the work of a lost or stalled worker moved.",
                      counters.reassignment_count());
   metrics.add_series("rejected_pushes_total", "Late pushes.", counters.rejected_push_count());
   metrics.add_series("backup_attempts_total", "Backup attempts.", counters.backup_attempt_count());
@@ -134,8 +137,15 @@ void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {
   add_for_servers("server_slowest", "1 for the highest push latency.",
                   [&](const Server& server) { return server.name() == status.slowest_server(); });
   add_for_servers("server_cpu_seconds_total", "CPU time of the process.", &Server::cpu_seconds);
-  add_for_servers("server_free_memory_bytes", "Free memory.", &Server::free_memory_bytes);
-  add_for_servers("server_free_disk_bytes", "Free disk space.", &Server::free_disk_bytes);
+  // A server without a job has measured neither.
+  const auto add_free_space = [&](const char* name, const char* help, auto get_value) {
+    for (const Server& server : status.servers()) {
+      if (server.free_memory_bytes() + server.free_disk_bytes() == 0) continue;
+      metrics.add_series(name, help, std::invoke(get_value, server), {{"server", server.name()}});
+    }
+  };
+  add_free_space("server_free_memory_bytes", "Free memory.", &Server::free_memory_bytes);
+  add_free_space("server_free_disk_bytes", "Free disk space.", &Server::free_disk_bytes);
   add_for_servers("server_exhausted", "1 if it is out of memory, disk space or file descriptors.",
                   [](const Server& server) { return !server.exhausted_resource().empty(); });
   add_for_servers("server_has_error", "1 if it was lost or evicted in this term.",

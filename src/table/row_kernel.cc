@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <limits>
 #include <vector>
 
 #include "base/hash.h"
@@ -81,21 +80,6 @@ class IntegerKernel final : public RowKernel {
   bool is_row_finite(const std::byte* /*row*/) const override { return true; }
 };
 
-std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
-  if (spec.column_groups().empty()) return {{.column_count = spec.dimension()}};
-  std::vector<protocol::ColumnGroupParameters> groups;
-  uint32_t first_column = 0;
-  uint32_t state_offset = spec.dimension();
-  for (const pb::ColumnGroup& group : spec.column_groups()) {
-    groups.push_back({first_column, group.column_count(), state_offset, group.shares_accumulator(),
-                      group.learning_rate(), group.initial_accumulator(), group.damping(),
-                      group.l1(), group.l2(), group.initial_stddev()});
-    first_column += group.column_count();
-    state_offset += protocol::count_state_values(spec.optimizer(), group);
-  }
-  return groups;
-}
-
 template <typename Element>
 SPOTPS_VECTORIZED bool are_elements_finite(std::span<const std::byte> bytes) {
   using Bits = std::conditional_t<sizeof(Element) == sizeof(float), uint32_t, uint16_t>;
@@ -159,11 +143,7 @@ class FloatKernel final : public RowKernel {
         table_seed_(table_seed),
         intercept_key_(spec.intercept().key()),
         intercept_value_(spec.intercept().initial_value()),
-        min_staleness_fraction_(spec.min_staleness_fraction()),
-        max_staleness_multiplier_(spec.max_staleness_multiplier()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
-        has_rate_multiplier_(spec.has_rate_multiplier()),
-        blends_updates_(spec.blends_updates()),
         has_random_values_(std::ranges::any_of(
             groups_, [](const auto& group) { return group.initial_stddev > 0; })) {}
 
@@ -172,22 +152,19 @@ class FloatKernel final : public RowKernel {
            admission_count_ == 0;
   }
 
-  void initialize_row(uint64_t key, std::byte* row) const override {
+  void initialize_row(uint64_t key, std::byte* row) const override { write_initial_row(key, row); }
+
+  SPOTPS_VECTORIZED [[gnu::flatten]] void write_initial_row(uint64_t key, std::byte* row) const {
     std::memset(row, 0, get_layout().row_bytes);
     protocol::write_row_metadata(get_layout(), {.missing_occurrence_count = admission_count_}, row);
     auto* const values = reinterpret_cast<float*>(row);
-    generate_initial_values(key, [&](const auto& group, size_t index, float value) {
-      values[group.first_column + index] = value;
-    });
+    generate_initial_values(key, [&](size_t column, float value) { values[column] = value; });
   }
 
   void read_rows(std::span<const uint64_t> keys, std::span<const std::byte* const> rows,
                  std::byte* wire_values) const override {
-    if (get_layout().pull_dimension == 1 && !has_random_values_) {
-      return read_narrow_rows<1>(keys, rows, wire_values);
-    }
-    if (get_layout().pull_dimension == 2 && !has_random_values_) {
-      return read_narrow_rows<2>(keys, rows, wire_values);
+    if (get_layout().dimension == 1 && !has_random_values_) {
+      return read_scalar_rows(keys, rows, wire_values);
     }
     read_wide_rows(keys, rows, wire_values);
   }
@@ -196,10 +173,7 @@ class FloatKernel final : public RowKernel {
                      float staleness_fraction) const override {
     const protocol::RowLayout layout = get_layout();
     protocol::WireValues<Element> updates{wire_values};
-    if (blends_updates_) return blend_updates(rows, updates);
-    staleness_fraction = std::max(staleness_fraction, min_staleness_fraction_);
     if (std::is_same_v<Rule, protocol::AdagradRule> && !layout.has_metadata &&
-        layout.push_dimension == layout.dimension &&
         std::ranges::all_of(groups_, has_batched_kernel)) {
       return apply_adagrad_batches(rows, updates, staleness_fraction);
     }
@@ -228,14 +202,13 @@ class FloatKernel final : public RowKernel {
     std::memcpy(wire_values + index * sizeof(Element), &element, sizeof(Element));
   }
 
-  template <size_t kCount>
-  SPOTPS_VECTORIZED [[gnu::flatten]] void read_narrow_rows(std::span<const uint64_t> keys,
+  SPOTPS_VECTORIZED [[gnu::flatten]] void read_scalar_rows(std::span<const uint64_t> keys,
                                                            std::span<const std::byte* const> rows,
                                                            std::byte* wire_values) const {
-    const float initial_rows[2][kCount] = {{0}, {intercept_value_}};
+    const float initial_rows[2] = {0, intercept_value_};
     const uint64_t intercept_key = intercept_key_;
     // The rows are gathered first, so that their conversion vectorizes.
-    std::array<float, kReadBatchSize * kCount> values;
+    std::array<float, kReadBatchSize> values;
     for (size_t first_index = 0; first_index < rows.size(); first_index += kReadBatchSize) {
       const size_t count = std::min(kReadBatchSize, rows.size() - first_index);
       for (size_t index = 0; index < count; ++index) {
@@ -244,11 +217,10 @@ class FloatKernel final : public RowKernel {
             std::bit_cast<uintptr_t>(&initial_rows[keys[first_index + index] == intercept_key]);
         // A branch on absent rows would be unpredictable.
         const uintptr_t source = row | (initial_row & -uintptr_t{row == 0});
-        std::memcpy(&values[index * kCount], std::bit_cast<const void*>(source),
-                    sizeof(initial_rows[0]));
+        std::memcpy(&values[index], std::bit_cast<const void*>(source), sizeof(initial_rows[0]));
       }
-      for (size_t index = 0; index < count * kCount; ++index) {
-        write_wire_value(values[index], wire_values, first_index * kCount + index);
+      for (size_t index = 0; index < count; ++index) {
+        write_wire_value(values[index], wire_values, first_index + index);
       }
     }
   }
@@ -256,14 +228,14 @@ class FloatKernel final : public RowKernel {
   SPOTPS_VECTORIZED [[gnu::flatten]] void read_wide_rows(std::span<const uint64_t> keys,
                                                          std::span<const std::byte* const> rows,
                                                          std::byte* wire_values) const {
-    const size_t dimension = get_layout().pull_dimension;
+    const size_t dimension = get_layout().dimension;
     for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
       std::byte* const output = wire_values + row_index * dimension * sizeof(Element);
       const auto* const values = reinterpret_cast<const float*>(rows[row_index]);
       if (values == nullptr) {
         std::memset(output, 0, dimension * sizeof(Element));
-        generate_initial_values(keys[row_index], [&](const auto& group, size_t index, float value) {
-          write_wire_value(value, output, group.first_column + index);
+        generate_initial_values(keys[row_index], [&](size_t column, float value) {
+          write_wire_value(value, output, column);
         });
         continue;
       }
@@ -277,24 +249,38 @@ class FloatKernel final : public RowKernel {
     }
   }
 
-  // Calls consume(group, index in the group, value) for each column whose initial value is not 0.
+  // Calls consume(column, value) for each column whose initial value is not 0.
   template <typename Consumer>
   void generate_initial_values(uint64_t key, Consumer consume) const {
     constexpr size_t kValuesPerHash = 4;
     constexpr float kUnitScale = 1.7320508F / 32768;  // Gives an int16_t standard deviation 1.
     if (key == intercept_key_ && intercept_value_ != 0) {
-      return consume(groups_[0], 0, intercept_value_);
+      return consume(0, intercept_value_);
     }
     if (!has_random_values_) return;
     uint64_t hash_input = base::mix64(table_seed_ ^ key);
     for (const protocol::ColumnGroupParameters& group : groups_) {
       if (group.initial_stddev == 0) continue;
       const float scale = group.initial_stddev * kUnitScale;
-      uint64_t bits = 0;
-      for (size_t index = 0; index < group.column_count; ++index, bits >>= 16) {
-        if (index % kValuesPerHash == 0) bits = base::mix64(hash_input++);
-        consume(group, index, (static_cast<int16_t>(bits) + 0.5F) * scale);
+      using Integers [[gnu::vector_size(8)]] = int16_t;
+      using Floats [[gnu::vector_size(16)]] = float;
+      using WideIntegers [[gnu::vector_size(16)]] = int32_t;
+      const auto generate_values = [&] {
+        const auto integers = std::bit_cast<Integers>(base::mix64(hash_input++));
+        return (__builtin_convertvector(__builtin_convertvector(integers, WideIntegers), Floats) +
+                0.5F) *
+               scale;
+      };
+      size_t column = group.first_column;
+      const size_t end_column = column + group.column_count;
+      for (; column + kValuesPerHash <= end_column; column += kValuesPerHash) {
+        const Floats values = generate_values();
+        for (size_t lane = 0; lane < kValuesPerHash; ++lane) consume(column + lane, values[lane]);
       }
+      if (column == end_column) continue;
+      const Floats values = generate_values();
+      for (size_t lane = 0; column + lane < end_column; ++lane)
+        consume(column + lane, values[lane]);
     }
   }
 
@@ -310,47 +296,6 @@ class FloatKernel final : public RowKernel {
     }
     protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
     return missing_count == 0;
-  }
-
-  SPOTPS_VECTORIZED [[gnu::flatten]] void blend_updates(
-      std::span<std::byte* const> rows, protocol::WireValues<Element> updates) const {
-    const protocol::RowLayout layout = get_layout();
-    if (layout.dimension == 1 && !layout.has_metadata) {
-      const protocol::ColumnGroupParameters group = groups_[0];
-      for (std::byte* row_bytes : rows) {
-        auto* const row = reinterpret_cast<float*>(row_bytes);
-        protocol::blend_update<Rule>(group, {row, row + 1, row + 2, 1}, updates, updates[1],
-                                     updates[2]);
-        updates = updates.skip(layout.push_dimension);
-      }
-      return;
-    }
-    for (std::byte* row : rows) {
-      if (!layout.has_metadata || record_occurrences(row, updates)) {
-        blend_row(reinterpret_cast<float*>(row), updates);
-      }
-      updates = updates.skip(layout.push_dimension);
-    }
-  }
-
-  void blend_row(float* row, protocol::WireValues<Element> updates) const {
-    protocol::WireValues<Element> group_terms = updates.skip(get_layout().dimension);
-    for (const protocol::ColumnGroupParameters& group : groups_) {
-      float* const state = row + group.state_offset;
-      const auto blend_columns = [&](size_t count, auto column_updates) {
-        protocol::blend_update<Rule>(group, {row + group.first_column, state, state + 1, count},
-                                     column_updates, group_terms[0], group_terms[1]);
-      };
-      if (group.column_count == kUsualFactorCount) {
-        blend_columns(kUsualFactorCount,
-                      load_columns<kUsualFactorCount>(updates.skip(group.first_column)));
-      } else if (group.column_count == 1) {
-        blend_columns(1, updates.skip(group.first_column));
-      } else {
-        blend_columns(group.column_count, updates.skip(group.first_column));
-      }
-      group_terms = group_terms.skip(2);
-    }
   }
 
   void apply_adagrad_batches(std::span<std::byte* const> rows,
@@ -397,16 +342,7 @@ class FloatKernel final : public RowKernel {
 
   void apply_row_update(float* row, protocol::WireValues<Element> updates,
                         float staleness_fraction) const {
-    const size_t dimension = get_layout().dimension;
-    size_t next_column = dimension;
-    const float rate_multiplier = has_rate_multiplier_ ? updates[next_column++] : 1;
-    if (max_staleness_multiplier_ > 1) {
-      const float accumulator = std::max(row[dimension], std::numeric_limits<float>::min());
-      staleness_fraction *=
-          std::clamp(updates[next_column] / accumulator, 1.0F, max_staleness_multiplier_);
-    }
-    for (protocol::ColumnGroupParameters group : groups_) {
-      if (has_rate_multiplier_) group = protocol::apply_rate_multiplier(group, rate_multiplier);
+    for (const protocol::ColumnGroupParameters group : groups_) {
       apply_group(group, row, updates.skip(group.first_column), staleness_fraction);
     }
   }
@@ -442,11 +378,7 @@ class FloatKernel final : public RowKernel {
   uint64_t table_seed_;
   uint64_t intercept_key_;
   float intercept_value_;
-  float min_staleness_fraction_;
-  float max_staleness_multiplier_;
   uint16_t admission_count_;  // 0 without admission.
-  bool has_rate_multiplier_;
-  bool blends_updates_;
   bool has_random_values_;
 };
 
@@ -457,6 +389,21 @@ std::unique_ptr<RowKernel> make_float_kernel(const pb::TableSpec& spec, uint64_t
 }
 
 }  // namespace
+
+std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::TableSpec& spec) {
+  if (spec.column_groups().empty()) return {{.column_count = spec.dimension()}};
+  std::vector<protocol::ColumnGroupParameters> groups;
+  uint32_t first_column = 0;
+  uint32_t state_offset = spec.dimension();
+  for (const pb::ColumnGroup& group : spec.column_groups()) {
+    groups.push_back({first_column, group.column_count(), state_offset, group.shares_accumulator(),
+                      group.learning_rate(), group.initial_accumulator(), group.damping(),
+                      group.l1(), group.l2(), group.initial_stddev()});
+    first_column += group.column_count();
+    state_offset += protocol::count_state_values(spec.optimizer(), group);
+  }
+  return groups;
+}
 
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
                                            uint32_t table_index) {

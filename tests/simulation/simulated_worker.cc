@@ -26,6 +26,7 @@ SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Exe
                                  net::Transport& transport, Simulator& simulator,
                                  CheckersByJob& checkers, base::Duration compute_time)
     : session_(std::move(options), executor, transport),
+      reader_(session_, executor, simulator),
       executor_(executor),
       simulator_(simulator),
       checkers_(checkers),
@@ -33,7 +34,11 @@ SimulatedWorker::SimulatedWorker(client::WorkerSessionOptions options, base::Exe
 
 void SimulatedWorker::start(std::function<void(const Status&)> on_exit) {
   session_.start(
-      {.on_granted = [this] { start_next_attempt(); },
+      {.on_joined =
+           [this] {
+             if (session_.get_spec().scheduling().prepares_runs()) reader_.start();
+           },
+       .on_granted = [this] { start_next_attempt(); },
        .on_ended = std::move(on_exit),
        .on_attempt_event = [this](const client::Grant& grant,
                                   client::AttemptEvent event) { on_attempt_event(grant, event); }});
@@ -47,6 +52,16 @@ void SimulatedWorker::start_next_attempt() {
   is_busy_ = true;
   if (!layout_) layout_.emplace(session_.get_spec());
   if (grant->unit.clock == protocol::kLoadClock) return finish_computing(*grant);
+  if (session_.get_spec().scheduling().prepares_runs()) {
+    const auto run =
+        std::static_pointer_cast<protocol::UnitRange>(session_.get_prepared_run(grant->attempt_id));
+    const protocol::UnitIndex begin =
+        protocol::UnitNumbering(session_.get_spec()).get_index(grant->unit);
+    if (!run || *run != protocol::UnitRange{begin, begin + grant->unit_count}) {
+      simulator_.report_violation(
+          fmt::format("P2: attempt {} has the rows of other units", grant->attempt_id));
+    }
+  }
   pull_markers(*grant);
 }
 
@@ -61,13 +76,12 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
         *client::PullPlan::create(*layout_, kWindowTable, get_checker().get_marker_keys());
     std::ranges::move(window_plan->encode_reads(), std::back_inserter(reads));
   }
-  const size_t first_sum_read_index = reads.size();
-  sum_plan_ = std::make_unique<client::PullPlan>(
+  sum_plan_ = std::make_shared<client::PullPlan>(
       *client::PullPlan::create(*layout_, kSumTable, SumUpdate(grant.unit).keys));
   std::ranges::move(sum_plan_->encode_reads(), std::back_inserter(reads));
   session_.pull(
       grant.attempt_id, std::move(reads),
-      [this, grant, plan, window_plan, marker_read_count, first_sum_read_index,
+      [this, grant, plan, window_plan, marker_read_count,
        saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
@@ -80,8 +94,6 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
           is_busy_ = false;
           return start_next_attempt();
         }
-        pulled_sums_.values.assign(pulled->values.begin() + first_sum_read_index,
-                                   pulled->values.end());
         std::vector<int64_t> values(2 * get_checker().get_marker_keys().size());
         SPOTPS_CHECK(plan.decode_values(*pulled, std::span(values)).ok());
         get_checker().check_read(grant, saved_units, values);
@@ -121,12 +133,11 @@ void SimulatedWorker::finish_computing(const client::Grant& grant) {
 
 std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& grant) const {
   client::UpdateBatch batch(*layout_);
-  std::map<TableId, client::PulledRowIds> row_ids;
   for (uint32_t index = 0; index < grant.unit_count; ++index) {
     add_unit_updates({grant.attempt_id, grant.get_unit(index)}, batch);
   }
-  if (grant.unit.clock != protocol::kLoadClock) row_ids[kSumTable] = {*sum_plan_, pulled_sums_};
-  return *std::move(batch).encode_slices(row_ids);
+  if (grant.unit.clock != protocol::kLoadClock) batch.set_last_pull(sum_plan_);
+  return *std::move(batch).encode_slices();
 }
 
 void SimulatedWorker::add_unit_updates(const client::Grant& grant,

@@ -22,9 +22,11 @@ namespace spotps::client {
 
 // An attempt that the caller holds.
 struct OpenAttempt {
-  explicit OpenAttempt(const Grant& grant) : grant(grant) {}
+  OpenAttempt(const Grant& grant, PreparedRun prepared)
+      : grant(grant), prepared(std::move(prepared)) {}
 
   const Grant grant;
+  const PreparedRun prepared;
   std::atomic<bool> is_revoked = false;
 };
 
@@ -44,6 +46,19 @@ class WorkerRuntime {
   const JobLayout& get_layout() const { return *layout_; }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
   ActivityMeter& get_activity_meter() { return activity_meter_; }
+
+  // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
+  void start_input(InputCallbacks callbacks);
+  void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void fail_read(protocol::UnitIndex index, const Status& error);
+  void release_units(protocol::UnitRange units);
+  // Blocks until no callback can run, and only granted attempts hold prepared runs.
+  void stop_input();
+
+  // While handler is not null, the worker also takes the units of clock -1. handler gets them on
+  // the network thread, and take_attempt never does. Blocks until the previous handler cannot run.
+  using LoadHandler = std::function<void(const Grant&)>;
+  void set_load_handler(LoadHandler handler);
 
   // Returns nullptr if there is no attempt. An interrupted wait drains the worker.
   std::shared_ptr<OpenAttempt> take_attempt(bool is_blocking);
@@ -78,6 +93,7 @@ class WorkerRuntime {
   void handle_attempt_event(const Grant& grant, AttemptEvent event);
   void begin_drain();
   std::shared_ptr<OpenAttempt> open_next_attempt();
+  void dispatch_load_units();
   void serve_waiters();
   void take_usage(pb::WorkerUsage& usage);
 
@@ -100,6 +116,7 @@ class WorkerRuntime {
   double compute_time_sigma_ = 0;
   std::map<protocol::AttemptId, std::shared_ptr<OpenAttempt>> open_attempts_;
   std::deque<std::shared_ptr<AttemptCompletion>> waiters_;
+  LoadHandler load_handler_;
   bool is_draining_ = false;
   Status interrupt_status_;
   base::Duration reported_cpu_time_{};

@@ -20,6 +20,21 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       start_time_(context.now()) {}
 
 void StorageManager::start_recovery() {
+  const auto& convert_files = context_.get_options().convert_job_files;
+  std::vector<protocol::ShardId> shards;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) shards.push_back(shard);
+  const auto status = std::make_shared<Status>();
+  context_.run_in_background(
+      [this, &convert_files, log = replicas_.get_log(), shards, status] {
+        base::FileSystem& file_system = context_.get_file_system();
+        *status = convert_files ? convert_files(file_system, job_directory_, log, shards)
+                                : check_format_versions(file_system, job_directory_);
+        return status->code() == ErrorCode::kAborted ? Status() : *status;
+      },
+      [this, status] { status->ok() ? open_files() : on_log_conflict_(*status); });
+}
+
+void StorageManager::open_files() {
   wal_.start_recovery(std::bind_front(&StorageManager::recover_entry, this), [this] {
     is_wal_recovered_ = true;
     start_operations();

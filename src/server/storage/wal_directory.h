@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <mutex>
 #include <string>
 #include <vector>
@@ -38,14 +36,12 @@ class WalDirectory {
 
   // Returns the entries before the segment's end or torn tail, or kDataLoss if synced data is
   // corrupt.
-  Result<std::vector<WalEntry>> read_segment(SegmentNumber segment) const;
+  Result<std::vector<WalEntry>> read_segment(
+      SegmentNumber segment, uint32_t min_format_version = kRecordFormatVersion) const;
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.
-  // Entry i is left out unless accept_entry(i), which is called just before the entry is copied.
-  Status append_entries(
-      WalStream& stream, std::span<const WalEntry> entries,
-      absl::FunctionRef<bool(size_t)> accept_entry = [](size_t) { return true; });
+  Status append_entries(WalStream& stream, std::span<const WalEntry> entries);
 
   // Ends the open segment with a marker.
   Status close_segment(WalStream& stream);

@@ -31,7 +31,8 @@ TEST(PlanDelayTest, InFlightFractionFollowsTheMeasurements) {
       {"unmeasured", make_workload(2e6), 1, 0.01},
       {"small job", make_workload(8e5), 0.005, 0.01},
       {"coupled features", make_workload(2e6, 0.5F), 0.005, 0.04},
-      {"factors", make_workload(2e6, 0.5F, 16), 0.005, 0.02},
+      {"factors", make_workload(2e6, 0.5F, 16), 0.005, 0.005},
+      {"factors of a small job", make_workload(8e5, 0.5F, 16), 0.005, 0.0025},
   };
   for (const auto& test_case : test_cases) {
     EXPECT_NEAR(choose_in_flight_fraction(test_case.workload, test_case.second_half_gain),
@@ -54,7 +55,7 @@ TEST(PlanDelayTest, JobOfAnySizeTakesAtMost35PushLatencies) {
       round_count += 1.0 / protocol::get_in_flight_limit(spec.scheduling(), index, unit_count);
     }
     EXPECT_LE(round_count, 35) << partition_count;
-    EXPECT_DOUBLE_EQ(get_clock_fraction(workload), 0.04);
+    EXPECT_DOUBLE_EQ(get_clock_fraction(workload), 1.0 / 12);
   }
 }
 

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "models/predictor.h"
-#include "models/training/unit_examples.h"
+#include "models/unit_reader.h"
 #include "protocol/row_layout.h"
 
 namespace spotps::submit {
@@ -26,9 +26,9 @@ Plan make_plan(const std::string& parameters, JobOptions options = {}) {
   return {*spec, *models::parse_workload(spec->workload())};
 }
 
-models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
-  models::UnitExamples examples;
-  models::UnitReader reader(plan.workload, plan.spec.partition_count(), plan.spec.clock_count());
+models::EncodedRun read_unit(const Plan& plan, int64_t clock) {
+  models::EncodedRun examples;
+  models::UnitReader reader(plan.spec, plan.workload);
   EXPECT_TRUE(reader.read_unit(0, clock, examples).ok());
   return examples;
 }
@@ -36,9 +36,9 @@ models::UnitExamples read_unit(const Plan& plan, int64_t clock) {
 TEST(PlanJobTest, LargeJobHasLongRunsInInputOrder) {
   const Plan plan =
       make_plan("rows=3e9,click_rate=0.03", {.worker_count = 800, .server_count = 24});
-  EXPECT_EQ(plan.spec.clock_count(), 25);
-  const double unit_row_count = 3e9 / 25 / plan.spec.partition_count();
-  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 107'000, unit_row_count);
+  EXPECT_EQ(plan.spec.clock_count(), 12);
+  const double unit_row_count = 3e9 / 12 / plan.spec.partition_count();
+  EXPECT_NEAR(plan.spec.scheduling().max_run_length() * unit_row_count, 520'000, 15'000);
   EXPECT_EQ(plan.spec.shard_count(), 144);
   EXPECT_EQ(protocol::make_row_layout(plan.spec.tables(0)).row_bytes, 8);
   EXPECT_EQ(plan.workload.layout().shuffle_block_size(), 0);
@@ -52,9 +52,8 @@ TEST(PlanJobTest, UnitsCoverEveryRowForAnyFleet) {
          {JobOptions{.worker_count = 800}, JobOptions{.partition_count = 100},
           JobOptions{.model = "integer", .epoch_count = 3}, JobOptions{.unit_size = 700}}) {
       const Plan plan = make_plan(fmt::format("rows={}", row_count), options);
-      models::UnitReader reader(plan.workload, plan.spec.partition_count(),
-                                plan.spec.clock_count());
-      models::UnitExamples examples;
+      models::UnitReader reader(plan.spec, plan.workload);
+      models::EncodedRun examples;
       uint64_t read_row_count = 0;
       for (int64_t clock = 0; clock < plan.spec.clock_count(); ++clock) {
         for (uint32_t partition = 0; partition < plan.spec.partition_count(); ++partition) {
