@@ -1,5 +1,7 @@
 # Recovering etcd through its public interfaces
 
+The trial elections described here were later deleted; see [etcd-flushed-writes.md](etcd-flushed-writes.md).
+
 ## Problem
 
 The recovery of [etcd-membership.md](etcd-membership.md) parsed etcd's write-ahead log (WAL) and appended

@@ -12,6 +12,7 @@
 #include "etcd/etcd_executable.h"
 #include "etcd/leadership_transfer.h"
 #include "etcd/membership_records.h"
+#include "etcd/polling.h"
 
 namespace spotps::etcd {
 namespace {
@@ -29,7 +30,6 @@ constexpr base::Duration kConnectRetryDelay = 4ms;
 // At first all members must vote, so that a job starts with full redundancy, and only their leader
 // is used, which saves each write two hops.
 constexpr base::Duration kInitialPeriod = 5s;
-constexpr base::Duration kWarningInterval = 5s;
 
 Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   const Result<etcd_pb::StatusResponse> status = client.get_status();

@@ -20,8 +20,6 @@ using std::chrono::steady_clock;
 
 constexpr base::Duration kMaxPollInterval = 200ms;
 constexpr base::Duration kMembershipChangeTimeout = 3s;
-constexpr base::Duration kYieldPeriod = 1s;
-constexpr base::Duration kWarningInterval = 5s;
 constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
 // A member without a leader for this many election timeouts stops, if a peer waits for that.
@@ -196,12 +194,12 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
 }
 
 // Raft drops a membership change while another is pending, which costs a timeout. So of the two
-// members that join a seed, the later in --coordinators waits for kYieldPeriod.
+// members that join a seed, the later in --coordinators waits for kProbeTimeout.
 Status MemberSupervisor::yield_to_earlier_peer(const etcd_pb::Member& seed) {
   const auto first = std::ranges::find_if(options_.coordinator_addresses, [&](const auto& address) {
     return !has_peer_url(seed, make_peer_url(options_, address));
   });
-  if (!yield_deadline_) yield_deadline_ = steady_clock::now() + kYieldPeriod;
+  if (!yield_deadline_) yield_deadline_ = steady_clock::now() + kProbeTimeout;
   if (first == options_.coordinator_addresses.end() || *first == options_.address ||
       steady_clock::now() > *yield_deadline_) {
     return {};

@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr base::Duration kRequestTimeout = 2s;
 // A declaration applies to one outage, and must not authorize the recovery of a later one.
 constexpr base::Duration kDeclarationLifetime = 60s;
 
@@ -116,12 +115,12 @@ Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_addr
   const std::string address = derive_address(coordinator_address, MemberPort::kMembership);
   net::EventLoop loop;
   ReplyHandler handler(loop, make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {} s",
-                                        address, base::to_seconds(kRequestTimeout)));
+                                        address, base::to_seconds(net::kConnectTimeout)));
   ASSIGN_OR_RETURN(const auto transport, net::TcpTransport::create(loop, credentials_directory));
   transport->set_handler(&handler);
   transport->send(transport->connect(address, net::PeerRole::kCoordinator),
                   request.SerializeAsString(), {});
-  loop.post_after(kRequestTimeout, [&loop] { loop.stop(); });
+  loop.post_after(net::kConnectTimeout, [&loop] { loop.stop(); });
   loop.run();
   loop.shut_down();
   return handler.result;

@@ -10,6 +10,7 @@ namespace spotps::etcd {
 
 constexpr base::Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr base::Duration kProbeTimeout = std::chrono::seconds(1);
+constexpr base::Duration kWarningInterval = std::chrono::seconds(5);
 constexpr base::Duration kStartTimeout = std::chrono::seconds(60);
 
 // Returns kAborted as soon as a stop is requested.

@@ -289,6 +289,14 @@ TEST_F(LoadedClusterTest, ServersThatFallSilentTogetherKeepTheirReplicas) {
   expect_no_running_server_lost();
 }
 
+TEST_F(LoadedClusterTest, WorkersThatFallSilentTogetherKeepTheirSessionsButNotTheirWork) {
+  const protocol::Clock min_clock = cluster.get_job_state().get_min_clock();
+  stall_hosts({"load0", "load1", "load2"}, 5s);
+  EXPECT_GT(cluster.get_job_state().get_min_clock(), min_clock + 2 * cluster.shape.staleness_bound);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.8);
+  EXPECT_EQ(get_status().counters().revocation_count(), 0);
+}
+
 TEST_F(LoadedClusterTest, StandbysThatWereCutOffDoNotDeposeTheLeader) {
   const size_t index = find_active_index();
   stall_hosts(

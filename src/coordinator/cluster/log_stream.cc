@@ -54,6 +54,7 @@ void LogStream::send_update() {
     size += batch.size();
   }
   update.set_tail_index(cache_.get_tail_index());
+  update.set_server_speed(server_speed_);
   send_time_ = context_.get_running_time();
   protocol::send_message(context_.transport, connection_, message);
 }

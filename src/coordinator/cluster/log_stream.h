@@ -12,6 +12,9 @@ class LogStream {
   LogStream(CoordinatorContext& context, const LogCache& cache, net::ConnectionId connection,
             protocol::LogIndex received_index);
 
+  // The next updates carry it.
+  void set_server_speed(float speed) { server_speed_ = speed; }
+
   // Sends new batches while the connection's queue is not full, or else a heartbeat if one is due.
   void send_updates();
 
@@ -26,6 +29,7 @@ class LogStream {
   const net::ConnectionId connection_;
   protocol::LogIndex sent_index_;
   protocol::LogIndex acknowledged_index_;
+  float server_speed_ = 0;
   base::TimePoint send_time_;
   base::TimePoint progress_time_;
 };

@@ -97,7 +97,7 @@ void ServerSessions::handle_durable_state() {
     admit_waiting_servers();
   }
   for (auto& [connection, session] : sessions_) {
-    if (session.stream) session.stream->send_updates(session.hello.speed());
+    if (session.stream) session.stream->send_updates();
   }
 }
 
@@ -110,7 +110,7 @@ void ServerSessions::tick() {
   admit_waiting_servers();
   for (auto& [connection, session] : sessions_) {
     if (session.stream) {
-      session.stream->send_updates(session.hello.speed());
+      session.stream->send_updates();
     } else if (context_.get_time_since(session.heartbeat_time) >= rpc::kHeartbeatInterval &&
                context_.transport.get_queued_bytes(connection) == 0) {
       session.heartbeat_time = context_.get_running_time();
@@ -127,6 +127,7 @@ void ServerSessions::set_speeds(std::span<const double> speeds) {
     if (!session.server_id) continue;
     session.hello.set_speed(static_cast<float>(speeds[*session.server_id]));
     monitor_.set_speed(*session.server_id, session.hello.speed());
+    if (session.stream) session.stream->set_server_speed(session.hello.speed());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "coordinator/cluster/log_stream.h"
 #include "coordinator/cluster/server_monitor.h"
@@ -27,6 +28,9 @@ class ServerSessions {
 
   // While the job is open, one entry for each server of the pending shard map.
   const std::vector<ServerHealth>& get_servers() const { return monitor_.get_servers(); }
+
+  // Sets ServerHealth::speed of the servers with a session. speeds matches get_servers().
+  void set_speeds(std::span<const double> speeds);
 
   // Returns whether the job has the servers for its first shard map: all that it asks for, or a
   // majority if the cluster has had that many and the others are down.

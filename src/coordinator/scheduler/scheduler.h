@@ -202,6 +202,7 @@ class Scheduler {
 
   // stragglers.cc: failure detection, moves, recalls and backups.
   base::TimePoint get_next_check_time(const WorkerState& worker) const;
+  void record_silence(WorkerState& worker);
   void check_worker(WorkerState& worker);
   void update_stall(WorkerState& worker, bool has_missed_deadline);
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
@@ -280,6 +281,8 @@ class Scheduler {
   base::TimePoint servers_verified_at_;
   std::optional<base::TimePoint> probe_searched_at_;
   base::TimePoint hang_checked_at_;
+  WorkerId last_silent_worker_id_ = 0;
+  base::TimePoint silence_seen_at_;
 
   Constraint grant_constraint_ = Constraint::kWorkers;  // What ended the last round of grants.
   UtilizationMeter utilization_;

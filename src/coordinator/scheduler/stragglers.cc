@@ -14,6 +14,7 @@ void Scheduler::tick(base::TimePoint now) {
     if (now_ < worker_checks_[index].due_at) continue;
     WorkerState& worker = *worker_checks_[index].worker;
     worker.is_silent = worker.failure_detector.is_suspected(now_);
+    if (worker.is_silent) record_silence(worker);
     if (worker.is_silent && worker.failure_detector.has_failed(now_)) {
       effects_.timed_out_worker_ids.push_back(worker.id);
       erase_worker(worker);
@@ -34,6 +35,15 @@ void Scheduler::tick(base::TimePoint now) {
     hang_checked_at_ = now_;
     check_for_hung_attempts();
     check_for_hung_reads();
+  }
+}
+
+// Workers that fall silent together keep their sessions for longer. Their work moves all the same.
+void Scheduler::record_silence(WorkerState& worker) {
+  const bool is_recent =
+      now_ - std::exchange(silence_seen_at_, now_) < rpc::kWorkerHeartbeatInterval;
+  if (std::exchange(last_silent_worker_id_, worker.id) != worker.id && is_recent) {
+    worker.failure_detector.record_shared_silence(now_);
   }
 }
 

@@ -55,6 +55,26 @@ TEST(PlacementTest, FirstMapSpreadsEachServersPartners) {
   for (const auto& server_partners : partners) EXPECT_GE(server_partners.size(), 22);
 }
 
+TEST(PlacementTest, AServerOfHalfTheSpeedGetsHalfTheReplicasAndReads) {
+  for (const bool is_first_map : {false, true}) {
+    SCOPED_TRACE(is_first_map);
+    TestMap test(24, 1, 144);
+    test.capacities[5].speed = 0.5;
+    if (is_first_map) {
+      test.map.clear_shards();
+      test.apply(plan_first_map(test.map, test.shard_count, test.capacities));
+      EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
+    } else {
+      EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 6);
+      test.sync_all_replicas();
+      rebalance(test);
+    }
+    EXPECT_EQ(test.count_replicas()[5], 6);
+    EXPECT_EQ(std::ranges::max(test.count_replicas()), 13);
+    EXPECT_LE(test.count_replicas(1)[5], 4);
+  }
+}
+
 TEST(PlacementTest, OneMachineGetsNoMap) { EXPECT_EQ(TestMap(3, 3, 8).map.shards_size(), 0); }
 
 TEST(PlacementTest, AStalledReplicaReturnsToItsRetiredHolderIfNoServerHasRoom) {

@@ -47,6 +47,15 @@ TEST_F(FailureDetectorTest, NoEvidenceExtendsTheTimeoutBeyondHalfTheReassignment
   EXPECT_TRUE(detector.has_failed(now + kReassignmentDeadline / 2));
 }
 
+TEST_F(FailureDetectorTest, ASharedSilenceExtendsTheTimeoutUntilTheNextHeartbeat) {
+  detector.record_shared_silence(now + 600ms);
+  EXPECT_TRUE(detector.is_suspected(now + 600ms));
+  EXPECT_FALSE(detector.has_failed(now + 2199ms));
+  EXPECT_TRUE(detector.has_failed(now + 2200ms));
+  send_heartbeats(1, kHeartbeatInterval);
+  EXPECT_TRUE(detector.has_failed(now + 1s));
+}
+
 TEST_F(FailureDetectorTest, ActivityPostponesFailureButNotSuspicion) {
   detector.record_activity(now + 900ms);
   EXPECT_TRUE(detector.is_suspected(now + 900ms));

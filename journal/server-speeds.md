@@ -1,0 +1,21 @@
+# Replicas in proportion to CPU speed
+
+## Problem
+
+Every push waits for every server. On 24 machines the mean server was 70% busy while the one beside the
+active coordinator was at 92%, and cloud machines of one size differ by a factor of 2. The only
+[remedy](degraded-servers.md) was a trial that took a quarter of a server's replicas after 5 s of very late replies.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A benchmark at each server's start | Not built. It misses the coordinator, etcd and other tenants, and servers that start together on one machine would measure each other. |
+| The server's own CPU time | Not enough. In that run it differed by about 20% between servers, and the limiting one was below the mean. |
+| Own CPU time over own plus idle time, under the job's load | Chosen. |
+| Speeds in the commit log | Not built. Each server remembers its own and reports it in its hello, which needs no stored format, and a restart, perhaps on another machine, forgets it. |
+
+A speed is replicas per unit of utilization, relative to the mean. Placement divides replicas and read
+preferences by it. Samples of one second varied by 20% in that run, so replicas move only after 2 s of
+measurement, and only for a server that is 60% busy and a fifth slower than assumed. At the seal any difference
+counts, because the next job's first map is free.

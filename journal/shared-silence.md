@@ -1,0 +1,42 @@
+# Healthy peers on a stalled network, and a slow etcd
+
+## Problem
+
+On 800 worker machines, five servers and 150 workers were declared lost at once as the ramp ended, and the
+coordinator changed twice. That network can delay the first packet between two machines by seconds. When the
+active coordinator's machine was destroyed, its successor resigned because etcd was slow, and commits stopped
+for 7 s. The causes below come from reading and from the simulation, which got a first-packet delay and a
+slow store. They were not traced on those machines.
+
+## Rules
+
+| Scenario in `degraded_machine_test` | Before | Rule | After |
+|---|---|---|---|
+| Two servers silent for 3 s | Both lost | A silence that another machine shares extends the timeout as a late heartbeat does, and evicts nobody | Same shard map |
+| Three workers silent for 5 s | Not run; sessions ended after 3 s | The same; their work still moves when they are suspected | No revocation |
+| Failover with a first-packet delay of 3 s | Gaps of 2.9 and 2.7 s, a healthy server lost | Servers keep connections to the standbys. A probe that times out is silence, not a refusal. | No server lost |
+| Writes take 2.5 s after a failover | Term 4 | A slow store is no reason to resign. A standby that sees no write for 2 s tries to take over, and its conditional write queues behind the leader's. | Term 2 |
+| Both standbys, or all hosts, cut off for 2.4 to 3 s | Term 2 | A standby that could not read the store discards what it held against the leader | Term 1 |
+
+No rule has a constant of its own. Two servers that do die together are now lost after 5 s instead of 1. They
+nearly always share a shard, so the job waits for one of them anyway. A single healthy server that is silent
+for a second is still replaced: nothing tells it from a dead one within the target of 1.5 s.
+
+Workers that read input now connect to the servers when they join. They used to do so in their first
+attempt, which for most of a fleet is when the ramp ends.
+
+The etcd client made a slow disk worse. Its timeout grew from 250 ms by an eighth per expiry, so writes of
+1 s failed 12 times, each time on a new connection. A request now waits for 4 s, and the short timeout only
+sends later requests to the next member.
+
+## Counts
+
+By pattern, over all of `src` and `include`, so other work of the same period is included.
+
+| | 0.1.0 | 0.2.0 | Now |
+|---|---|---|---|
+| Duration fields with a default in headers | 73 | 29 | 37 |
+| Named duration constants | 69 | 110 | 118 |
+| Backup triggers | 10 | 1 | 1 |
+
+The number of constants has not fallen. This work removed five, and splits and object stores added more.
