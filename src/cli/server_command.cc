@@ -6,6 +6,7 @@
 #include <ctime>
 
 #include "base/background_threads.h"
+#include "base/cpu_load_meter.h"
 #include "base/directory_lock.h"
 #include "base/free_memory.h"
 #include "cli/checkpoint_option.h"
@@ -60,6 +61,10 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;
   options.measure_cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
+  options.measure_busy_seconds =
+      [meter = base::CpuLoadMeter(static_cast<int>(options.compute_pool.thread_count))]() mutable {
+        return meter.measure_busy_seconds();
+      };
   options.coordinator_addresses = arguments.connection.coordinator_addresses;
   ASSIGN_OR_RETURN(
       net::Address address,

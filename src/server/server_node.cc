@@ -97,6 +97,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_address(get_options().address);
     hello.set_machine(get_options().machine);
     hello.set_process_nonce(process_nonce_);
+    hello.set_speed(speed_);
     hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
@@ -135,6 +136,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       pb::ServerReport& report = *message.mutable_server_report() = job_->run_maintenance();
       if (report.has_resources()) {
         report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
+        report.mutable_resources()->set_busy_seconds(get_options().measure_busy_seconds());
       }
     }
     // A server that receives nothing cannot follow the log, and lets itself be declared lost.
@@ -176,6 +178,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     if (!message.has_log_update()) return {};
 
     const pb::LogUpdate& update = message.log_update();
+    if (update.server_speed() != 0) speed_ = update.server_speed();
     const uint64_t previous_map_version = get_state().get_shard_map().version();
     const bool had_job = job_ != nullptr;
     RETURN_IF_ERROR(apply_log_update(update));
@@ -305,6 +308,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   const std::function<void(Status)> on_exit_;
   net::Transport& transport_;
   uint64_t process_nonce_;
+  float speed_ = 0;  // See ServerHello.
   RetainedLog log_;
   rpc::RunningClock clock_;
   rpc::LeaderLink link_;

@@ -314,6 +314,30 @@ TEST_F(LoadedClusterTest, AStallOfTheWholeNetworkLosesNoPeer) {
   expect_no_running_server_lost();
 }
 
+// The simulation has no CPUs, so each server reports the utilization of its link.
+TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailover) {
+  const Host& slow_server = cluster.servers[kPlainServerIndex];
+  cluster.network.links[slow_server.name].bytes_per_second /= 2;
+  EXPECT_LT(measure_throughput(500ms).relative_rate, 0.9);
+  for (Host& server : cluster.servers) {
+    Link& link = cluster.network.links[server.name];
+    link.received_bytes = 0;
+    server.measure_busy_seconds = [&link] { return link.received_bytes / link.bytes_per_second; };
+  }
+  const auto count_replicas = [&] {
+    const pb::JobStatus status = get_status();
+    return std::ranges::find(status.servers(), slow_server.name, &pb::ServerStatus::name)
+        ->replica_count();
+  };
+  measure_throughput(5s);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
+  EXPECT_EQ(count_replicas(), 4);
+  cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
+  EXPECT_EQ(count_replicas(), 4);
+  expect_no_running_server_lost();
+}
+
 // Keeps up to one coordinator and half of the servers faulty, but never both copies of a shard.
 class OverlappingFaultsTest : public LoadedClusterTest {
  protected:

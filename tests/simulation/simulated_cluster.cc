@@ -250,6 +250,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };
+  options.measure_busy_seconds = [&host] { return host.measure_busy_seconds(); };
   options.open_upload_directory = [this](const auto&...) {
     return submitter.bucket.open_directory();
   };

@@ -38,6 +38,7 @@ struct Host {
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
+  std::function<double()> measure_busy_seconds = [] { return 0.0; };
   SimulatedProcess* process = nullptr;  // Null while it is not running.
   SimulatedWorker* worker = nullptr;
   coordinator::CoordinatorNode* coordinator = nullptr;

@@ -281,7 +281,7 @@ class Scheduler {
   base::TimePoint servers_verified_at_;
   std::optional<base::TimePoint> probe_searched_at_;
   base::TimePoint hang_checked_at_;
-  WorkerId last_silent_worker_id_ = 0;
+  WorkerId last_silent_worker_id_ = kNoWorker;
   base::TimePoint silence_seen_at_;
 
   Constraint grant_constraint_ = Constraint::kWorkers;  // What ended the last round of grants.
