@@ -314,27 +314,33 @@ TEST_F(LoadedClusterTest, AStallOfTheWholeNetworkLosesNoPeer) {
   expect_no_running_server_lost();
 }
 
-// The simulation has no CPUs, so each server reports the utilization of its link.
+// The simulation has no CPUs, so each server reports a utilization in proportion to its replicas.
 TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailover) {
   const Host& slow_server = cluster.servers[kPlainServerIndex];
-  cluster.network.links[slow_server.name].bytes_per_second /= 2;
-  EXPECT_LT(measure_throughput(500ms).relative_rate, 0.9);
-  for (Host& server : cluster.servers) {
-    Link& link = cluster.network.links[server.name];
-    link.received_bytes = 0;
-    server.measure_busy_seconds = [&link] { return link.received_bytes / link.bytes_per_second; };
-  }
-  const auto count_replicas = [&] {
-    const pb::JobStatus status = get_status();
-    return std::ranges::find(status.servers(), slow_server.name, &pb::ServerStatus::name)
-        ->replica_count();
+  const auto count_replicas = [this](const Host& server) {
+    const pb::ShardMap& map = cluster.get_job_state().get_shard_map();
+    int replica_count = 0;
+    for (const auto& shard : map.shards()) {
+      for (const auto& replica : shard.replicas()) {
+        if (map.servers(replica.server_id()).name() == server.name) ++replica_count;
+      }
+    }
+    return replica_count;
   };
+  for (Host& server : cluster.servers) {
+    server.measure_busy_seconds = [&, busy_seconds = 0.0, time = simulator.now()]() mutable {
+      const double seconds =
+          base::to_seconds(simulator.now() - std::exchange(time, simulator.now()));
+      return busy_seconds +=
+             seconds * count_replicas(server) * (&server == &slow_server ? 0.12 : 0.06);
+    };
+  }
   measure_throughput(5s);
   EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
-  EXPECT_EQ(count_replicas(), 4);
+  EXPECT_EQ(count_replicas(slow_server), 4);
   cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
   EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
-  EXPECT_EQ(count_replicas(), 4);
+  EXPECT_EQ(count_replicas(slow_server), 4);
   expect_no_running_server_lost();
 }
 

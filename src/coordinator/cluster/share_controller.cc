@@ -29,7 +29,8 @@ double infer_share(protocol::ServerId server_id, const std::vector<int>& replica
                    std::span<const ServerObservation> observations) {
   double max_count = 0;  // At this server's speed.
   for (size_t index = 0; index < observations.size(); ++index) {
-    max_count = std::max(max_count, replica_counts[index] * (observations[server_id].speed / observations[index].speed));
+    max_count = std::max(max_count, replica_counts[index] * (observations[server_id].speed /
+                                                             observations[index].speed));
   }
   const int count = replica_counts[server_id];
   return count > 0 && count + 1 >= max_count ? 1 : count / max_count;
@@ -92,6 +93,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     }
     if (server.is_lost || observation.is_blocking || !observation.is_punctual)
       server.unhealthy_time = now;
+    if (!observation.is_punctual) server.irregular_until = now + rpc::kMaxTimeoutExtension;
     if (!server.is_lost) restore_share(server, interval);
   }
   limit_reductions(map, observations);
@@ -121,7 +123,15 @@ ShareController::Interval ShareController::make_interval(
     return !interval.is_shard_unavailable &&
            are_enough_machines(count_machines(map, observations, is_counted), machine_count);
   };
+  // If most machines' heartbeats are irregular, this coordinator's link is the likely cause. It
+  // delays the log, and with it healthy servers, so at most one fault is assumed: that of its own
+  // machine.
+  const bool is_observer_reliable = can_take_replicas(
+      [&](auto id) { return id >= servers_.size() || now >= servers_[id].irregular_until; });
+  const bool has_evicted_machine =
+      count_machines(map, observations, [this](auto id) { return is_evicted(id); }) > 0;
   interval.has_outliers_only =
+      (is_observer_reliable || !has_evicted_machine) &&
       can_take_replicas([&](auto id) { return !observations[id].is_blocking; });
   interval.has_enough_healthy_machines = can_take_replicas(
       [&](auto id) { return observations[id].is_punctual && !observations[id].is_delaying; });

@@ -71,7 +71,8 @@ class ShareController {
     double share = 0;
     uint64_t incarnation = 0;
     bool is_lost = false;
-    base::TimePoint unhealthy_time;  // The latest.
+    base::TimePoint unhealthy_time;   // The latest.
+    base::TimePoint irregular_until;  // A while after it was last unpunctual.
     int fault_count = 0;
     base::TimePoint fault_time;         // When fault_count last changed.
     base::Duration healthy_duration{};  // Towards the next increase of the share.

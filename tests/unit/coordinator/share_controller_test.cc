@@ -60,6 +60,16 @@ TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
   EXPECT_EQ(test.count_replicas()[1] + test.count_replicas()[2], 0);
 }
 
+TEST_F(ShareControllerTest, NoSecondServerIsEvictedWhileMostHeartbeatsAreIrregular) {
+  servers[1].is_blocking = true;
+  EXPECT_EQ(run_for(1200ms, 0), 1);
+  for (ServerObservation& server : servers) server.is_punctual = false;
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(3s, 0), 0);
+  for (ServerObservation& server : servers) server.is_punctual = true;
+  EXPECT_EQ(run_for(6s, 0), 1);
+}
+
 TEST_F(ShareControllerTest, NoneIsEvictedWhenMostServersBlock) {
   for (size_t index = 0; index < 4; ++index) servers[index].is_blocking = true;
   EXPECT_EQ(run_for(1min, 0), 0);
