@@ -17,7 +17,7 @@ slow store. They were not traced on those machines.
 | Failover with a first-packet delay of 3 s | Gaps of 2.9 and 2.7 s, a healthy server lost | Servers keep connections to the standbys. A probe that times out is silence, not a refusal. | No server lost |
 | Writes take 2.5 s after a failover | Term 4 | A slow store is no reason to resign. A standby that sees no write for 2 s tries to take over, and its conditional write queues behind the leader's. | Term 2 |
 | Both standbys, or all hosts, cut off for 2.4 to 3 s | Term 2 | A standby that could not read the store discards what it held against the leader | Term 1 |
-| 30% packet loss at the active coordinator's machine | Two healthy servers evicted, because their log was late | A coordinator to which most heartbeats are irregular evicts only one machine | Only that machine's server |
+| 30% packet loss at the active coordinator's machine | Two healthy servers evicted, because their log was late | A coordinator to which most heartbeats are irregular evicts only one machine, and resigns on the word of one standby instead of two | Only that machine's server |
 
 No rule has a constant of its own. Two servers that do die together are now lost after 5 s instead of 1. They
 nearly always share a shard, so the job waits for one of them anyway. A single healthy server that is silent

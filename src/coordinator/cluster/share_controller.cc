@@ -126,12 +126,14 @@ ShareController::Interval ShareController::make_interval(
   // If most machines' heartbeats are irregular, this coordinator's link is the likely cause. It
   // delays the log, and with it healthy servers, so at most one fault is assumed: that of its own
   // machine.
-  const bool is_observer_reliable = can_take_replicas(
-      [&](auto id) { return id >= servers_.size() || now >= servers_[id].irregular_until; });
+  const auto is_irregular = [&](auto id) {
+    return id < servers_.size() && now < servers_[id].irregular_until;
+  };
+  are_most_irregular_ = 2 * count_machines(map, observations, is_irregular) > machine_count;
   const bool has_evicted_machine =
       count_machines(map, observations, [this](auto id) { return is_evicted(id); }) > 0;
   interval.has_outliers_only =
-      (is_observer_reliable || !has_evicted_machine) &&
+      !(are_most_irregular_ && has_evicted_machine) &&
       can_take_replicas([&](auto id) { return !observations[id].is_blocking; });
   interval.has_enough_healthy_machines = can_take_replicas(
       [&](auto id) { return observations[id].is_punctual && !observations[id].is_delaying; });

@@ -55,6 +55,10 @@ class ShareController {
   // Returns whether some server has recently cost the job time, and may be evicted soon.
   bool is_losing_time() const;
 
+  // Returns whether most machines have recently been unpunctual, which suggests a fault of this
+  // one.
+  bool are_most_irregular() const { return are_most_irregular_; }
+
   // In [0, 1].
   double get_share(protocol::ServerId server_id) const {
     return server_id < servers_.size() ? servers_[server_id].share : 0;
@@ -108,6 +112,7 @@ class ShareController {
   double get_unbiased_rate() const { return normal_rate_ / std::max(normal_rate_weight_, 1e-9); }
 
   std::vector<Server> servers_;
+  bool are_most_irregular_ = false;
   base::TimePoint update_time_;
   uint64_t committed_unit_count_;
   double normal_rate_;            // Units per second, while no server costs the job time.

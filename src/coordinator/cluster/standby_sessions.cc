@@ -53,10 +53,12 @@ size_t StandbySessions::get_departed_worker_count() const {
   return worker_count;
 }
 
-bool StandbySessions::is_leader_late() const {
-  return standbys_.size() >= 2 && std::ranges::all_of(standbys_, [&](const auto& entry) {
-           return entry.second.ping.term() == term_ && entry.second.ping.is_leader_late();
-         });
+bool StandbySessions::is_leader_late(bool are_most_servers_irregular) const {
+  const auto late_count = std::ranges::count_if(standbys_, [&](const auto& entry) {
+    return entry.second.ping.term() == term_ && entry.second.ping.is_leader_late();
+  });
+  return are_most_servers_irregular ? late_count > 0
+                                    : late_count >= 2 && late_count == std::ssize(standbys_);
 }
 
 void StandbySessions::fill_status(pb::JobStatus& status) const {
