@@ -129,7 +129,7 @@ def test_parquet_metadata_is_not_held_once_for_each_thread(
         row_group_size):
     columns = {f"c{index}": [row % 5 for row in range(row_count)] for index in range(column_count)}
     write_files((tmp_path / "table", {"label": [row % 3 // 2 for row in range(row_count)], **columns},
-                 {"row_group_size": row_group_size, "compression": "zstd"}))
+                 {"row_group_size": row_group_size}))
     server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
     train = start_job()
     assert read_peak_memory(train) < 600 * MIB
