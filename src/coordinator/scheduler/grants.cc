@@ -146,10 +146,18 @@ std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
       protocol::would_end_stale(spec_, get_oldest_index(), units.begin, training_end)) {
     return Constraint::kRamp;
   }
-  // A run that is alone in flight has no delay, whatever its length.
-  if (runs_.empty()) return std::nullopt;
   const uint64_t limit = get_in_flight_limit();
-  if (in_flight_unit_count_ + units.size() > limit) {
+  uint64_t unseen_unit_count = in_flight_unit_count_;
+  // A prepared unit pulls at once, and so misses the commits that are not yet durable. They
+  // multiply the delay under a small limit. See journal/splits-input.md.
+  constexpr uint64_t kMaxSmallLimit = 16;
+  if (spec_.prepares_runs() && spec_.max_run_length() == 0 && limit <= kMaxSmallLimit) {
+    unseen_unit_count += numbering_.get_clock_begin(clock_count_) - committed_unit_count_;
+    for (const auto& [end, entry] : uncommitted_units_) unseen_unit_count -= entry.units.size();
+  }
+  // A run that is alone in flight has no delay, whatever its length.
+  if (unseen_unit_count == 0) return std::nullopt;
+  if (unseen_unit_count + units.size() > limit) {
     return limit == spec_.max_units_in_flight() ? Constraint::kInFlightLimit : Constraint::kRamp;
   }
   // By Little's law, runs wait for servers in proportion to their share of an attempt's time.
