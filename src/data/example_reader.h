@@ -6,10 +6,7 @@
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
 #include "data/position_range.h"
-
-namespace spotps::object_store {
-class ReadBuffer;
-}
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 

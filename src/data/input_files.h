@@ -6,10 +6,7 @@
 
 #include "data/manifest.pb.h"
 #include "object_store/byte_source.h"
-
-namespace spotps::object_store {
-class ReadBuffer;
-}
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 

@@ -199,9 +199,12 @@ void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move
 
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
-  if (failure_policy_.get_pause() && !std::exchange(has_failed_, true)) {
-    effects_.job_pause = failure_policy_.get_pause();
-  }
+  const std::optional<JobPause>& pause = failure_policy_.get_pause();
+  // A read can fail far beyond the window. The job then goes on for as long as units commit.
+  const bool is_pause_early =
+      pause && now_ - servers_verified_at_ < rpc::kReassignmentDeadline &&
+      numbering_.get_index(pause->unit) >= get_window_end(get_oldest_index());
+  if (pause && !is_pause_early && !std::exchange(has_failed_, true)) effects_.job_pause = pause;
   if (!has_failed_) {
     grant_backups();
     grant_constraint_ = requires_preparation() ? grant_ready_runs() : grant_unassigned_units();
