@@ -99,10 +99,6 @@ Result<std::shared_ptr<void>> start_worker_input(std::shared_ptr<client::WorkerR
   if (options.is_loader) return std::shared_ptr<void>();
   ASSIGN_OR_RETURN(pb::Workload workload, parse_workload(runtime->get_layout().info.workload));
   if (!workload.has_manifest()) return std::shared_ptr<void>();
-  if (workload.layout().section_lengths().empty()) {
-    return Status(ErrorCode::kFailedPrecondition,
-                  "the job was planned by an older release; repeat its command to convert it");
-  }
   return std::shared_ptr<void>(
       std::make_shared<WorkerInput>(std::move(runtime), options, std::move(workload)));
 }
