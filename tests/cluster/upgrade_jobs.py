@@ -4,10 +4,11 @@ An archive has input/, the state of `train` in out/, and in expected/ the model 
 release itself finished a copy. Commands run in the archive's directory.
 """
 
-import ctypes
 import struct
 import sys
 from pathlib import Path
+
+import xxhash
 
 RELEASES = ("0.1.0", "0.2.0")
 # Jobs store absolute paths. These are valid in any working directory.
@@ -76,9 +77,6 @@ def make_train_arguments(job_arguments, worker_count=2):
 
 def encode_command_fingerprint(job_arguments, output_directory):
     """Returns JobSpec.command_fingerprint with its tag, as release 0.2.0 computes it."""
-    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    hash_bytes.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
-    hash_bytes.restype = ctypes.c_uint64
     texts = ["", f"{INPUT_DIRECTORY}/"] if "--data" in job_arguments else [""]
     texts += [f"{output_directory.resolve()}/",
               f"{INITIAL_MODEL_DIRECTORY}/" if "--init-model" in job_arguments else ""]
@@ -86,5 +84,5 @@ def encode_command_fingerprint(job_arguments, output_directory):
         texts.append(f"{VALIDATION_PATH}/")
     fingerprint = 0
     for text in texts:
-        fingerprint = hash_bytes(text.encode(), len(text.encode()), fingerprint)
+        fingerprint = xxhash.xxh3_64_intdigest(text, seed=fingerprint)
     return b"\xc1\x02" + struct.pack("<Q", fingerprint)
