@@ -122,6 +122,15 @@ void ServerSessions::tick() {
   }
 }
 
+void ServerSessions::set_speeds(std::span<const double> speeds) {
+  for (auto& [connection, session] : sessions_) {
+    if (!session.server_id) continue;
+    session.hello.set_speed(static_cast<float>(speeds[*session.server_id]));
+    monitor_.set_speed(*session.server_id, session.hello.speed());
+    if (session.stream) session.stream->set_server_speed(session.hello.speed());
+  }
+}
+
 bool ServerSessions::has_enough_servers() const {
   const protocol::JobState& state = log_.get_pending_state();
   const uint32_t required_count = state.get_spec().server_count();
