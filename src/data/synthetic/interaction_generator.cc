@@ -11,7 +11,9 @@ namespace {
 
 // The first kPairCount pairs of adjacent fields interact.
 constexpr std::array<uint32_t, 32> kCardinalities = {
-    10, 3000, 30, 1000, 100, 300, 20, 30000, 50, 10000, 200, 500, 3, 4, 6, 8, 12, 16, 24, 40, 60, 150, 400, 800, 2000, 5000, 8000, 20000, 50000, 120000, 250000, 500000};
+    10,  3000, 30,   1000, 100,  300,   20,    30000,  50,     10000, 200,
+    500, 3,    4,    6,    8,    12,    16,    24,     40,     60,    150,
+    400, 800,  2000, 5000, 8000, 20000, 50000, 120000, 250000, 500000};
 constexpr size_t kPairCount = 6;
 constexpr int kRank = 4;
 constexpr double kLinearDeviation = 0.7;
@@ -45,7 +47,8 @@ class InteractionGenerator final : public RowGenerator {
     }
     for (size_t pair = 0; pair < kPairCount; ++pair) {
       for (int index = 0; index < kRank; ++index) {
-        terms.pairwise += get_centered_byte(hashes[2 * pair], index) * get_centered_byte(hashes[2 * pair + 1], index);
+        terms.pairwise += get_centered_byte(hashes[2 * pair], index) *
+                          get_centered_byte(hashes[2 * pair + 1], index);
       }
     }
     return terms;
