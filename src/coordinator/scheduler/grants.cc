@@ -151,7 +151,12 @@ std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
   // A prepared unit pulls at once, and so misses the commits that are not yet durable. They
   // multiply the delay under a small limit. See journal/splits-input.md.
   constexpr uint64_t kMaxSmallLimit = 16;
-  if (spec_.prepares_runs() && spec_.max_run_length() == 0 && limit <= kMaxSmallLimit) {
+  // The limit keeps a job's last runs alone in flight. If one missed its predecessor, both would
+  // correct the same error, and nothing would follow to undo that.
+  const bool is_limit_small = spec_.max_run_length() == 0
+                                  ? limit <= kMaxSmallLimit
+                                  : limit < 2 * static_cast<uint64_t>(units.size());
+  if (spec_.prepares_runs() && is_limit_small) {
     unseen_unit_count += numbering_.get_clock_begin(clock_count_) - committed_unit_count_;
     for (const auto& [end, entry] : uncommitted_units_) unseen_unit_count -= entry.units.size();
   }
