@@ -100,7 +100,6 @@ Status run_server(const ServerArguments& arguments) {
   spdlog::info("server {} listens on {}", options.name, options.address);
   options.compute_pool.submit_task =
       std::bind_front(&net::LockingExecutor::submit_computation, &executor);
-  options.compute_pool.continue_task = net::LockingExecutor::continue_computation;
   options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor);
 
   Status exit_status;

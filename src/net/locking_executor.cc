@@ -5,7 +5,6 @@
 namespace spotps::net {
 
 thread_local LockingExecutor::Continuation* LockingExecutor::continuation_ = nullptr;
-thread_local EventLoop* LockingExecutor::thread_loop_ = nullptr;
 
 void LockingExecutor::shut_down() {
   run_task([this] { is_shut_down_ = true; }, {});
@@ -57,16 +56,10 @@ void LockingExecutor::dispatch(base::Task task) {
   run_task(std::move(task), {});
 }
 
-void LockingExecutor::dispatch_and_compute(EventLoop& thread_loop, base::Task task) {
+void LockingExecutor::dispatch_and_compute(base::Task task) {
   TaskList computations;
   run_task(std::move(task), {.computations = &computations});
-  thread_loop_ = &thread_loop;
   for (base::Task& work : computations) work();
-  thread_loop_ = nullptr;
-}
-
-void LockingExecutor::continue_computation(base::Task work) {
-  thread_loop_ != nullptr ? thread_loop_->post(std::move(work)) : work();
 }
 
 void LockingExecutor::submit_computation(base::Task work) {

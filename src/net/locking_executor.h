@@ -30,14 +30,11 @@ class LockingExecutor final : public base::Executor {
   void dispatch(base::Task task);
 
   // Like dispatch, and the calling thread then runs the computations that task has submitted.
-  // Requires that it runs thread_loop, and is not within a task.
-  void dispatch_and_compute(EventLoop& thread_loop, base::Task task);
+  // Requires that it is not within a task.
+  void dispatch_and_compute(base::Task task);
 
   // Runs work, which must not block, without the mutex. Thread-safe.
   void submit_computation(base::Task work);
-
-  // Continues a computation on the calling thread, after the requests that it has already received.
-  static void continue_computation(base::Task work);
 
   // Runs action, which must be short, once the calling thread does not hold the mutex.
   static void defer(base::Task action);
@@ -61,7 +58,6 @@ class LockingExecutor final : public base::Executor {
   void run_background_work(BackgroundWork next);
 
   static thread_local Continuation* continuation_;  // Set while this thread is within a task.
-  static thread_local EventLoop* thread_loop_;      // Set during dispatch_and_compute.
 
   EventLoop& loop_;
   // It spins briefly before it sleeps, because a task is shorter than a wake-up.

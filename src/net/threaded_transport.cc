@@ -53,13 +53,11 @@ class TaskChannel {
 // One thread with a TcpTransport. connect, send and close are called on the node's executor.
 class ThreadedTransport::IoThread final : private TransportHandler {
  public:
-  IoThread(ThreadedTransport& owner, size_t index, TaskRunner defer_on_node,
-           std::function<void(EventLoop&, base::Task)> run_on_node)
+  IoThread(ThreadedTransport& owner, size_t index, TaskRunner defer_on_node, TaskRunner run_on_node)
       : owner_(owner),
         id_prefix_(ConnectionId{index} << kThreadIndexShift),
         commands_(std::move(defer_on_node), std::bind_front(&EventLoop::post, &loop_)),
-        events_(std::bind_front(&EventLoop::defer, &loop_),
-                std::bind_front(std::move(run_on_node), std::ref(loop_))) {}
+        events_(std::bind_front(&EventLoop::defer, &loop_), std::move(run_on_node)) {}
 
   Status create_transport(const std::string& credentials_directory) {
     ASSIGN_OR_RETURN(transport_, TcpTransport::create(loop_, credentials_directory));
@@ -171,12 +169,10 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create(
     const std::string& listen_address, FrameClassifier is_worker_frame, size_t data_thread_count) {
   std::unique_ptr<ThreadedTransport> self(new ThreadedTransport);
   for (size_t index = 0; index <= data_thread_count; ++index) {
-    const auto dispatch = [&executor, index](EventLoop& loop, base::Task task) {
-      if (index == 0) return executor.dispatch(std::move(task));
-      executor.dispatch_and_compute(loop, std::move(task));
-    };
-    IoThread& thread = *self->threads_.emplace_back(
-        std::make_unique<IoThread>(*self, index, LockingExecutor::defer, dispatch));
+    const auto dispatch =
+        index == 0 ? &LockingExecutor::dispatch : &LockingExecutor::dispatch_and_compute;
+    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(
+        *self, index, LockingExecutor::defer, std::bind_front(dispatch, &executor)));
     // The data threads perform no handshakes.
     RETURN_IF_ERROR(thread.create_transport(index == 0 ? credentials_directory : ""));
   }
@@ -195,9 +191,9 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::create_for_worker(
   std::unique_ptr<ThreadedTransport> self(new ThreadedTransport);
   self->is_worker_ = true;
   for (size_t index = 0; index <= data_thread_count; ++index) {
-    IoThread& thread = *self->threads_.emplace_back(std::make_unique<IoThread>(
-        *self, index, std::bind_front(&EventLoop::defer, &node_loop),
-        [&node_loop](EventLoop&, base::Task task) { node_loop.post(std::move(task)); }));
+    IoThread& thread = *self->threads_.emplace_back(
+        std::make_unique<IoThread>(*self, index, std::bind_front(&EventLoop::defer, &node_loop),
+                                   std::bind_front(&EventLoop::post, &node_loop)));
     RETURN_IF_ERROR(thread.create_transport(credentials_directory));
     thread.start();
   }

@@ -36,8 +36,6 @@ struct ComputePool {
   TaskRunner submit_task;
   uint32_t thread_count = 1;
   uint64_t bytes_per_thread = uint64_t{48} << 10;
-  // Runs the rest of a task on its thread, possibly after other tasks that are ready there.
-  TaskRunner continue_task = [](base::Task task) { task(); };
 };
 
 struct ServerOptions {

@@ -30,7 +30,6 @@ class ThreadedServer {
     options.address = get_address();
     options.compute_pool = {std::bind_front(&net::LockingExecutor::submit_computation, &executor_),
                             kThreadCount, /*bytes_per_thread=*/8192};
-    options.compute_pool.continue_task = net::LockingExecutor::continue_computation;
     options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor_);
     node_.emplace(options, executor_, *transport_, base::get_posix_file_system(),
                   [](const Status& error) { ADD_FAILURE() << error.message(); });

@@ -105,18 +105,16 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
     ShardExecutor* executor = nullptr;
     Status status;
     bool are_keys_distinct = true;
-    std::atomic<bool> is_awaiting_run = false;
   };
 
   // Does nothing the second time.
   Status decode_payload(const ReadView& view) {
     if (!slices_.empty()) return {};
     ASSIGN_OR_RETURN(slices_, protocol::decode_slices(payload_));
-    reads_ = std::vector<Read>(slices_.size());
-    for (size_t index = 0; index < slices_.size(); ++index) {
-      ASSIGN_OR_RETURN(const uint64_t slice_reply_bytes,
-                       view.schema->validate_read(slices_[index]));
-      reads_[index].reply_offset = reply_bytes_;
+    reads_.reserve(slices_.size());
+    for (const protocol::Slice& slice : slices_) {
+      ASSIGN_OR_RETURN(const uint64_t slice_reply_bytes, view.schema->validate_read(slice));
+      reads_.push_back({.reply_offset = reply_bytes_});
       reply_bytes_ += slice_reply_bytes;
     }
     if (reply_bytes_ <= net::kMaxFramePayloadBytes) return {};
@@ -152,25 +150,19 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
     unfinished_count_ = slices_.size() + 1;
     for (size_t count = 1; count < thread_count; ++count) {
       view->compute_pool.submit_task(
-          [self = shared_from_this(), view] { self->queue_reads(view); });
+          [self = shared_from_this(), view] { self->queue_reads(*view); });
     }
-    queue_reads(view);
+    queue_reads(*view);
     finish_part();
   }
 
-  // The reads run after the thread has queued those of its other pulls, so that they share sweeps.
-  void queue_reads(const std::shared_ptr<const ReadView>& view) {
-    for (size_t index = 0; (index = next_read_index_++) < reads_.size();) {
+  void queue_reads(const ReadView& view) {
+    for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
       Read& read = reads_[index];
-      read.status = view->schema->validate_keys(slices_[index], &read.are_keys_distinct);
+      read.status = view.schema->validate_keys(slices_[index], &read.are_keys_distinct);
       read.executor->queue_task(shared_from_this(), index);
-      read.is_awaiting_run = true;
+      read.executor->run_queued_tasks();
     }
-    view->compute_pool.continue_task([self = shared_from_this(), view] {
-      for (Read& read : self->reads_) {
-        if (read.is_awaiting_run.exchange(false)) read.executor->run_queued_tasks();
-      }
-    });
   }
 
   void add_to_sweep(size_t index, table::Sweep& sweep) override {
