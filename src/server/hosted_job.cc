@@ -91,6 +91,8 @@ pb::ServerReport HostedJob::run_maintenance() {
   storage_.fill_report(report);
   report.set_overloaded(report.staged_bytes() > context_.get_options().staged_bytes_budget ||
                         storage_.is_overloaded());
+  // These are bounded, and so cause no overload.
+  report.set_staged_bytes(report.staged_bytes() + replicas_.get_queued_bytes());
   report.set_sync_stall_ms(wal.get_stall_duration() / std::chrono::milliseconds(1));
   return report;
 }

@@ -20,6 +20,7 @@ namespace {
 constexpr uint64_t kEmptyHash = UINT64_MAX;
 // Home slots are multiples of this. Four records of logistic regression fill a cache line.
 constexpr size_t kBucketSlotCount = 4;
+constexpr size_t kPrefetchDistance = 64;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
 // A group is split when it has twice as many.
@@ -93,50 +94,67 @@ std::byte* get_matching_payload(Record* slot, uint64_t hash) {
                                    -uintptr_t{slot->hash == hash});
 }
 
-// Stores the payload of each hash that is in its home bucket. Appends the index of every other hash
-// to missed_indexes, and returns their number.
-template <typename Record>
-size_t match_home_buckets(std::span<const uint64_t> hashes, Record* const* buckets,
-                          std::byte** payloads, uint32_t* missed_indexes) {
+// Stores find_home(hashes[i]) in buckets[i], and the payload of each hash that is in that bucket.
+// Appends the index of every other hash to missed_indexes, and returns their number.
+template <typename Record, typename FindHome, typename MatchBucket>
+size_t probe_home_buckets(std::span<const uint64_t> hashes, Record** __restrict buckets,
+                          std::byte** __restrict payloads, uint32_t* __restrict missed_indexes,
+                          FindHome find_home, MatchBucket match_bucket) {
   size_t missed_count = 0;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    Record* const slot = search_bucket(buckets[index], hashes[index]);
-    payloads[index] = slot->payload;
+  const auto start_probe = [&](size_t index) {
+    prefetch_bucket(buckets[index] = find_home(hashes[index]));
+  };
+  const auto finish_probe = [&](size_t index) {
     missed_indexes[missed_count] = index;
-    missed_count += size_t{slot->hash != hashes[index]};
+    missed_count += size_t{!match_bucket(buckets[index], hashes[index], payloads[index])};
+    prefetch_bucket(skip_lower_slots(buckets[index], kBucketSlotCount, hashes[index]));
+  };
+  const size_t distance = std::min(kPrefetchDistance, hashes.size());
+  for (size_t index = 0; index < distance; ++index) start_probe(index);
+  for (size_t index = distance; index < hashes.size(); ++index) {
+    start_probe(index);
+    finish_probe(index - distance);
   }
+  for (size_t index = hashes.size() - distance; index < hashes.size(); ++index) finish_probe(index);
   return missed_count;
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2")]] size_t match_home_buckets_with_avx2(std::span<const uint64_t> hashes,
-                                                            PackedRecord<8>* const* buckets,
-                                                            std::byte** payloads,
-                                                            uint32_t* missed_indexes) {
-  // By the mask of matching lanes, which are slots 0, 2, 1 and 3.
-  static constexpr size_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
-  const size_t count = hashes.size();
-  size_t missed_count = 0;
-#pragma GCC unroll 4
-  for (size_t index = 0; index < count; ++index) {
-    const auto* const halves = reinterpret_cast<const __m256i_u*>(buckets[index]);
-    const __m256i matches = _mm256_cmpeq_epi64(_mm256_unpacklo_epi64(halves[0], halves[1]),
-                                               _mm256_set1_epi64x(hashes[index]));
+struct Avx2Matcher {
+  [[gnu::target("avx2")]] bool operator()(PackedRecord<8>* bucket, uint64_t hash,
+                                          std::byte*& payload) const {
+    // By the mask of matching lanes, which are slots 0, 2, 1 and 3.
+    static constexpr size_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+    const auto* const halves = reinterpret_cast<const __m256i_u*>(bucket);
+    const __m256i hashes =
+        _mm256_unpacklo_epi64(_mm256_loadu_si256(halves), _mm256_loadu_si256(halves + 1));
+    const __m256i matches = _mm256_cmpeq_epi64(hashes, _mm256_set1_epi64x(hash));
     const uint32_t mask = _mm256_movemask_pd(_mm256_castsi256_pd(matches));
-    payloads[index] = reinterpret_cast<std::byte*>(buckets[index]) + kPayloadOffsets[mask];
-    missed_indexes[missed_count] = index;
-    missed_count += size_t{mask == 0};
+    payload = reinterpret_cast<std::byte*>(bucket) + kPayloadOffsets[mask];
+    return mask != 0;
   }
-  return missed_count;
-}
 
-size_t match_home_buckets(std::span<const uint64_t> hashes, PackedRecord<8>* const* buckets,
-                          std::byte** payloads, uint32_t* missed_indexes) {
-  const auto match = __builtin_cpu_supports("avx2") ? match_home_buckets_with_avx2
-                                                    : match_home_buckets<PackedRecord<8>>;
-  return match(hashes, buckets, payloads, missed_indexes);
-}
+  template <typename Probe>
+  [[gnu::target("avx2"), gnu::flatten]] static size_t run_probe(Probe probe) {
+    return probe(Avx2Matcher());
+  }
+};
 #endif
+
+// Returns probe(match_bucket), with the fastest match_bucket for Record on this processor.
+template <typename Record, typename Probe>
+size_t visit_matcher(Probe probe) {
+#ifdef __x86_64__
+  if constexpr (std::is_same_v<Record, PackedRecord<8>>) {
+    if (__builtin_cpu_supports("avx2")) return Avx2Matcher::run_probe(probe);
+  }
+#endif
+  return probe([](Record* bucket, uint64_t hash, std::byte*& payload) {
+    Record* const slot = search_bucket(bucket, hash);
+    payload = slot->payload;
+    return slot->hash == hash;
+  });
+}
 
 // Returns the first slot in [slot, end) whose hash is at least hash. Requires that slot is at or
 // after the home slot, which makes that condition monotone.
@@ -202,21 +220,23 @@ template <typename Record>
 [[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
                                                           std::byte** __restrict payloads) const {
   std::array<Record*, kMaxBatchSize> slots;
-  bool includes_last_hash = false;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const uint64_t hash = hashes[index];
-    const PageView& view = find_page(hash);
-    slots[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-    prefetch_bucket(slots[index]);
-    includes_last_hash |= hash == kEmptyHash;
-  }
   std::array<uint32_t, kMaxBatchSize> indexes;
-  const std::span missed_indexes(
-      indexes.data(), match_home_buckets(hashes, slots.data(), payloads, indexes.data()));
+  bool includes_last_hash = false;
+  const auto find_home = [&](uint64_t hash) {
+    if (hash == kEmptyHash) [[unlikely]] {
+      includes_last_hash = true;
+    }
+    const PageView& view = find_page(hash);
+    return reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
+  };
+  const size_t missed_count = visit_matcher<Record>([&](auto match_bucket) {
+    return probe_home_buckets(hashes, slots.data(), payloads, indexes.data(), find_home,
+                              match_bucket);
+  });
+  const std::span missed_indexes(indexes.data(), missed_count);
   // Under 1% of the lookups go beyond two further buckets.
   for (const size_t index : missed_indexes) {
     slots[index] = skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]);
-    prefetch_bucket(slots[index]);
     prefetch_bucket(slots[index] + kBucketSlotCount);
   }
   for (const size_t index : missed_indexes) {

@@ -27,6 +27,7 @@ class ApplyRound final : public SweepTask {
   protocol::LogPosition get_end_position() const { return end_position_; }
   // Returns the mean size of its slices for one shard.
   uint64_t get_shard_bytes() const { return shard_bytes_; }
+  bool has_commits() const { return !segments_.empty(); }
 
   // For each WAL segment of its stages, the index of the last batch that commits one.
   const absl::btree_map<SegmentNumber, protocol::LogIndex>& get_segments() const {

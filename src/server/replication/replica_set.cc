@@ -234,6 +234,7 @@ void ReplicaSet::start_round(const std::vector<Replica*>& group,
   const auto round = std::make_shared<ApplyRound>(log_, staged_, applied_index, shards,
                                                   context_.get_options().apply_quantum_bytes);
   deferred_bytes_ += round->get_shard_bytes();
+  if (round->has_commits()) queued_bytes_ += round->get_shard_bytes() * group.size();
   for (Replica* const replica : group) {
     replica->record_round(*round);
     replica->get_executor()->queue_task(round, replica->get_shard());
@@ -245,6 +246,8 @@ void ReplicaSet::start_round(const std::vector<Replica*>& group,
 void ReplicaSet::start_sweeps() {
   if (std::exchange(deferred_bytes_, 0) == 0 || replicas_.empty()) return;
   ++running_sweep_count_;
+  const uint64_t swept_bytes = queued_bytes_ - sweeping_bytes_;
+  sweeping_bytes_ = queued_bytes_;
   const ComputePool& pool = context_.get_compute_pool();
   const auto sweeps = std::make_shared<RunningSweeps>();
   sweeps->compute_runner = pool.submit_task;
@@ -252,8 +255,10 @@ void ReplicaSet::start_sweeps() {
   for (const auto& [shard, replica] : replicas_) {
     sweeps->executors.push_back(replica->get_executor());
     replica->get_executor()->queue_task(
-        [this, unfinished_count, loop_runner = context_.get_loop_runner()](table::ShardRows&) {
-          if (--*unfinished_count == 0) loop_runner([this] { finish_sweeps(); });
+        [this, swept_bytes, unfinished_count,
+         loop_runner = context_.get_loop_runner()](table::ShardRows&) {
+          if (--*unfinished_count == 0)
+            loop_runner([this, swept_bytes] { finish_sweeps(swept_bytes); });
         });
   }
   // Half of the threads stay free for pulls, unless the previous sweeps are still running.
@@ -283,7 +288,9 @@ void ReplicaSet::prune_applied_stages(protocol::LogIndex first_index,
   }
 }
 
-void ReplicaSet::finish_sweeps() {
+void ReplicaSet::finish_sweeps(uint64_t swept_bytes) {
+  queued_bytes_ -= swept_bytes;
+  sweeping_bytes_ -= swept_bytes;
   if (running_sweep_count_-- >= kMaxRunningSweepCount) return apply_batches();
   memory_.replenish_pool();
 }

@@ -71,6 +71,9 @@ class ReplicaSet {
   // Has compute threads apply the queued batches. Call it periodically.
   void start_sweeps();
 
+  // Returns the approximate size of the queued slices. It is 0 only if all of them are applied.
+  uint64_t get_queued_bytes() const { return queued_bytes_; }
+
   // Returns the index up to which no replica needs the log.
   protocol::LogIndex get_lowest_applied_index() const;
 
@@ -90,7 +93,7 @@ class ReplicaSet {
   std::vector<protocol::ShardId> remove_stalled_replicas(std::vector<Replica*>& group) const;
   void start_round(const std::vector<Replica*>& group, std::span<const protocol::ShardId> shards);
   void prune_applied_stages(protocol::LogIndex first_index, protocol::LogIndex last_index);
-  void finish_sweeps();
+  void finish_sweeps(uint64_t swept_bytes);
 
   NodeContext& context_;
   const RetainedLog& log_;
@@ -104,6 +107,8 @@ class ReplicaSet {
   StagedUpdates staged_;
   bool has_stalled_current_replica_ = false;
   uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
+  uint64_t queued_bytes_ = 0;    // On all replicas.
+  uint64_t sweeping_bytes_ = 0;  // The part of queued_bytes_ that is in running sweeps.
   uint64_t max_deferred_bytes_ = 0;
   size_t running_sweep_count_ = 0;  // Calls of start_sweeps that have not finished.
 };
