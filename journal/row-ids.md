@@ -1,5 +1,7 @@
 # Row IDs
 
+Release 0.3.0 replaced this design; see [ordered-table.md](ordered-table.md).
+
 ## Problem
 
 Keys were 85% of the bytes into the servers. Each was sent three times, hashed three times, logged

@@ -1,5 +1,7 @@
 # The row table
 
+Release 0.3.0 replaced this design; see [ordered-table.md](ordered-table.md).
+
 ## Problem
 
 A server must hold a logistic-regression key in at most 32 bytes, touch rows near the speed of

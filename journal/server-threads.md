@@ -83,3 +83,16 @@ The simulation runs each compute task after a seeded delay. It catches three pla
 seeds: a queue that is not FIFO, a snapshot that overtakes queued batches, and a stage that is dropped
 before a lagging replica has applied it. Its tasks are atomic, so two threads never meet at one queue
 there; `make test-threads` runs that case under ThreadSanitizer.
+
+## A mutex in place of the loop
+
+By counting, a pull, a stage and their commit woke 17 threads of each server. The state machine now runs under a mutex on
+whichever thread has the event (`47612fc`), and a data thread validates and reads for the requests that it has
+received. That leaves 7. The decisions are still those of one sequential state machine, so the simulation is unchanged.
+
+Threads that own their shards, as in the prototype, were again not built: a worker would need a connection and a
+message for each server thread.
+
+In two concurrent pairs of `benchmarks/pull_push` on a loaded machine, the servers took 180 and 184 ns per key before and
+169 and 178 after, and 13% less memory. We had expected 15%; cache misses in the table dominate
+([ordered-table.md](ordered-table.md)).

@@ -11,7 +11,7 @@
 namespace spotps::table {
 
 // A map from 64-bit hashes to small payloads. A record is a hash followed by its payload. Not
-// thread-safe. See journal/row-table.md.
+// thread-safe. See journal/ordered-table.md.
 //
 // A page holds one range of hashes in ascending order, with empty slots in between. A record is at
 // or after its home slot, which is interpolated from its hash, with no empty slot before it. Sorted

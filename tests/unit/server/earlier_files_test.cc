@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/spec_version.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps::server {
@@ -8,6 +9,7 @@ namespace {
 class EarlierFilesTest : public ServerFixture {
  protected:
   EarlierFilesTest() {
+    spec_.set_format_version(protocol::kJobSpecFormatVersion);
     start_server();
     push_value(7);
     write_format_version(wal_path_, 3);
