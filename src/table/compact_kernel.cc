@@ -246,10 +246,14 @@ bool are_fields_finite(const protocol::Block& block, size_t factor_count) {
     return offset + sizeof(typename Format::Code);
   };
   const bool is_step = block.operation == Operation::kStep;
-  size_t offset = is_step ? check_field(typename Formats::Gradient(), 0)
-                          : check_field(typename Formats::Value(), 0);
-  if (!is_step) offset = check_field(typename Formats::SquareSum(), offset);
-  if (!is_step) offset = check_field(typename Formats::Contraction(), offset);
+  size_t offset = 0;
+  if (is_step) {
+    offset = check_field(typename Formats::Gradient(), offset);
+  } else {
+    offset = check_field(typename Formats::Value(), offset);
+    offset = check_field(typename Formats::SquareSum(), offset);
+    offset = check_field(typename Formats::Contraction(), offset);
+  }
   if (factor_count == 0) return is_finite;
   using Level = typename Formats::Level;
   offset = check_field(Bfloat16(), offset, std::numeric_limits<Level>::min()) +
