@@ -25,10 +25,15 @@ base::Duration get_probation(int fault_count) {
   return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
 }
 
-double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts) {
-  const int max_count = std::ranges::max(replica_counts);
+double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts,
+                   std::span<const ServerObservation> observations) {
+  double max_count = 0;  // At this server's speed.
+  for (size_t index = 0; index < observations.size(); ++index) {
+    max_count = std::max(max_count, replica_counts[index] * (observations[server_id].speed /
+                                                             observations[index].speed));
+  }
   const int count = replica_counts[server_id];
-  return count > 0 && count + 1 >= max_count ? 1 : static_cast<double>(count) / max_count;
+  return count > 0 && count + 1 >= max_count ? 1 : count / max_count;
 }
 
 template <typename Predicate>
@@ -63,7 +68,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     const uint64_t incarnation = map.servers(server_id).incarnation();
     const bool is_holder = interval.replica_counts[server_id] > 0;
     if (server_id == servers_.size()) {
-      servers_.push_back({.share = infer_share(server_id, interval.replica_counts),
+      servers_.push_back({.share = infer_share(server_id, interval.replica_counts, observations),
                           .incarnation = incarnation,
                           .unhealthy_time = now});
       // The previous coordinator may have had a reason to give it few replicas.
@@ -88,6 +93,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     }
     if (server.is_lost || observation.is_blocking || !observation.is_punctual)
       server.unhealthy_time = now;
+    if (!observation.is_punctual) server.irregular_until = now + rpc::kMaxTimeoutExtension;
     if (!server.is_lost) restore_share(server, interval);
   }
   limit_reductions(map, observations);
@@ -117,7 +123,17 @@ ShareController::Interval ShareController::make_interval(
     return !interval.is_shard_unavailable &&
            are_enough_machines(count_machines(map, observations, is_counted), machine_count);
   };
+  // If most machines' heartbeats are irregular, this coordinator's link is the likely cause. It
+  // delays the log, and with it healthy servers, so at most one fault is assumed: that of its own
+  // machine.
+  const auto is_irregular = [&](auto id) {
+    return id < servers_.size() && now < servers_[id].irregular_until;
+  };
+  are_most_irregular_ = 2 * count_machines(map, observations, is_irregular) > machine_count;
+  const bool has_evicted_machine =
+      count_machines(map, observations, [this](auto id) { return is_evicted(id); }) > 0;
   interval.has_outliers_only =
+      !(are_most_irregular_ && has_evicted_machine) &&
       can_take_replicas([&](auto id) { return !observations[id].is_blocking; });
   interval.has_enough_healthy_machines = can_take_replicas(
       [&](auto id) { return observations[id].is_punctual && !observations[id].is_delaying; });

@@ -146,10 +146,23 @@ std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
       protocol::would_end_stale(spec_, get_oldest_index(), units.begin, training_end)) {
     return Constraint::kRamp;
   }
-  // A run that is alone in flight has no delay, whatever its length.
-  if (runs_.empty()) return std::nullopt;
   const uint64_t limit = get_in_flight_limit();
-  if (in_flight_unit_count_ + units.size() > limit) {
+  uint64_t unseen_unit_count = in_flight_unit_count_;
+  // A prepared unit pulls at once, and so misses the commits that are not yet durable. They
+  // multiply the delay under a small limit. See journal/splits-input.md.
+  constexpr uint64_t kMaxSmallLimit = 16;
+  // The limit keeps a job's last runs alone in flight. If one missed its predecessor, both would
+  // correct the same error, and nothing would follow to undo that.
+  const bool is_limit_small = spec_.max_run_length() == 0
+                                  ? limit <= kMaxSmallLimit
+                                  : limit < 2 * static_cast<uint64_t>(units.size());
+  if (spec_.prepares_runs() && is_limit_small) {
+    unseen_unit_count += numbering_.get_clock_begin(clock_count_) - committed_unit_count_;
+    for (const auto& [end, entry] : uncommitted_units_) unseen_unit_count -= entry.units.size();
+  }
+  // A run that is alone in flight has no delay, whatever its length.
+  if (unseen_unit_count == 0) return std::nullopt;
+  if (unseen_unit_count + units.size() > limit) {
     return limit == spec_.max_units_in_flight() ? Constraint::kInFlightLimit : Constraint::kRamp;
   }
   // By Little's law, runs wait for servers in proportion to their share of an attempt's time.
