@@ -156,8 +156,9 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
     finish_part();
   }
 
+  // A thread can get here after the last read has finished and send_values has taken slices_.
   void queue_reads(const ReadView& view) {
-    for (size_t index = 0; (index = next_read_index_++) < slices_.size();) {
+    for (size_t index = 0; (index = next_read_index_++) < reads_.size();) {
       Read& read = reads_[index];
       read.status = view.schema->validate_keys(slices_[index], &read.are_keys_distinct);
       read.executor->queue_task(shared_from_this(), index);
