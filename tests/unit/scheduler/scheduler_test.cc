@@ -135,6 +135,25 @@ TEST_F(SchedulerTest, OnlyDurableCommitsOpenAClock) {
   EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{2, 0}));
 }
 
+TEST_F(SchedulerTest, RunThatMustBeAloneWaitsForDurableCommits) {
+  pb::JobSpec spec = make_spec(8, 3);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->set_max_run_length(4);
+  spec.mutable_scheduling()->set_max_units_in_flight(1);
+  start_job(spec);
+  add_worker(1, 2);
+  pb::WorkerReport report;
+  for (const int64_t bound : {0, 1, 1, 2}) report.mutable_input()->add_ready_run_bounds(bound);
+  *report.mutable_input()->mutable_prepared_bounds() = report.input().ready_run_bounds();
+  report.mutable_input()->set_read_depth(2);
+  scheduler_->handle_report(1, report, now_);
+  ASSERT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 0}));
+  accept_commit({0, 0});
+  EXPECT_THAT(take_grants(1), IsEmpty());
+  scheduler_->handle_durable_state(state_, now_);
+  EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 1}));
+}
+
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
