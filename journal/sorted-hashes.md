@@ -26,7 +26,8 @@ The second hash costs three 32-bit multiplications, which vectorize. Measured li
 per key. Fixed-width deltas would decode without a bitmap, but take about 1.7 bits more; they were not built.
 
 Row IDs are gone (their last version is `45bbe1d`). They remain smaller for random 64-bit keys: `pull_push`
-writes 26 bytes per key to disk, against 13.
+writes 26 bytes per key to disk, against 13. It is also slower at dimension 1, where no key is quantized: 54-59M keys/s against
+69-76M on an idle AVX2 machine, before the sort's smaller partitions. Workers took 68 ns per key against 56, and servers 155 against 122.
 
 ## Each change by itself
 
