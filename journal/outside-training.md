@@ -54,6 +54,17 @@ Rows repeat because a key with one update is a function of one quantized gradien
 Direct I/O for the parts (286ce31) was meant to save the page cache's allocation. On a loaded machine, 512 MB
 took 0.45 and 0.50 s, against 0.29 and 0.32 s with early writeback, and no less CPU time.
 
+## On the fleet
+
+One run each, with 477M keys and one MinIO machine:
+
+- The export to MinIO took 22 s at 320 to 360 MB/s, and the validation 3 s of that time.
+- The export through the submitter took 14.5 s instead of 17, with 7.8 bytes a key on its link, lookups included. Its
+  CPUs were 90% busy, half in the kernel, so the concurrent validation took 10 s.
+- The warm start took 23 s, and the initial values delayed the first commit by about 1 s. After 17.7 s, 1,857 of 1,872
+  units were committed. The others were in reads of up to 21 s, probably connections that were starved among 400 on
+  one link, and got no backup although most workers were idle. Unordered request slots were a wrong guess: they are FIFO.
+
 ## One machine
 
 `benchmarks/main_job`'s command on 16 cores of an idle machine, alternating with 0.2.0. Seconds, as ranges of six

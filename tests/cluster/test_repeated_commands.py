@@ -82,7 +82,12 @@ def test_resumed_job_keeps_its_model_although_a_later_one_matches(cluster, tmp_p
     (tmp_path / "unrelated").rename(tmp_path / "models/2")
     for index in range(3):
         cluster.start_server(index)
-    assert run_job(cluster, "models/3", arguments) == [1, 3]
+    # Without a worker, the submitter must find the model.
+    submitter, _ = cluster.start_job("models/3", arguments, worker_count=0)
+    cluster.wait_for_status(lambda status: status["min_clock"] == 0)
+    cluster.start_command("worker", "--threads=2")
+    submitter.wait_for_success()
+    assert sorted(read_export(tmp_path / "models/3/model")["sums"]) == [1, 3]
 
 
 def test_output_is_locked_by_a_regular_file(start_train, tmp_path):
