@@ -220,6 +220,7 @@ class ThreadedServerTest : public DirectoryTest,
     min_pulled_values_[connection] = commit_count_;
     pb::Message message;
     message.mutable_pull_request()->set_min_log_index(state_.get_log_index());
+    message.mutable_pull_request()->set_attempt_id(UINT64_MAX);  // The server retains its slices.
     send_request(connection, message, read_slices_);
   }
 
