@@ -87,8 +87,7 @@ base::Environment make_etcd_environment() {
     return (name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH") ||
            name.ends_with("_proxy") || name.ends_with("_PROXY");
   });
-  environment.emplace("GOMAXPROCS", "1");
-  environment.emplace("GOGC", "400");
+  environment.emplace("GOMAXPROCS", "4");
   return environment;
 }
 
