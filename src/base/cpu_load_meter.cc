@@ -36,24 +36,31 @@ double read_idle_seconds() {
 
 }  // namespace
 
-double compute_cpu_utilization(double used_core_count, double idle_core_count, double thread_count) {
-  return used_core_count / std::clamp(used_core_count + idle_core_count, thread_count / 2, thread_count);
+double compute_cpu_utilization(double used_core_count, double idle_core_count,
+                               double thread_count) {
+  return used_core_count /
+         std::clamp(used_core_count + idle_core_count, thread_count / 2, thread_count);
 }
 
-CpuLoadMeter::CpuLoadMeter(int thread_count) : thread_count_(thread_count), sample_(read_sample()) {}
+CpuLoadMeter::CpuLoadMeter(int thread_count)
+    : thread_count_(thread_count), sample_(read_sample()) {}
 
 double CpuLoadMeter::measure_busy_seconds() {
   // /proc/stat counts in ticks of 10 ms.
-  if (std::chrono::steady_clock::now() - sample_.time < std::chrono::milliseconds(50)) return busy_seconds_;
+  if (std::chrono::steady_clock::now() - sample_.time < std::chrono::milliseconds(50))
+    return busy_seconds_;
   const Sample previous = std::exchange(sample_, read_sample());
   const double seconds = to_seconds(sample_.time - previous.time);
-  busy_seconds_ += seconds * compute_cpu_utilization((sample_.cpu_seconds - previous.cpu_seconds) / seconds,
-      (sample_.idle_seconds - previous.idle_seconds) / seconds, std::min(thread_count_, get_cpu_count()));
+  busy_seconds_ +=
+      seconds * compute_cpu_utilization((sample_.cpu_seconds - previous.cpu_seconds) / seconds,
+                                        (sample_.idle_seconds - previous.idle_seconds) / seconds,
+                                        std::min(thread_count_, get_cpu_count()));
   return busy_seconds_;
 }
 
 CpuLoadMeter::Sample CpuLoadMeter::read_sample() {
-  return {std::chrono::steady_clock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC, read_idle_seconds()};
+  return {std::chrono::steady_clock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          read_idle_seconds()};
 }
 
 }  // namespace spotps::base

@@ -43,11 +43,13 @@ class Layout {
         preferred_counts_(capacities.size()),
         retained_counts_(capacities.size()) {
     double total_speed = 0;
-    for (const protocol::ServerId server : list_targets(map, capacities)) total_speed += capacities[server].speed;
+    for (const protocol::ServerId server : list_targets(map, capacities))
+      total_speed += capacities[server].speed;
     const double shards_per_speed = total_speed > 0 ? shard_count / total_speed : 0;
     even_count_ = protocol::kReplicaCount * shards_per_speed;
     for (protocol::ServerId server = 0; server < capacities.size(); ++server) {
-      preferred_counts_[server] = -static_cast<int>(std::lround(shards_per_speed * capacities[server].speed));
+      preferred_counts_[server] =
+          -static_cast<int>(std::lround(shards_per_speed * capacities[server].speed));
     }
     for (const auto& shard : map.shards()) {
       add_shard({shard.replicas(0).server_id(), shard.replicas(1).server_id()});
@@ -134,7 +136,7 @@ class Layout {
     };
     const auto best = select_partner(partner, [&](protocol::ServerId server) {
       return std::tuple(!can_store(server), !has_room(server), !is_below_limit(server),
-get_load(server, 1));
+                        get_load(server, 1));
     });
     return best && can_store(*best) ? best : std::nullopt;
   }
@@ -168,7 +170,8 @@ get_load(server, 1));
 
   int get_share_limit(protocol::ServerId server) const {
     const double share = is_draining(server) ? 0 : capacities_[server].share;
-    return share < 1 ? static_cast<int>(std::ceil(share * even_count_ * capacities_[server].speed)) : INT_MAX;
+    return share < 1 ? static_cast<int>(std::ceil(share * even_count_ * capacities_[server].speed))
+                     : INT_MAX;
   }
 
   // Searches breadth-first for a chain of shards from a server that is preferred `level` times to
@@ -216,8 +219,8 @@ get_load(server, 1));
   std::vector<ServerPair> pairs_;
   std::vector<int> replica_counts_;
   std::vector<int> preferred_counts_;  // In excess of an even number.
-  std::vector<int> retained_counts_;  // Of retired replicas.
-  double even_count_ = 0;  // At speed 1.
+  std::vector<int> retained_counts_;   // Of retired replicas.
+  double even_count_ = 0;              // At speed 1.
   std::map<std::pair<protocol::ServerId, protocol::ServerId>, int> shared_counts_;
 };
 

@@ -49,8 +49,8 @@ struct Replacements {
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their
-// capacity, and from servers with many replicas for their speed to those with few; at most max_move_count to each.
-// With nothing to move, it evens out the read preferences.
+// capacity, and from servers with many replicas for their speed to those with few; at most
+// max_move_count to each. With nothing to move, it evens out the read preferences.
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count);

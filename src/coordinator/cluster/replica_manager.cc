@@ -28,8 +28,8 @@ double compute_average_rate(const protocol::JobState& state) {
 
 }  // namespace
 
-ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log,
-                               ServerSessions& servers, const WorkerSessions& workers)
+ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log, ServerSessions& servers,
+                               const WorkerSessions& workers)
     : context_(context),
       log_(log),
       servers_(servers),
@@ -289,7 +289,8 @@ void ReplicaManager::update_shares() {
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),
-                            .is_delaying = is_serving && is_delaying, .speed = server.speed});
+                            .is_delaying = is_serving && is_delaying,
+                            .speed = server.speed});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
@@ -305,18 +306,22 @@ void ReplicaManager::update_speeds() {
   const std::vector<int> replica_counts = count_replicas();
   std::vector<ServerLoad> loads;
   // Copying replicas costs CPU time too, and a reduced share inflates the cost of each replica.
-  bool is_steady = std::exchange(metered_map_version_, get_map().version()) == get_map().version() &&
-                   state.count_under_replicated_shards() == 0;
+  bool is_steady =
+      std::exchange(metered_map_version_, get_map().version()) == get_map().version() &&
+      state.count_under_replicated_shards() == 0;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = loads.size();
-    loads.push_back({replica_counts[server_id], server.report.resources().busy_seconds(), server.speed});
-    is_steady &= replica_counts[server_id] == 0 ||
-                 (server.report.has_resources() && !server.is_suspected && shares_.get_share(server_id) > 0.5);
+    loads.push_back(
+        {replica_counts[server_id], server.report.resources().busy_seconds(), server.speed});
+    is_steady &=
+        replica_counts[server_id] == 0 || (server.report.has_resources() && !server.is_suspected &&
+                                           shares_.get_share(server_id) > 0.5);
   }
   if (!is_steady) return speed_meter_.reset();
   speed_meter_.add_sample(loads, context_.executor.now());
   // Nothing moves after the seal, so the next job's first map gets the exact speeds for free.
-  const std::vector<double> speeds = speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
+  const std::vector<double> speeds =
+      speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
   if (!log_.is_job_running()) speed_meter_.reset();
   if (speeds.empty()) return;
   spdlog::info("the servers' relative speeds are {:.2f}", fmt::join(speeds, ", "));

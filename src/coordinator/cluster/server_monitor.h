@@ -23,7 +23,7 @@ struct ServerHealth {
   base::Duration silence_duration{};
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
-  double speed = 1;  // See ServerCapacity.
+  double speed = 1;                // See ServerCapacity.
   std::string last_error;          // Why it was last lost in this term.
   bool has_reported_exit = false;  // last_error is the server's own.
 };

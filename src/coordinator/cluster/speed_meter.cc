@@ -22,7 +22,8 @@ void SpeedMeter::add_sample(std::span<const ServerLoad> loads, base::TimePoint n
     const double decay = std::exp(-seconds / base::to_seconds(rpc::kReassignmentDeadline));
     elapsed_seconds_ = decay * elapsed_seconds_ + seconds;
     for (size_t index = 0; index < loads.size(); ++index) {
-      busy_seconds_[index] = decay * busy_seconds_[index] + loads[index].busy_seconds - loads_[index].busy_seconds;
+      busy_seconds_[index] =
+          decay * busy_seconds_[index] + loads[index].busy_seconds - loads_[index].busy_seconds;
     }
   }
   loads_.assign(loads.begin(), loads.end());
@@ -44,7 +45,8 @@ std::vector<double> SpeedMeter::estimate_speeds(double tolerance) const {
   bool has_limiting_server = false;
   for (const size_t index : holders) {
     const double mean_speed = total_speed / static_cast<double>(holders.size());
-    speeds[index] = std::clamp(loads_[index].replica_count / busy_seconds_[index] / mean_speed, 1 / kMaxSpeedRatio, kMaxSpeedRatio);
+    speeds[index] = std::clamp(loads_[index].replica_count / busy_seconds_[index] / mean_speed,
+                               1 / kMaxSpeedRatio, kMaxSpeedRatio);
     has_limiting_server |= busy_seconds_[index] >= kMinLimitingUtilization * elapsed_seconds_ &&
                            speeds[index] < (1 - tolerance) * loads_[index].speed;
   }

@@ -13,8 +13,8 @@ struct ServerLoad {
   double speed = 1;         // The ServerCapacity::speed in force.
 };
 
-// Estimates the servers' relative speeds as replicas per unit of CPU utilization, over a period with
-// one shard map. See journal/server-speeds.md. Performs no I/O.
+// Estimates the servers' relative speeds as replicas per unit of CPU utilization, over a period
+// with one shard map. See journal/server-speeds.md. Performs no I/O.
 class SpeedMeter {
  public:
   // Starts a new period.
@@ -23,8 +23,8 @@ class SpeedMeter {
   // Call several times per second, with the same servers throughout a period.
   void add_sample(std::span<const ServerLoad> loads, base::TimePoint now);
 
-  // Returns a speed for each server, if one that is near saturation is slower than its speed in force
-  // by more than the fraction tolerance. Otherwise returns an empty vector.
+  // Returns a speed for each server, if one that is near saturation is slower than its speed in
+  // force by more than the fraction tolerance. Otherwise returns an empty vector.
   std::vector<double> estimate_speeds(double tolerance) const;
 
  private:
