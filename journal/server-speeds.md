@@ -19,3 +19,15 @@ A speed is replicas per unit of utilization, relative to the mean. Placement div
 preferences by it. Samples of one second varied by 20% in that run, so replicas move only after 2 s of
 measurement, and only for a server that is 60% busy and a fifth slower than assumed. At the seal any difference
 counts, because the next job's first map is free.
+
+## Measurements
+
+No gain in the rate has been measured yet. In the simulation, which has no CPUs, a server that reports twice the
+utilization goes from 8 replicas to 4 and keeps 4 across a failover.
+
+With real processes, one of four servers had one core and the others two, under an integer job of 50,000 keys
+per unit. On an idle 32-core machine, six jobs each trained for 13.3 s (12.3-13.5) before and 13.0 s
+(12.9-13.4) after. I expected a speed of 0.5. It was 0.85 to 0.92, and nothing moved during a job, probably
+because workers send their pulls to the faster replica. On a machine with a load average of 40 to 80, the first
+move came after 5 s, and the speed then fell in steps to between 0.35 and 0.64; the times there were too noisy
+to compare. Each step costs a map change, because a server's fixed costs do not shrink with its replicas.

@@ -30,6 +30,17 @@ The etcd client made a slow disk worse. Its timeout grew from 250 ms by an eight
 1 s failed 12 times, each time on a new connection. A request now waits for 4 s, and the short timeout only
 sends later requests to the next member.
 
+## Real processes
+
+One run each, on one machine, which was busy except for the last row.
+
+| Command | Result |
+|---|---|
+| `benchmarks/failover --load 0.8 --workers 8 --rows-per-server 5000000` | Commits resume 1.07 s after a silent server, and 2.53 s with the active coordinator. Its return runs at 373 and 375 of 375 units/s. |
+| `benchmarks/degraded_machine`, without the crash loop | 88-99% of the rate; longest gap 2.84 s |
+| `tools/check-history --bounds 1 --seeds 1` | Slowest reassignment 1.5 s in `overlaps_with_quorum`. In `overlaps` it is 9.0 s, and a clock stalls for 13.5 s. |
+| `benchmarks/mass_join` | 10,000 workers commit after 25.6 s, and a failover revokes none. The slowest `status` takes 2.59 s, above the target of 2. |
+
 ## Counts
 
 By pattern, over all of `src` and `include`, so other work of the same period is included.
