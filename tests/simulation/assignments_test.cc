@@ -14,10 +14,12 @@ TEST(AssignmentsTest, FailoverReadsNothingAgain) {
     assigned_units.insert(units);
   };
   scenario.wait_until([&] { return assignment_count >= 10; });
+  const auto& first_units = assigned_units.begin()->second.units;
+  assigned_units.insert({0, first_units.begin});
   const uint64_t term = scenario.cluster.get_job_state().get_term().term();
   scenario.cluster.on_assigned = [&](protocol::UnitRange units) {
     ++assignment_count;
-    EXPECT_GE(units.begin, std::prev(assigned_units.end())->second.units.end);
+    EXPECT_FALSE(assigned_units.overlaps(units)) << units.begin;
   };
   scenario.cluster.crash_host(*scenario.cluster.find_active_coordinator(), /*is_power_loss=*/false);
   scenario.wait_until([&] { return assignment_count >= 14; });

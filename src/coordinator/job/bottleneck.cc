@@ -16,6 +16,8 @@ constexpr double kMaxWaitingFraction = 1.0 / 3;
 // A server is an outlier if its latency exceeds both this multiple of the median and the minimum.
 constexpr double kOutlierLatencyRatio = 3;
 constexpr double kMinOutlierLatencySeconds = 0.01;
+// Above this fraction of the workers' time in pulls and pushes, an outlier limits the job.
+constexpr double kMaxOutlierWaitFraction = 0.2;
 
 struct Diagnosis {
   std::string bottleneck;
@@ -65,7 +67,11 @@ Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
             /*needs_workers=*/true};
   }
   // This fault also makes the unaffected workers wait, so it precedes the limits.
-  if (std::string advice = describe_outlier_server(status); is_server_bound && !advice.empty()) {
+  const bool is_server_wait_long =
+      is_server_bound ||
+      server_seconds > kMaxOutlierWaitFraction * protocol::sum_activity_seconds(usage);
+  if (std::string advice = describe_outlier_server(status);
+      is_server_wait_long && !advice.empty()) {
     return {"servers", std::move(advice)};
   }
   if (has_idle_workers && constraint == Constraint::kRamp) {

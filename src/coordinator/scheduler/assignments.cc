@@ -47,12 +47,7 @@ bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) co
       std::ranges::count_if(open_units_.get_ranges(worker.id),
                             [index](const auto& entry) { return entry.first <= index; });
   if (assignment_count >= kMaxAssignmentsPerRead * worker.read_depth) return false;
-  // Units that a fault has interrupted do not wait long for an idle reader.
-  const auto* entry = open_units_.get_ranges(kNoWorker).find(index);
-  if (entry != nullptr &&
-      now_ - entry->value.interrupted_at.value_or(now_) > rpc::kReassignmentDeadline / 2) {
-    return true;
-  }
+  if (index < overdue_end_) return true;
   // A new worker gains one split each tick, or the first to join would take those of the others.
   const int64_t start_depth =
       split_ends_.empty() ? INT64_MAX : 1 + (now_ - worker.reading_since) / options_.tick_interval;
@@ -98,7 +93,17 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
 // Returns whether the unassigned units go ahead of what workers hold, and of the limits on reads.
 bool Scheduler::is_urgent(UnitRange units) const {
   const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units.begin)->value;
-  return retry.is_retry || retry.run_length > 0 || units.begin == get_oldest_index();
+  return retry.is_retry || retry.run_length > 0 || units.begin == get_oldest_index() ||
+         units.begin < overdue_end_;
+}
+
+void Scheduler::update_overdue_units() {
+  overdue_end_ = 0;
+  if (!spec_.prepares_runs()) return;
+  for (const auto& [end, entry] : open_units_.get_ranges(kNoWorker)) {
+    const base::Duration wait_time = now_ - entry.value.interrupted_at.value_or(now_);
+    if (wait_time > rpc::kReassignmentDeadline / 2) overdue_end_ = end;
+  }
 }
 
 // Returns the unassigned units to read next, from units on, so that reads finish in about the

@@ -175,6 +175,7 @@ class Scheduler {
   base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
   bool may_read_ahead(UnitIndex index) const;
   bool is_urgent(UnitRange units) const;
+  void update_overdue_units();
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
@@ -266,6 +267,8 @@ class Scheduler {
   uint32_t trainer_count_ = 0;
   uint64_t slot_count_ = 0;  // Of the trainers.
   size_t read_count_ = 0;
+  // Units before this include some that a fault interrupted long ago, and wait for no idle reader.
+  UnitIndex overdue_end_ = 0;
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
 
