@@ -20,6 +20,7 @@ struct ServerObservation {
   bool is_blocking = false;
   // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
   bool is_delaying = false;
+  double speed = 1;  // See ServerCapacity.
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
@@ -54,6 +55,10 @@ class ShareController {
   // Returns whether some server has recently cost the job time, and may be evicted soon.
   bool is_losing_time() const;
 
+  // Returns whether most machines have recently been unpunctual, which suggests a fault of this
+  // one.
+  bool are_most_irregular() const { return are_most_irregular_; }
+
   // In [0, 1].
   double get_share(protocol::ServerId server_id) const {
     return server_id < servers_.size() ? servers_[server_id].share : 0;
@@ -70,7 +75,8 @@ class ShareController {
     double share = 0;
     uint64_t incarnation = 0;
     bool is_lost = false;
-    base::TimePoint unhealthy_time;  // The latest.
+    base::TimePoint unhealthy_time;   // The latest.
+    base::TimePoint irregular_until;  // A while after it was last unpunctual.
     int fault_count = 0;
     base::TimePoint fault_time;         // When fault_count last changed.
     base::Duration healthy_duration{};  // Towards the next increase of the share.
@@ -106,6 +112,7 @@ class ShareController {
   double get_unbiased_rate() const { return normal_rate_ / std::max(normal_rate_weight_, 1e-9); }
 
   std::vector<Server> servers_;
+  bool are_most_irregular_ = false;
   base::TimePoint update_time_;
   uint64_t committed_unit_count_;
   double normal_rate_;            // Units per second, while no server costs the job time.
