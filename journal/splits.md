@@ -80,6 +80,8 @@ once; the bytes were not measured again. Reading only a part's pages would remov
   saturated and every read is late. Only a hung read and the oldest unit overdraw.
 - **The splits held beyond the window can follow the concurrency limit.** With a fast store both grew until
   every worker held four.
+- **A worker may hold only one suspect.** One that was ready beyond the window then kept the oldest unit
+  from its only candidate forever (simulation seed 1310).
 
 ## Planted bugs
 

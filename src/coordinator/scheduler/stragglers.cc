@@ -194,8 +194,11 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
 
   constexpr uint32_t kMaxDoublingCount = 10;
   const int64_t part_length = std::min(choose_part_length(worker, units.begin), units.size());
+  // A move within a listed split repeats its whole read, which a short delay does not justify.
+  const base::Duration min_read_time =
+      find_split_end(units.begin) ? rpc::kWorkerHeartbeatInterval : base::Duration{0};
   const base::Duration move_time =
-      timing_.get_read_time(part_length) +
+      std::max(timing_.get_read_time(part_length), min_read_time) +
       timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
   const int backoff_factor = 1 << std::min(move_count, kMaxDoublingCount);
   const bool is_about_to_block =

@@ -49,8 +49,12 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
   const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &failure_policy_);
   if (has_suspect(units)) {
     has_held_suspects_ |= failure_policy_.are_suspects_held(now_);
+    // A later suspect that is not being read may be waiting for these units.
     const auto is_assigned_suspect = [&](const auto& entry) {
-      return has_suspect(entry.second.units);
+      const UnitRange assigned_units = entry.second.units;
+      const bool is_being_read =
+          worker.find_read(assigned_units) != nullptr && !worker.is_waiting_for_memory;
+      return (is_being_read || assigned_units.begin < units.begin) && has_suspect(assigned_units);
     };
     if (has_held_suspects_ ||
         std::ranges::any_of(worker.attempts, has_suspect, &AttemptState::units) ||

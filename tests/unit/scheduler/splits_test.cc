@@ -209,6 +209,16 @@ TEST(SplitsTest, UnitThatFailsInAPreparedRunIsNamed) {
               HasSubstr("(partition 203, clock 2) failed"));
 }
 
+TEST(SplitsTest, SuspectBeyondTheWindowDoesNotBlockAnEarlierOne) {
+  FleetOptions options = make_split_options(1, 20);
+  options.staleness_bound = 0;
+  FleetSimulation fleet(options);
+  std::map<protocol::UnitIndex, int> failure_counts = {{360, 6}, {400, 3}};
+  fleet.get_worker(0).fails_read = [&](UnitRange run) { return failure_counts[run.begin]-- > 0; };
+  fleet.run_for(120s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
 TEST(SplitsTest, WorkersThatCannotReadAreExcluded) {
   FleetSimulation fleet(make_split_options(8, 100));
   for (size_t index = 2; index < 8; ++index) {
