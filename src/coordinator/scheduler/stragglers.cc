@@ -141,9 +141,13 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   const base::Duration attempt_time = timing_.get_attempt_time(units.size());
   const base::Duration backup_time = timing_.get_read_time() + attempt_time;
   const auto get_time_to_block = [&] {
-    // A unit whose backup is late too is probably slow everywhere. Load units wait for servers, to
-    // whose load a backup only adds.
-    if (attempt.is_backup() || is_loading()) return Prediction::kInfinite;
+    // A unit whose backup is late too is probably slow everywhere.
+    if (attempt.is_backup()) return Prediction::kInfinite;
+    // A load unit that is pushing waits for servers, to whose load a backup only adds.
+    if (is_loading()) {
+      return attempt.phase == pb::ATTEMPT_COMPUTING && has_idle_worker() ? base::Duration{0}
+                                                                         : Prediction::kInfinite;
+    }
     const bool is_limit_reached = in_flight_unit_count_ + units.size() > get_in_flight_limit();
     return is_limit_reached ? base::Duration{0} : estimate_time_to_block(units.begin);
   };
