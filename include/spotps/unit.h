@@ -15,6 +15,7 @@
 namespace spotps {
 
 namespace client {
+struct EncodedAccess;
 struct PullState;
 struct PushState;
 struct UnitState;
@@ -101,13 +102,16 @@ class Unit {
   uint64_t get_in_flight_unit_count() const;
   uint64_t get_committed_unit_count() const;
 
+  // What the library's own reader has prepared for this run, or null; not part of the stable API.
+  const std::shared_ptr<void>& get_prepared_run() const;
+
   // Returns whether the unit has rows of --validation. Its pulls read the final model, its updates
   // are discarded, and the loss in its metrics is the job's held-out loss.
   bool is_validation() const;
 
-  // Returns the unit's rows, possibly none, in a job with --data. The first call blocks on I/O and
-  // sets example_count and label_sum in the metrics. On an error it fails the unit, and the caller
-  // goes on to the next one.
+  // Returns the unit's rows, possibly none, in a job with --data. They were read before the unit
+  // was granted. The first call sets example_count and label_sum in the metrics. In another job, it
+  // fails the unit.
   Result<std::shared_ptr<const Examples>> read_examples();
 
   // Returns whether the push is known to be rejected, so that a long computation can stop early.
@@ -181,6 +185,7 @@ class Unit {
 
  private:
   friend class Worker;
+  friend struct client::EncodedAccess;
   explicit Unit(std::unique_ptr<client::UnitState> state);
 
   std::unique_ptr<client::UnitState> state_;

@@ -6,7 +6,6 @@
 #include <limits>
 
 namespace spotps::arrow_module {
-namespace {
 
 data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64_t file_size) {
   int64_t offset = chunk.data_page_offset();
@@ -21,8 +20,6 @@ data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64
   return {static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + size)};
 }
 
-}  // namespace
-
 SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& metadata,
                              int group_index, int column_index,
                              const parquet::OffsetIndex* page_index)
@@ -31,6 +28,9 @@ SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& meta
   const auto group = metadata.RowGroup(group_index);
   const auto chunk = group->ColumnChunk(column_index);
   row_count_ = group->num_rows();
+  compressed_fraction_ = std::clamp(
+      chunk->total_compressed_size() / std::max<double>(chunk->total_uncompressed_size(), 1), 0.0,
+      1.0);
   bytes_ = get_chunk_bytes(*chunk, *file.GetSize());
   for (size_t index = 0; has_page_index_ && index < page_index->page_locations().size(); ++index) {
     const parquet::PageLocation& location = page_index->page_locations()[index];
@@ -45,7 +45,7 @@ SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& meta
     pages_.push_back(page);
   }
   stream_ = std::make_shared<PageStream>(file, bytes_.begin, bytes_.end);
-  parquet::ReaderProperties properties;
+  parquet::ReaderProperties properties(get_memory_pool());
   properties.set_page_checksum_verification(true);
   const bool is_always_compressed = metadata.writer_version().VersionLt(
       parquet::ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
@@ -86,23 +86,19 @@ std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
   const size_t end_count = count_pages_through(end_row - 1);
   data::ByteRange range = {begin_count == 0 ? bytes_.begin : pages_[begin_count - 1].offset,
                            end_count == pages_.size() ? bytes_.end : pages_[end_count].offset};
-  if (begin_count > 0 && begin_count == next_page_index_) {  // That page is in memory.
-    range.begin = std::min<uint64_t>(stream_->get_offset(), range.end);
-  }
   if (!has_page_index_ && end_count == pages_.size()) {
     // Writers limit the dictionary and each page to about this size.
-    constexpr uint64_t kMargin = 2 * parquet::kDefaultDataPageSize;
+    const uint64_t margin = 2.25 * parquet::kDefaultDataPageSize * compressed_fraction_;
     const uint64_t size = static_cast<double>(bytes_.end - bytes_.begin) * end_row / row_count_;
-    range.end = std::clamp(bytes_.begin + size + kMargin, range.begin, bytes_.end);
+    range.end = std::clamp(bytes_.begin + size + margin, range.begin, bytes_.end);
   }
   // Arrow peeks this far beyond the start of a page.
   const auto extend_range = [&](data::ByteRange page_range) {
     if (page_range.begin == page_range.end) return page_range;
     return data::ByteRange{page_range.begin,
-                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end),
-                           bytes_.end};
+                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end)};
   };
-  if (next_page_index_ > 0 || pages_.empty()) return {extend_range(range)};
+  if (pages_.empty()) return {extend_range(range)};
   return {extend_range({bytes_.begin, pages_.front().offset}), extend_range(range)};
 }
 

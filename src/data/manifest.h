@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +11,8 @@
 #include "data/manifest.pb.h"
 
 namespace spotps::data {
+
+using Listings = std::map<std::string, std::vector<pb::InputFile>>;  // By location.
 
 struct InputOptions {
   // Files, directories, glob patterns or URLs; or one "synthetic:name=value,..." specification.
@@ -20,11 +24,13 @@ struct InputOptions {
   std::optional<pb::InputSchema> model_schema;
   // The input is only scored: columns that the model lacks are ignored rather than added.
   bool is_scoring = false;
-  // Small remote compressed files are left to the workers. A single process is faster if it
-  // converts.
+  // Remote files are not converted, and only a sample of them is inspected. A single process is
+  // faster if it converts.
   bool is_read_by_workers = false;
   // The model depends on the field indexes, so a binary file must have those of model_schema.
   bool uses_field_indexes = false;
+  // If not null, it may hold the files of locations that have just been listed.
+  std::shared_ptr<Listings> listings = nullptr;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <vector>
 
+#include "protocol/compact_rows.h"
 #include "protocol/row_layout.h"
 #include "protocol/window_state.h"
 
@@ -104,12 +105,18 @@ bool can_blend_updates(const pb::TableSpec& spec) {
     return group.column_count() == 1 || group.shares_accumulator();
   };
   return spec.optimizer() != pb::OPTIMIZER_ADD && !is_windowed(spec.optimizer()) &&
+         (spec.column_groups_size() == 1 || spec.column_groups_size() == 2) &&
+         spec.column_groups(0).column_count() == 1 &&
+         spec.dimension() <= 1 + kMaxCompactFactorCount &&
          std::ranges::all_of(spec.column_groups(), has_one_accumulator);
 }
 
 Status validate_columns(const pb::TableSpec& spec) {
   if (spec.blends_updates() && !can_blend_updates(spec)) {
-    return reject("blends_updates requires sgd, adagrad or ftrl, and one accumulator per group");
+    return reject(
+        "blends_updates requires sgd, adagrad or ftrl, one accumulator per group, a group of one "
+        "weight and at most one of up to {} factors",
+        kMaxCompactFactorCount);
   }
   if (is_windowed(spec.optimizer()) && (spec.column_groups_size() != 1 ||
                                         make_row_layout(spec).push_dimension != spec.dimension())) {
@@ -159,22 +166,10 @@ Status validate_fields(const pb::TableSpec& spec) {
     }
     if (spec.bfloat16_wire()) return reject("wire=bfloat16 requires type float32");
     if (spec.admission_count() > 1) return reject("admission_count requires type float32");
-    if (spec.has_rate_multiplier()) return reject("a rate multiplier requires type float32");
     if (spec.has_intercept()) return reject("an intercept requires type float32");
   }
   if (!std::isfinite(spec.intercept().initial_value())) {
     return reject("the intercept's initial_value is {}", spec.intercept().initial_value());
-  }
-  if (const float fraction = spec.min_staleness_fraction(); !(fraction >= 0 && fraction <= 1)) {
-    return reject("min_staleness_fraction is {}; expected 0 to 1", fraction);
-  }
-  const float max_multiplier = spec.max_staleness_multiplier();
-  const bool has_state = make_row_layout(spec).state_count > 0;
-  if (!std::isfinite(max_multiplier) || (max_multiplier > 1 && !has_state)) {
-    return reject(
-        "max_staleness_multiplier is {}; expected a finite number, and at most 1 for an optimizer "
-        "without state",
-        max_multiplier);
   }
   return validate_columns(spec);
 }

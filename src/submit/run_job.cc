@@ -1,22 +1,22 @@
 #include "submit/run_job.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
-#include <future>
 
 #include "base/file_system.h"
 #include "client/job_status.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
+#include "protocol/spec_version.h"
 #include "submit/divergence.h"
 #include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_resume.h"
+#include "submit/job_upgrade.h"
 #include "submit/progress_display.h"
 #include "submit/warm_start.h"
 
@@ -25,15 +25,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr base::Duration kPollInterval = 20ms;
+// Within these bounds, polling adds at most 0.2% to the job's time.
+constexpr base::Duration kMinPollInterval = 2ms;
+constexpr base::Duration kMaxPollInterval = 20ms;
+constexpr int kPollIntervalDivisor = 500;
 // For requests whose failure does not change the command's outcome.
 constexpr base::Duration kOptionalRequestTimeout = 5s;
-
-Status load_planned_model(RunOptions options, const pb::JobSpec& spec,
-                          const std::stop_token& stop_token) {
-  ASSIGN_OR_RETURN(options.init_model_directory, locate_planned_init_model(options, spec));
-  return load_warm_start(options, spec, stop_token);
-}
+// This process loads the warm start after this long without a worker that can.
+constexpr base::Duration kWorkerLoaderTimeout = 1s;
+// The longest wait of the training for ValidationPrefetch.
+constexpr base::Duration kMaxTrainingDelay = 20s;
+// Every status request renews it, so the training also starts if this process is lost.
+constexpr uint32_t kTrainingDelayMs = 2000;
 
 // A command may have crashed between the model's publication and the log record.
 Status finish_job_if_sealed(const RunOptions& options, uint64_t job_id) {
@@ -60,30 +63,46 @@ class JobRunner {
 
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
-    std::error_code ignored_error;
-    const std::string output =
-        options_.output_url.empty()
-            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
-            : options_.output_url;
-    ASSIGN_OR_RETURN(*requested_spec.mutable_workload(),
-                     models::pack_workload(requested_spec.workload(), output));
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
+    RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
-    RETURN_IF_ERROR(wait_until_sealed(spec));
+    ValidationPrefetch validation(options_, spec, workload_);
+    RETURN_IF_ERROR(wait_until_sealed(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
     job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
-    RETURN_IF_ERROR(write_job_results(options_, client_, job, measurements_));
-    static_cast<void>(models::remove_workload_file(spec.workload()));
+    RETURN_IF_ERROR(
+        write_job_results(options_, client_, job, workload_, validation, measurements_));
+    // These differ after a conversion.
+    for (const std::string& packed_workload :
+         std::set{spec.workload(), requested_spec.workload()}) {
+      static_cast<void>(models::remove_workload_file(packed_workload));
+    }
     warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
     return {};
   }
 
  private:
+  Status pack_workload(pb::JobSpec& spec) const {
+    std::error_code ignored_error;
+    const std::string output =
+        options_.output_url.empty()
+            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
+            : options_.output_url;
+    ASSIGN_OR_RETURN(*spec.mutable_workload(), models::pack_workload(spec.workload(), output));
+    return {};
+  }
+
   // Returns the spec of the job in force.
-  Result<pb::JobSpec> submit_job(const pb::JobSpec& requested_spec) {
+  Result<pb::JobSpec> submit_job(pb::JobSpec requested_spec) {
     ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
+    // The `train` of an earlier release may have ended between planning and submitting.
+    if (protocol::needs_conversion(requested_spec)) {
+      ASSIGN_OR_RETURN(requested_spec, upgrade_spec(options_, requested_spec, {}));
+      RETURN_IF_ERROR(pack_workload(requested_spec));
+    }
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = requested_spec;
     ASSIGN_OR_RETURN(
@@ -99,13 +118,16 @@ class JobRunner {
     return requested_spec;
   }
 
-  Result<pb::JobSpec> resume_job(const pb::JobReply& job, const pb::JobSpec& requested_spec) {
+  Result<pb::JobSpec> resume_job(pb::JobReply job, const pb::JobSpec& requested_spec) {
     const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
-    if (!has_same_id) RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
-    const pb::JobSpec& spec = has_same_id ? requested_spec : job.spec();
+    if (!has_same_id) {
+      RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
+      ASSIGN_OR_RETURN(workload_, models::parse_workload(job.spec().workload()));
+    }
+    pb::JobSpec spec = has_same_id ? requested_spec : job.spec();
     // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
     const bool is_sealed = job.sealed_index() != 0;
-    if (const Status error = check_input_is_unchanged(spec, is_sealed); !error.ok()) {
+    if (const Status error = check_input_is_unchanged(workload_, is_sealed); !error.ok()) {
       if (error.code() != ErrorCode::kFailedPrecondition)
         return make_unverified_input_error(spec, error);
       return make_error(kOtherJobUnfinished,
@@ -116,11 +138,16 @@ class JobRunner {
                                   : "Restore the file",
                         options_.discard_instruction);
     }
+    if (protocol::needs_conversion(spec)) {
+      ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
+      ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
+      RETURN_IF_ERROR(pack_workload(spec));
+    }
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     resume.set_log_index(job.log_index());
     const bool is_revised = spec.workload() != job.spec().workload() ||
                             spec.max_bad_row_count() != job.spec().max_bad_row_count();
-    if (is_revised && job.phase() != pb::PHASE_SEALED) {
+    if (protocol::needs_conversion(job.spec()) || (is_revised && job.phase() != pb::PHASE_SEALED)) {
       *resume.mutable_spec() = spec;
       resume.clear_log_index();  // The old spec may pause the job at any moment.
     }
@@ -134,31 +161,36 @@ class JobRunner {
     return spec;
   }
 
-  Status wait_until_sealed(const pb::JobSpec& spec) {
-    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-    log_input_order(workload);
+  Status wait_until_sealed(const pb::JobSpec& spec, const ValidationPrefetch& validation) {
+    log_input_order(workload_);
     ProgressDisplay display;
-    std::stop_source loader_stop_source;
-    std::future<Status> loader;
-    const absl::Cleanup stop_loader = [&] { loader_stop_source.request_stop(); };
+    std::optional<BackgroundTask<Status>> loader;
     const base::TimePoint start_time = std::chrono::steady_clock::now();
-    bool is_loader_started = false;
+    base::TimePoint last_loading_time = start_time;
+    base::TimePoint last_worker_loader_time = start_time;
     while (true) {
-      ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
+      const base::TimePoint now = std::chrono::steady_clock::now();
+      const bool delays_training =
+          validation.needs_initial_rows() && now - last_loading_time < kMaxTrainingDelay;
+      ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id(), delays_training));
       if (status.phase() == pb::PHASE_SEALED) return {};
       if (status.min_clock() < 0) {
         measurements_.warm_start_seconds = get_seconds_since(start_time);
-        if (!std::exchange(is_loader_started, true)) {
-          loader = std::async(std::launch::async, load_planned_model, options_, std::cref(spec),
-                              loader_stop_source.get_token());
+        last_loading_time = now;
+        if (status.loader_count() > 0) last_worker_loader_time = now;
+        if (!loader && (spec.init_model_location().empty() ||
+                        now - last_worker_loader_time > kWorkerLoaderTimeout)) {
+          loader.emplace(options_,
+                         [&](const RunOptions& options) { return load_warm_start(options, spec); });
         }
-        if (loader.valid() && loader.wait_for(0s) == std::future_status::ready) {
-          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader.get()));
+        if (loader && loader->has_value()) {
+          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
         }
       }
-      RETURN_IF_ERROR(stop_if_diverged(workload, status));
+      RETURN_IF_ERROR(stop_if_diverged(status));
       display.show_status(status);
-      RETURN_IF_ERROR(client_.sleep_for(kPollInterval));
+      RETURN_IF_ERROR(client_.sleep_for(std::clamp((now - start_time) / kPollIntervalDivisor,
+                                                   kMinPollInterval, kMaxPollInterval)));
     }
   }
 
@@ -174,18 +206,21 @@ class JobRunner {
     return status;
   }
 
-  Status stop_if_diverged(const pb::Workload& workload, const pb::JobStatus& status) {
-    const std::string reason = find_stop_reason(options_.quality_limits, workload, status);
+  Status stop_if_diverged(const pb::JobStatus& status) {
+    const std::string reason = find_stop_reason(options_.quality_limits, workload_, status);
     if (reason.empty()) return {};
     const auto request = client::make_control_request(pb::ControlRequest::SEAL, reason);
     return client_.control_job(status.job_id(), request, options_.outage_timeout).status();
   }
 
   // Fails unless the job is running or sealed.
-  Result<pb::JobStatus> fetch_status(uint64_t job_id) {
+  Result<pb::JobStatus> fetch_status(uint64_t job_id, bool delays_training = false) {
     pb::Message request;
     request.set_job_id(job_id);
-    request.mutable_status_request();
+    // The shortest delay ends the previous one.
+    const bool ends_delay = std::exchange(is_training_delayed_, delays_training);
+    request.mutable_status_request()->set_training_delay_ms(delays_training ? kTrainingDelayMs
+                                                                            : uint32_t{ends_delay});
     while (true) {
       ASSIGN_OR_RETURN(
           const pb::Message reply,
@@ -222,7 +257,9 @@ class JobRunner {
 
   const RunOptions& options_;
   client::OperatorClient& client_;
+  pb::Workload workload_;  // Of the job in force.
   RunMeasurements measurements_;
+  bool is_training_delayed_ = false;
 };
 
 }  // namespace

@@ -20,8 +20,9 @@ DEPENDENCIES = {
     "client": {"rpc"},
     "models": {"client", "table", "data"},
     "server": {"table", "rpc"},
+    "migration": {"models", "server"},
     "coordinator": {"etcd", "rpc"},
-    "submit": {"models"},
+    "submit": {"migration"},
     "dashboard": {"client"},
     "cli": {"dashboard", "submit", "coordinator", "server"},
 }

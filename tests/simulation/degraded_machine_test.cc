@@ -289,6 +289,14 @@ TEST_F(LoadedClusterTest, ServersThatFallSilentTogetherKeepTheirReplicas) {
   expect_no_running_server_lost();
 }
 
+TEST_F(LoadedClusterTest, WorkersThatFallSilentTogetherKeepTheirSessionsButNotTheirWork) {
+  const protocol::Clock min_clock = cluster.get_job_state().get_min_clock();
+  stall_hosts({"load0", "load1", "load2"}, 5s);
+  EXPECT_GT(cluster.get_job_state().get_min_clock(), min_clock + 2 * cluster.shape.staleness_bound);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.8);
+  EXPECT_EQ(get_status().counters().revocation_count(), 0);
+}
+
 TEST_F(LoadedClusterTest, StandbysThatWereCutOffDoNotDeposeTheLeader) {
   const size_t index = find_active_index();
   stall_hosts(
@@ -303,6 +311,36 @@ TEST_F(LoadedClusterTest, AStallOfTheWholeNetworkLosesNoPeer) {
   EXPECT_LE(measure_throughput(10s).max_gap_seconds, 1);
   EXPECT_EQ(get_status().term(), 1);
   EXPECT_EQ(get_status().counters().revocation_count(), 0);
+  expect_no_running_server_lost();
+}
+
+// The simulation has no CPUs, so each server reports a utilization in proportion to its replicas.
+TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailover) {
+  const Host& slow_server = cluster.servers[kPlainServerIndex];
+  const auto count_replicas = [this](const Host& server) {
+    const pb::ShardMap& map = cluster.get_job_state().get_shard_map();
+    int replica_count = 0;
+    for (const auto& shard : map.shards()) {
+      for (const auto& replica : shard.replicas()) {
+        if (map.servers(replica.server_id()).name() == server.name) ++replica_count;
+      }
+    }
+    return replica_count;
+  };
+  for (Host& server : cluster.servers) {
+    server.measure_busy_seconds = [&, busy_seconds = 0.0, time = simulator.now()]() mutable {
+      const double seconds =
+          base::to_seconds(simulator.now() - std::exchange(time, simulator.now()));
+      return busy_seconds +=
+             seconds * count_replicas(server) * (&server == &slow_server ? 0.12 : 0.06);
+    };
+  }
+  measure_throughput(5s);
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
+  EXPECT_EQ(count_replicas(slow_server), 4);
+  cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
+  EXPECT_EQ(count_replicas(slow_server), 4);
   expect_no_running_server_lost();
 }
 

@@ -19,7 +19,10 @@ struct ClusterShape {
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
   uint32_t max_run_length = 1;
+  // If set, workers prepare their runs. 0 lists no splits.
+  std::optional<uint32_t> split_length;
   bool has_window_table = false;
+  uint32_t window_unit_count = 0;
   protocol::Clock validation_clock_count = 0;
   base::Duration compute_time = 100ms;
   uint64_t disk_capacity_bytes = uint64_t{1} << 40;
@@ -35,6 +38,7 @@ struct Host {
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
+  std::function<double()> measure_busy_seconds = [] { return 0.0; };
   SimulatedProcess* process = nullptr;  // Null while it is not running.
   SimulatedWorker* worker = nullptr;
   coordinator::CoordinatorNode* coordinator = nullptr;
@@ -107,6 +111,8 @@ class SimulatedCluster {
   std::function<void(Host&, const Status&)> on_failure;
   std::function<void(const Packet&)> on_packet;
   std::function<void(Host&, const client::Grant&, client::AttemptEvent)> on_attempt_event;
+  std::function<void(protocol::UnitRange)> on_assigned;
+  std::function<std::optional<pb::FailureKind>(Host&, protocol::UnitRange)> find_read_failure;
 
  private:
   void start_coordinator(Host& host, net::MeteredTransport& transport);

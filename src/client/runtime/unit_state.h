@@ -36,7 +36,6 @@ struct UnitState {
   const std::shared_ptr<WorkerRuntime> runtime;
   const std::shared_ptr<OpenAttempt> attempt;
   UpdateBatch updates;
-  std::map<TableId, std::shared_ptr<const PullState>> last_pulls;  // For their row IDs.
   UnitMetrics metrics;
   bool has_ended = false;
   std::shared_ptr<const Examples> examples;  // Set by Unit::read_examples.

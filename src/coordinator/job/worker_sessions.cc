@@ -5,6 +5,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
+#include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -125,7 +126,8 @@ void WorkerSessions::handle_durable_state() {
     if (state.get_pause_change_index() != pause_change_index_) {
       for (auto& [connection, session] : sessions_) welcome_worker(connection, session);
     }
-  } else if (has_shard_map(state) && log_.is_job_running()) {
+  } else if (has_shard_map(state) && log_.is_job_running() &&
+             !protocol::needs_conversion(state.get_spec())) {
     start_scheduler();
   }
   pause_change_index_ = state.get_pause_change_index();
@@ -156,6 +158,11 @@ void WorkerSessions::tick() {
   if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
 }
 
+void WorkerSessions::delay_training(base::Duration duration) {
+  training_delay_end_time_ = context_.get_running_time() + duration;
+  schedule_flush();
+}
+
 void WorkerSessions::flush_effects() {
   // Posted after a batch's commit replies, so a worker has its outcomes before it learns the end.
   if (const Announcement announcement = get_announcement(); announcement != announcement_) {
@@ -164,6 +171,12 @@ void WorkerSessions::flush_effects() {
   }
   if (!log_.is_job_running()) scheduler_.reset();
   if (!scheduler_) return;
+  const bool is_training_delayed = context_.get_running_time() < training_delay_end_time_ &&
+                                   log_.get_durable_state().get_min_clock() == 0 &&
+                                   log_.get_pending_state().get_committed_unit_count() == 0;
+  scheduler_->set_pause_reason(is_training_delayed && pause_reason_.empty()
+                                   ? "the submitter is reading the initial model for the validation"
+                                   : pause_reason_);
   SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));
@@ -272,9 +285,10 @@ void WorkerSessions::update_shard_map() {
 
 void WorkerSessions::welcome_worker(net::ConnectionId connection, Session& session) {
   const protocol::JobState& state = log_.get_durable_state();
-  // A new worker waits while the job is paused, and after its end for the next job.
-  const bool may_join = session.may_join && (state.get_phase() == pb::PHASE_RUNNING ||
-                                             state.get_phase() == pb::PHASE_SEALED);
+  // A new worker waits while the job is paused or unconverted, and after its end for the next job.
+  const bool may_join =
+      session.may_join && !protocol::needs_conversion(state.get_spec()) &&
+      (state.get_phase() == pb::PHASE_RUNNING || state.get_phase() == pb::PHASE_SEALED);
   if (has_shard_map(state) && (may_join || session.job_id != 0)) {
     const bool is_new = session.worker_id == 0;
     if (is_new) {

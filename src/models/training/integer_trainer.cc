@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "client/runtime/encoded_access.h"
 
 namespace spotps::models {
 namespace {
@@ -12,23 +13,19 @@ class FormulaTrainer final : public UnitTrainer {
  public:
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
-  Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    examples.keys.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
+  Result<double> update_unit(const EncodedRun& /*examples*/, Unit& unit) override {
+    keys_.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
-      examples.keys[index] = (hash % formula_.key_count()) >> (hash >> 60);
+      keys_[index] = (hash % formula_.key_count()) >> (hash >> 60);
     });
-    return {};
-  }
-
-  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
-    rows_.resize(examples.keys.size() * kIntegerDimension);
-    RETURN_IF_ERROR(pull.wait(rows_));
+    rows_.resize(keys_.size() * kIntegerDimension);
+    RETURN_IF_ERROR(unit.pull(kModelTable, keys_, rows_));
     const uint64_t attempt_id = unit.get_attempt_id();
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
       rows_[index * kIntegerDimension] = static_cast<int32_t>(base::mix64(hash));
       rows_[index * kIntegerDimension + 1] = static_cast<int32_t>(base::mix64(hash ^ attempt_id));
     });
-    RETURN_IF_ERROR(unit.update(kModelTable, examples.keys, rows_));
+    RETURN_IF_ERROR(unit.update(kModelTable, keys_, rows_));
     return 0.0;
   }
 
@@ -47,24 +44,17 @@ class FormulaTrainer final : public UnitTrainer {
   }
 
   const pb::IntegerFormula& formula_;
+  std::vector<uint64_t> keys_;
   std::vector<int64_t> rows_;
 };
 
 // Counts the occurrences of each feature in all rows and in clicked rows.
 class CountingTrainer final : public UnitTrainer {
  public:
-  CountingTrainer(const pb::JobSpec& spec, const pb::Workload& workload)
-      : reader_(workload, spec.partition_count(), spec.clock_count()) {}
-
-  Status read_unit(const Unit& unit, UnitExamples& examples) override {
-    return reader_.read_units(unit.get_partition(), unit.get_run_length(), unit.get_clock(),
-                              examples);
-  }
-
-  Result<double> update_unit(UnitExamples& examples, const PendingPull& pull, Unit& unit) override {
-    rows_.resize(examples.keys.size() * kIntegerDimension);
-    RETURN_IF_ERROR(pull.wait(rows_));
-    std::ranges::fill(rows_, 0);
+  Result<double> update_unit(const EncodedRun& examples, Unit& unit) override {
+    if (examples.keys.empty()) return 0.0;
+    RETURN_IF_ERROR(client::EncodedAccess::pull(unit, examples.key_slices).status());
+    rows_.assign(examples.keys.size() * kIntegerDimension, 0);
     for (size_t row = 0; row < examples.get_row_count(); ++row) {
       const int64_t click_count = examples.labels[row] > 0 ? 1 : 0;
       for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
@@ -74,20 +64,25 @@ class CountingTrainer final : public UnitTrainer {
         counts[1] += click_count;
       }
     }
-    RETURN_IF_ERROR(unit.update_pulled(pull, rows_));
+    const client::BlockFormat format = {protocol::Operation::kUpdate,
+                                        kIntegerDimension * sizeof(int64_t)};
+    const auto copy_rows = [&](client::RowRange<std::byte> range) {
+      std::memcpy(range.rows, &rows_[range.first_key_index * kIntegerDimension],
+                  range.key_count * format.row_bytes);
+    };
+    RETURN_IF_ERROR(client::EncodedAccess::update(
+        unit, kModelTable, examples.key_slices.encode_writes({&format, 1}, copy_rows)));
     return 0.0;
   }
 
  private:
-  UnitReader reader_;
   std::vector<int64_t> rows_;
 };
 
 }  // namespace
 
-std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::JobSpec& spec,
-                                                  const pb::Workload& workload) {
-  if (workload.has_manifest()) return std::make_unique<CountingTrainer>(spec, workload);
+std::unique_ptr<UnitTrainer> make_integer_trainer(const pb::Workload& workload) {
+  if (workload.has_manifest()) return std::make_unique<CountingTrainer>();
   return std::make_unique<FormulaTrainer>(workload.integer_formula());
 }
 

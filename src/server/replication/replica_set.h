@@ -65,7 +65,14 @@ class ReplicaSet {
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
 
   // Queues the received batches on the replicas' executors. It queues a backlog piece by piece.
+  // They wait there for the next read of the rows, or until they are worth a sweep of their own.
   void apply_batches();
+
+  // Has compute threads apply the queued batches. Call it periodically.
+  void start_sweeps();
+
+  // Returns the approximate size of the queued slices. It is 0 only if all of them are applied.
+  uint64_t get_queued_bytes() const { return queued_bytes_; }
 
   // Returns the index up to which no replica needs the log.
   protocol::LogIndex get_lowest_applied_index() const;
@@ -86,7 +93,7 @@ class ReplicaSet {
   std::vector<protocol::ShardId> remove_stalled_replicas(std::vector<Replica*>& group) const;
   void start_round(const std::vector<Replica*>& group, std::span<const protocol::ShardId> shards);
   void prune_applied_stages(protocol::LogIndex first_index, protocol::LogIndex last_index);
-  void finish_round();
+  void finish_sweeps(uint64_t swept_bytes);
 
   NodeContext& context_;
   const RetainedLog& log_;
@@ -99,7 +106,11 @@ class ReplicaSet {
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;
   bool has_stalled_current_replica_ = false;
-  size_t running_round_count_ = 0;
+  uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
+  uint64_t queued_bytes_ = 0;    // On all replicas.
+  uint64_t sweeping_bytes_ = 0;  // The part of queued_bytes_ that is in running sweeps.
+  uint64_t max_deferred_bytes_ = 0;
+  size_t running_sweep_count_ = 0;  // Calls of start_sweeps that have not finished.
 };
 
 }  // namespace spotps::server

@@ -41,6 +41,7 @@ class StorageManager {
     RecordWriter writer;
   };
 
+  void open_files();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
   void measure_capacity();
   WalLimits update_wal_limits(uint64_t undecided_wal_bytes);

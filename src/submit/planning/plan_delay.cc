@@ -12,8 +12,8 @@ constexpr double kMinInFlightFraction = 0.01;
 constexpr double kMaxInFlightFraction = 0.08;
 // Less than two planned units.
 constexpr double kMaxSequentialRowCount = 8192;
-// The default staleness bound of 3 then gives a window of twice kMaxInFlightFraction.
-constexpr double kClockFraction = kMaxInFlightFraction / 2;
+// The default staleness bound of 3 then gives a window of a third of the job.
+constexpr double kClockFraction = 1.0 / 12;
 // The ramp starts, and the taper ends, at the limit divided by this, so that a larger job takes no
 // more push latencies.
 constexpr uint64_t kMaxRampRatio = 32;
@@ -44,9 +44,14 @@ double choose_in_flight_fraction(const pb::Workload& workload, double second_hal
   const double size_factor = std::min(
       get_job_row_count(workload) * kMinInFlightFraction / kMaxSequentialRowCount - 1, 1.0);
   const double epoch_fraction = kMaxInFlightFraction * gain_factor * size_factor;
-  return std::max(epoch_fraction / std::max(workload.layout().epoch_count(), 1U),
-                  kMinInFlightFraction) /
-         get_delay_sensitivity(workload);
+  const double sensitivity = get_delay_sensitivity(workload);
+  const double fraction = std::max(epoch_fraction / std::max(workload.layout().epoch_count(), 1U),
+                                   kMinInFlightFraction) /
+                          sensitivity;
+  // A sample does not show how quickly the factors' loss falls in the whole job.
+  return workload.model().factor_count() > 0
+             ? std::min(fraction, kMinInFlightFraction / std::sqrt(sensitivity))
+             : fraction;
 }
 
 double get_clock_fraction(const pb::Workload& workload) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "models/model.h"
+#include "models/training/factor_schedule.h"
 #include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
 #include "submit/planning/feature_coupling.h"
@@ -24,10 +25,12 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   weights.set_column_count(1);
   weights.set_l1(options.l1.value_or(0));
   if (workload.model().factor_count() == 0) return;
+  // A large job can grow its factors from less noise, which then stays out of the rare keys.
+  const float stddev_divisor = std::sqrt(models::get_initial_factor_rate_ratio(workload));
   pb::ColumnGroup& factors =
       add_group(parameters.factor_learning_rate, parameters.factor_initial_accumulator);
   factors.set_column_count(workload.model().factor_count());
-  factors.set_initial_stddev(parameters.get_factor_stddev() *
+  factors.set_initial_stddev(parameters.get_factor_stddev() / stddev_divisor *
                              models::get_label_scale(workload.training(), 1));
   factors.set_shares_accumulator(true);
 }
@@ -72,10 +75,8 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameter
                    protocol::parse_optimizer_name(options.optimizer.value_or("damped-adagrad")));
   table.set_optimizer(optimizer);
   table.set_blends_updates(true);
-  // The 8-bit significand of bfloat16 must resolve the intercept well within the labels' spread.
-  constexpr double kMaxBfloat16MeanToStddev = 4;
-  table.set_bfloat16_wire(std::abs(training.label_mean()) <=
-                          kMaxBfloat16MeanToStddev * training.label_stddev());
+  // The noise of binary labels hides rounding errors, but real labels may have little noise.
+  table.set_bfloat16_wire(!models::get_model(workload.model().kind()).has_real_labels());
   table.mutable_intercept()->set_key(models::kInterceptKey);
   table.mutable_intercept()->set_initial_value(
       models::get_model(workload.model().kind()).compute_score(training.label_mean()));

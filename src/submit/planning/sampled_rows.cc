@@ -37,7 +37,7 @@ void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
 
 Status append_probes(const pb::Manifest& manifest, double row_count, double user_fraction,
                      models::ExampleCollector& collector, models::UnitExamples& examples) {
-  return models::read_probes(manifest, {0, manifest.position_count()}, kProbeCount,
+  return models::read_probes(manifest, kProbeCount,
                              std::max<size_t>(row_count / user_fraction / kProbeCount, 2),
                              [&](const data::ExampleBatch& probe) {
                                append_rows_of_users(probe, user_fraction, collector, examples);
@@ -70,7 +70,7 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
   }
   SampledRows sample;
   models::UnitExamples& examples = sample.examples;
-  examples.key_indexes.reserve(2 * options.feature_count);
+  examples.key_indexes.reset(options.feature_count);
   models::ExampleCollector collector;
   collector.start_examples(examples);
   RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
@@ -99,6 +99,25 @@ bool is_grouped_by_label(const SampledRows& sample) {
     excess_sum += std::pow(labels[row] - labels[row - 1], 2) - std::pow(labels[row] - mean, 2);
   }
   return excess_sum < 0;
+}
+
+void merge_singleton_keys(SampledRows& sample) {
+  // A row rarely has one of these twice, so their initial factors stay independent.
+  constexpr uint32_t kMergedKeyCount = 1 << 14;
+  models::UnitExamples& examples = sample.examples;
+  const std::span features(examples.key_indexes.data(), examples.get_feature_count());
+  std::vector<uint8_t> counts(examples.keys.size());
+  for (const uint32_t key : features) counts[key] += counts[key] < 2;
+  if (std::ranges::count(counts, 1) <= kMergedKeyCount) return;
+  std::vector<uint64_t> keys(kMergedKeyCount);
+  std::vector<uint32_t> new_indexes(counts.size());
+  for (uint32_t key = 0; key < counts.size(); ++key) {
+    new_indexes[key] = counts[key] == 1 ? key % kMergedKeyCount : keys.size();
+    if (counts[key] != 1) keys.push_back(examples.keys[key]);
+  }
+  for (uint32_t& key : features) key = new_indexes[key];
+  examples.keys = std::move(keys);
+  sample.merged_key_count = kMergedKeyCount;
 }
 
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type) {

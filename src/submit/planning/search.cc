@@ -93,13 +93,15 @@ class Search {
       search_factors(best);
       search_order(best);
     }
-    if (scores_forecasts_) split_rows(Purpose::kFuture);
-    if (model_.has_factors() || is_order_decided_ || scores_forecasts_) search_weights(best);
-    return trained_feature_count_ == 0 ? run_trial(best).parameters : best;
+    if (has_similar_neighbors_ && best.order == RowOrder::kTime) split_rows(Purpose::kFuture);
+    if (model_.has_factors() || is_order_decided_ || scores_forecasts()) search_weights(best);
+    return trained_feature_count_ == 0 ? run_trials({best})[0].parameters : best;
   }
 
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
+  // The final rows alone show only one moment of a changing input.
+  bool scores_forecasts() const { return purpose_ == Purpose::kFuture && !has_validation(); }
   bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
   double get_size_ratio() const {
     return static_cast<double>(workload_.manifest().estimated_row_count()) /
@@ -139,7 +141,7 @@ class Search {
     const Hyperparameters start = best;
     search_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator, best);
     // Drift needs a higher rate. Final rows that ask for a lower one are only unlike the others.
-    if (scores_forecasts_ && best.learning_rate < start.learning_rate) best = start;
+    if (scores_forecasts() && best.learning_rate < start.learning_rate) best = start;
   }
 
   void search_factors(Hyperparameters& best) {
@@ -214,33 +216,36 @@ class Search {
     const auto is_clear = [](double difference, double loss) {
       return difference > kPriorStrength + kOrderMargin * loss;
     };
+    // All training rows count here, so this finds a drift that the final rows hide by chance. The
+    // losses of factors vary too much with the order to show a drift by themselves.
+    const bool is_linear = best.factor_learning_rate == 0;
+    has_similar_neighbors_ |=
+        is_linear && best.order == RowOrder::kTime &&
+        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     const bool is_drifting =
         best.order == RowOrder::kTime &&
+        (is_linear || has_similar_neighbors_ || model_.has_real_labels()) &&
         (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
-    // All training rows count here, so this also finds a drift that the final rows hide by chance.
-    const bool has_similar_neighbors =
-        best.order == RowOrder::kTime &&
-        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     if (!options_.order && final_gain >= 0 &&
         is_clear(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
       best = trials[1].parameters;
       is_order_decided_ = true;
       split_rows(Purpose::kWholePeriod);
-    } else if (is_drifting || has_similar_neighbors) {
-      if (is_drifting) best.cooldown_row_count = 0;
-      is_order_decided_ = is_drifting;
-      scores_forecasts_ = !has_validation();
-      if (is_drifting) split_rows(Purpose::kFuture);
+    } else if (is_drifting) {
+      best.cooldown_row_count = 0;
+      is_order_decided_ = true;
+      split_rows(Purpose::kFuture);
     }
   }
 
   std::vector<Trial> run_trials(const std::vector<Hyperparameters>& candidates) {
     std::vector<Trial> trials(candidates.size());
-    const Status status = base::run_parallel_tasks(trials.size(), static_cast<int>(trials.size()),
-                                                   [&](uint64_t index) {
-                                                     trials[index] = run_trial(candidates[index]);
-                                                     return Status();
-                                                   });
+    while (models_.size() < trials.size()) models_.emplace_back(models::LearnerSettings());
+    const Status status = base::run_parallel_tasks(
+        trials.size(), static_cast<int>(trials.size()), [&](uint64_t index) {
+          trials[index] = run_trial(candidates[index], models_[index]);
+          return Status();
+        });
     SPOTPS_CHECK(status.ok());
     trained_feature_count_ +=
         size_t{examples_.row_offsets[sample_.input_row_count]} * defaults_.epoch_count;
@@ -248,8 +253,8 @@ class Search {
   }
 
   // Unless options has the epoch count, the result has the best one up to the default.
-  Trial run_trial(const Hyperparameters& parameters) const {
-    models::LocalModel model = make_initial_model(parameters);
+  Trial run_trial(const Hyperparameters& parameters, models::LocalModel& model) const {
+    model = make_initial_model(parameters, std::move(model));
     std::vector<uint32_t> rows = training_rows_;
     const auto evaluate_model = [&] {
       return model.evaluate(examples_, final_rows_) + model.evaluate(examples_, held_out_rows_);
@@ -263,7 +268,7 @@ class Search {
         const size_t end = (index + 1) * rows.size() / block_count;
         const auto block = std::span(rows).first(end).subspan(index * rows.size() / block_count);
         if (2 * index == block_count) losses.push_back(evaluate_model());
-        if (scores_forecasts_ && 2 * index >= block_count) {
+        if (scores_forecasts() && 2 * index >= block_count) {
           best.forecast_loss += model.evaluate(examples_, block);
         }
         const size_t later_row_count = (defaults_.epoch_count - epoch + 1) * rows.size() - end;
@@ -288,7 +293,8 @@ class Search {
     return std::isfinite(best.loss) ? best : Trial{parameters};
   }
 
-  models::LocalModel make_initial_model(const Hyperparameters& parameters) const {
+  models::LocalModel make_initial_model(const Hyperparameters& parameters,
+                                        models::LocalModel previous_model) const {
     const uint32_t factor_count =
         parameters.factor_learning_rate > 0 ? workload_.model().factor_count() : 0;
     models::LocalModel model(
@@ -299,15 +305,19 @@ class Search {
          .factor_learning_rate = parameters.factor_learning_rate,
          .factor_decay = parameters.factor_decay,
          .cooldown_row_count = parameters.cooldown_row_count,
-         .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())});
+         .mean_row_length = static_cast<float>(workload_.manifest().mean_feature_count())},
+        std::move(previous_model));
     const size_t key_count = examples_.keys.size();
     model.resize(key_count);
     // A uniform int8_t has a standard deviation of 256 / sqrt(12).
     const float factor_scale = parameters.get_factor_stddev() * std::sqrt(12.0F) / 256;
     for (size_t key = 0; key < key_count; ++key) {
-      model.get_states(key)[0] = {.initial_accumulator = parameters.initial_accumulator};
+      const float extra_accumulator = key < sample_.merged_key_count ? 1e30F : 0;
+      model.get_states(key)[0] = {.accumulator =
+                                      extra_accumulator + parameters.initial_accumulator};
       if (factor_count == 0) continue;
-      model.get_states(key)[1] = {.initial_accumulator = parameters.factor_initial_accumulator};
+      model.get_states(key)[1] = {.accumulator =
+                                      extra_accumulator + parameters.factor_initial_accumulator};
       uint64_t bits = 0;
       for (size_t index = 0; index < model.get_factor_stride(); ++index, bits >>= 8) {
         if (index % sizeof(bits) == 0) bits = base::mix64(key * models::kMaxFactorCount + index);
@@ -328,12 +338,13 @@ class Search {
   const models::UnitExamples& examples_;
   const Hyperparameters defaults_;
   bool is_order_decided_ = false;
-  // The final rows alone show only one moment of a changing input.
-  bool scores_forecasts_ = false;
+  bool has_similar_neighbors_ = false;
   Purpose purpose_ = Purpose::kUnknown;
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
   std::vector<uint32_t> final_rows_;  // Also held out.
+  std::vector<models::LocalModel>
+      models_;  // Of the parallel trials. Page faults cost as much as training.
   // Features that the longest trial of each parallel batch has trained on.
   size_t trained_feature_count_ = 0;
 };

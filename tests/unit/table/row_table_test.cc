@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "protocol/table_spec.h"
-#include "table/shard_rows.h"
+#include "table/part_format.h"
+#include "table/sweep.h"
 #include "unit/server/test_helpers.h"
 
 namespace spotps::table {
@@ -24,20 +26,26 @@ class RowsWithModel {
   const Model& get_model() const { return model_; }
   const std::shared_ptr<ShardRows>& get_rows() const { return rows_; }
 
-  void add_to_keys(const std::vector<uint64_t>& keys, int64_t value) {
+  // Updates only the model.
+  protocol::Slice make_update(const std::vector<uint64_t>& keys, int64_t value) {
     const std::vector<int64_t> values(keys.size() * dimension_, value);
     const base::Buffer payload = protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
                                                         std::as_bytes(std::span(values)));
-    rows_->apply_slice(protocol::decode_slices(payload)->front(), 0);
     for (const uint64_t key : keys) model_[key] += value;
+    return protocol::decode_slices(payload)->front();
   }
 
-  void verify_keys(const std::vector<uint64_t>& keys) const {
+  void add_to_keys(const std::vector<uint64_t>& keys, int64_t value) {
+    rows_->apply_slice(make_update(keys, value), 0);
+  }
+
+  void verify_keys(std::vector<uint64_t> keys) const {
+    std::ranges::sort(keys, {}, protocol::hash_key);
     std::vector<int64_t> values(keys.size() * dimension_, -1);
     rows_->read_slice(
         protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kRead, keys))
             ->front(),
-        reinterpret_cast<std::byte*>(values.data()), /*reports_row_ids=*/true);
+        reinterpret_cast<std::byte*>(values.data()));
     for (size_t index = 0; index < values.size(); ++index) {
       const uint64_t key = keys[index / dimension_];
       ASSERT_EQ(values[index], model_.contains(key) ? model_.at(key) : 0) << "key " << key;
@@ -59,17 +67,19 @@ class RowsWithModel {
   Model model_;
 };
 
-// Skewed toward small keys, with duplicates and the extreme values.
+// Skewed toward small keys, with duplicates and the extreme keys and hashes.
 std::vector<uint64_t> generate_keys(std::mt19937_64& random, size_t key_count) {
   std::vector<uint64_t> keys(key_count);
   for (uint64_t& key : keys) key = random() >> (random() % 64);
-  keys.insert(keys.end(), {0, 1, uint64_t{1} << 63, ~uint64_t{0}});
+  keys.insert(keys.end(), {0, 1, uint64_t{1} << 63, ~uint64_t{0}, protocol::restore_key(UINT64_MAX),
+                           protocol::restore_key(UINT64_MAX - 1)});
   return keys;
 }
 
-// The dimensions give rows that divide an extent, rows that do not, and rows wider than one.
+// The dimensions give both sizes of rows beside their hashes, rows in an arena, and rows wider than
+// an extent.
 class RowTableTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Dimensions, RowTableTest, testing::Values(1, 3, 200));
+INSTANTIATE_TEST_SUITE_P(Dimensions, RowTableTest, testing::Values(1, 2, 3, 200));
 
 TEST_P(RowTableTest, MatchesOrderedMapThroughGrowth) {
   std::mt19937_64 random(1);
@@ -108,17 +118,101 @@ TEST_P(RowTableTest, OverlappingSnapshotsIgnoreLaterUpdatesAndGrowth) {
   }
 }
 
+TEST_P(RowTableTest, SweepGivesEachReadExactlyTheUpdatesBeforeIt) {
+  struct Read {
+    protocol::Slice slice;
+    std::vector<int64_t> expected;
+    std::vector<int64_t> actual;
+  };
+  std::mt19937_64 random(3);
+  RowsWithModel table(GetParam(), 4096);
+  Sweep sweep(*table.get_rows());
+  std::deque<protocol::Slice> updates;
+  std::deque<Read> reads;
+  for (int step = 1; step <= 12; ++step) {
+    updates.push_back(table.make_update(generate_keys(random, random() % 2000), step));
+    sweep.add_update(updates.back(), 0);
+    const base::Buffer payload = protocol::encode_slice(0, 0, protocol::Operation::kRead,
+                                                        generate_keys(random, random() % 2000));
+    Read& read = reads.emplace_back(Read{protocol::decode_slices(payload)->front()});
+    for (const uint64_t key : protocol::decode_keys(read.slice.blocks[0])) {
+      read.expected.insert(read.expected.end(), GetParam(),
+                           table.get_model().contains(key) ? table.get_model().at(key) : 0);
+    }
+    read.actual.resize(read.expected.size(), -1);
+    sweep.add_read(read.slice, reinterpret_cast<std::byte*>(read.actual.data()));
+  }
+  sweep.finish();
+  for (const Read& read : reads) EXPECT_TRUE(read.actual == read.expected);
+}
+
+// Each row starts with the low half of its hash's mix64.
+void verify_insertion(std::span<const uint64_t> hashes, size_t batch_size, size_t row_bytes) {
+  MemoryPool pool(size_t{32} << 10);
+  RowTable table(pool, row_bytes, 1);
+  for (size_t offset = 0; offset < hashes.size(); offset += batch_size) {
+    std::vector<uint64_t> batch(&hashes[offset], &hashes[offset] + batch_size);
+    std::ranges::sort(batch);
+    table.modify_rows(batch, [](const RowBatch& added) {
+      for (const size_t index : added.new_indexes) {
+        *reinterpret_cast<uint32_t*>(added.rows[index]) = base::mix64(added.hashes[index]);
+      }
+    });
+  }
+  EXPECT_LT(table.get_memory_bytes(), 2 * hashes.size() * table.get_packed_row_bytes());
+  std::vector<uint64_t> sorted(hashes.begin(), hashes.end());
+  std::ranges::sort(sorted);
+  std::vector<std::byte> output((hashes.size() + 1) * table.get_packed_row_bytes());
+  ASSERT_EQ(table.copy_rows(0, UINT64_MAX, output).size(),
+            hashes.size() * table.get_packed_row_bytes());
+  for (size_t index = 0; index < sorted.size(); ++index) {
+    ASSERT_EQ(load_unaligned<uint64_t>(&output[index * table.get_packed_row_bytes()]),
+              sorted[index]);
+    std::byte* row = nullptr;
+    table.find_rows({&sorted[index], 1}, &row);
+    ASSERT_NE(row, nullptr);
+    ASSERT_EQ(load_unaligned<uint32_t>(row), static_cast<uint32_t>(base::mix64(sorted[index])));
+  }
+}
+
+TEST(RowTableOrderTest, StoresClusteredHashesInAnyOrderOfArrival) {
+  constexpr uint64_t kHashCount = 12'000;
+  const std::pair<const char*, uint64_t (*)(uint64_t)> distributions[] = {
+      {"uniform", base::mix64},
+      {"lowest", [](uint64_t index) { return index; }},
+      {"highest", [](uint64_t index) { return ~index; }},
+      {"seven clusters", [](uint64_t index) { return base::mix64(index % 7) + index; }},
+      {"every magnitude", [](uint64_t index) { return (kHashCount << (index % 50)) + index; }},
+  };
+  std::mt19937_64 random(4);
+  for (const auto& [name, make_hash] : distributions) {
+    std::vector<uint64_t> hashes(kHashCount);
+    std::iota(hashes.begin(), hashes.end(), 0);
+    std::ranges::transform(hashes, hashes.begin(), make_hash);
+    for (const std::string_view order : {"ascending", "descending", "random"}) {
+      std::ranges::sort(hashes);
+      if (order == "descending") std::ranges::reverse(hashes);
+      if (order == "random") std::ranges::shuffle(hashes, random);
+      for (const size_t batch_size : {1, 100, 6000}) {
+        const size_t row_bytes = 4 + 4 * (random() % 5);
+        SCOPED_TRACE(
+            fmt::format("{}, {}, batch_size {}, row_bytes {}", name, order, batch_size, row_bytes));
+        verify_insertion(hashes, batch_size, row_bytes);
+      }
+    }
+  }
+}
+
 TEST(RowTableMemoryTest, TakesUnder24BytesPerKeyAtEverySizeAndStride) {
-  const TableSchema schema(make_integer_spec(1));
   for (const uint64_t stride : {uint64_t{1}, uint64_t{1} << 20, uint64_t{1} << 42}) {
     MemoryPool pool(size_t{64} << 10);
-    RowTable table(schema.get_kernel(0), pool, stride);
-    std::vector<uint64_t> keys(RowTable::kMaxBatchSize);
-    std::vector<protocol::RowId> row_ids(keys.size());
+    RowTable table(pool, sizeof(int64_t), stride);
+    std::vector<uint64_t> hashes(RowTable::kMaxBatchSize);
     for (uint64_t key_count = 0; key_count < 1'000'000;) {
-      for (uint64_t& key : keys) key = stride * key_count++;
-      table.find_or_insert_rows(keys, row_ids.data());
-      ASSERT_EQ(row_ids.back(), key_count - 1);
+      for (uint64_t& hash : hashes) hash = protocol::hash_key(stride * key_count++);
+      std::ranges::sort(hashes);
+      table.modify_rows(hashes, [](const RowBatch&) {});
+      ASSERT_EQ(table.get_row_count(), key_count);
       ASSERT_LT(table.get_memory_bytes(), (key_count < 200'000 ? 48 : 24) * key_count)
           << "stride " << stride;
     }
@@ -130,61 +224,6 @@ TEST(RowTableMemoryTest, TableOfOneRowTakesUnder100Bytes) {
   EXPECT_EQ(table.get_rows()->get_memory_bytes(), 0);
   table.add_to_keys({5}, 1);
   EXPECT_LT(table.get_rows()->get_memory_bytes(), 100);
-}
-
-class RowIdTest : public testing::Test {
- protected:
-  using Words = std::vector<uint64_t>;
-
-  static pb::JobSpec make_spec() {
-    pb::JobSpec spec = make_integer_spec(1);
-    spec.set_has_row_ids(true);
-    return spec;
-  }
-
-  static std::shared_ptr<ShardRows> make_rows(const TableSchema& schema, const Words& packed_rows) {
-    auto rows = std::make_shared<ShardRows>(schema, std::make_shared<MemoryPool>(1024), 7);
-    EXPECT_TRUE(rows->insert_packed_rows(0, std::as_bytes(std::span(packed_rows))).ok());
-    return rows;
-  }
-
-  static uint64_t compute_digest(const std::shared_ptr<ShardRows>& rows) {
-    ShardSnapshot snapshot(rows, 1024);
-    return snapshot.compute_digest(snapshot.read_chunk());
-  }
-
-  static protocol::Slice make_update(const Words& row_ids, const Words& values) {
-    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdateByRowId,
-                                                          row_ids,
-                                                          std::as_bytes(std::span(values))))
-        ->front();
-  }
-
-  const TableSchema schema_{make_spec()};
-  const TableSchema released_schema_{make_integer_spec(1)};
-};
-
-TEST_F(RowIdTest, SkipsIdsWithoutARow) {
-  const auto rows = make_rows(schema_, {70, 0, 50, 0});
-  const protocol::Slice update =
-      make_update({2, 1, protocol::kNoRowId, 9, 0, 2}, {1, 2, 3, 4, 5, 6});
-  ASSERT_TRUE(schema_.validate_update(update).ok());
-  rows->apply_slice(update, 0);
-  EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(schema_, {70, 5, 50, 2})));
-}
-
-TEST_F(RowIdTest, RefusesWideIdsAndIdsInAJobOfTheRelease) {
-  EXPECT_THAT(schema_.validate_update(make_update({uint64_t{1} << 32}, {1})).message(),
-              testing::HasSubstr("key_width 5"));
-  EXPECT_THAT(released_schema_.validate_update(make_update({0}, {1})).message(),
-              testing::HasSubstr("expected keys"));
-}
-
-TEST_F(RowIdTest, DigestIncludesIdsExceptInAJobOfTheRelease) {
-  EXPECT_NE(compute_digest(make_rows(schema_, {70, 1, 50, 2})),
-            compute_digest(make_rows(schema_, {50, 2, 70, 1})));
-  EXPECT_EQ(compute_digest(make_rows(released_schema_, {70, 1, 50, 2})),
-            compute_digest(make_rows(released_schema_, {50, 2, 70, 1})));
 }
 
 TEST(KeySpreadTest, ConsecutiveAndStridedKeysSpreadEvenly) {
