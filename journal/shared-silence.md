@@ -30,6 +30,9 @@ The etcd client made a slow disk worse. Its timeout grew from 250 ms by an eight
 1 s failed 12 times, each time on a new connection. A request now waits for 4 s, and the short timeout only
 sends later requests to the next member.
 
+On separate machines a server with a slow disk was evicted three times in a minute, because it looks healthy
+without replicas. An eviction during its return now leads to the longest probation, 64 s.
+
 ## Real processes
 
 One run each, on one machine, which was busy except for the last row.

@@ -186,7 +186,9 @@ std::optional<std::string> ShareController::reduce_share(Server& server,
 
   // A server with earlier faults has less credit.
   if (server.lost_job_time >= rpc::kNodeTimeout / std::max(server.fault_count, 1)) {
-    add_fault(server, 2);
+    // A fault that outlasts a probation shows only under load, and each retry costs the job time.
+    const bool is_returning = server.fault_count > 1 && server.share < 1;
+    add_fault(server, is_returning ? kMaxFaultCount : 2);
     return "is evicted: it sends heartbeats, but the job waits for it";
   }
   // normal_rate_ may include this fault's cost, and a smaller share would not lower that cost.

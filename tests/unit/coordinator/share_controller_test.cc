@@ -54,6 +54,21 @@ TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturn
   }
 }
 
+TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMinute) {
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(1s, 0), 1);
+  servers[2].is_blocking = false;
+  run_for(4200ms);
+  EXPECT_EQ(test.count_replicas()[2], 2);
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(1s, 0), 1);
+  servers[2].is_blocking = false;
+  run_for(1min);
+  EXPECT_TRUE(controller.is_evicted(2));
+  run_for(5s);
+  EXPECT_FALSE(controller.is_evicted(2));
+}
+
 TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
   servers[1].is_blocking = servers[2].is_blocking = true;
   EXPECT_EQ(run_for(1200ms, 0), 2);
