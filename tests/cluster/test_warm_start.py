@@ -1,5 +1,6 @@
 """Which process reads a warm-start model, how much of it, and what faults do to the load."""
 
+import itertools
 import json
 import shutil
 import threading
@@ -83,6 +84,21 @@ def test_workers_load_every_row_once_through_faults(cluster, storage, model, tmp
     storage.released.set()
     cluster.wait_for_status(lambda status: status["phase"] == "sealed")
     cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
+    check_doubled_counts(model, tmp_path / "out")
+
+
+def test_another_worker_loads_the_unit_of_a_stalled_read(cluster, storage, model, tmp_path):
+    read_indexes = itertools.count(1)
+
+    def stall_last_read(request):
+        if request.path.endswith(".npy") and next(read_indexes) == SHARD_COUNT:
+            storage.released.wait(120)
+    storage.put_model(model)
+    storage.select_request_fault = stall_last_read
+    submitter, _ = cluster.start_job("out", [*JOB, "--init-model", MODEL_URL])
+    submitter.wait_for_success()
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["backup_attempt_count"] > 0 and report["max_reassignment_seconds"] < 10
     check_doubled_counts(model, tmp_path / "out")
 
 
