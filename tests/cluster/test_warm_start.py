@@ -87,14 +87,14 @@ def test_workers_load_every_row_once_through_faults(cluster, storage, model, tmp
     check_doubled_counts(model, tmp_path / "out")
 
 
-def test_another_worker_loads_the_unit_of_a_stalled_read(cluster, storage, model, tmp_path):
+def test_another_worker_loads_the_unit_of_a_slow_read(cluster, storage, model, tmp_path):
     read_indexes = itertools.count(1)
 
-    def stall_last_read(request):
-        if request.path.endswith(".npy") and next(read_indexes) == SHARD_COUNT:
-            storage.released.wait(120)
+    def slow_last_read(request):
+        is_last = request.path.endswith(".npy") and next(read_indexes) == SHARD_COUNT
+        return "slow_body" if is_last else None
     storage.put_model(model)
-    storage.select_request_fault = stall_last_read
+    storage.select_request_fault = slow_last_read
     submitter, _ = cluster.start_job("out", [*JOB, "--init-model", MODEL_URL])
     submitter.wait_for_success()
     report = json.loads((tmp_path / "out" / "report.json").read_text())
