@@ -64,6 +64,7 @@ One run each, with 477M keys and one MinIO machine:
 - The warm start took 23 s, and the initial values delayed the first commit by about 1 s. After 17.7 s, 1,857 of 1,872
   units were committed. The others were in reads of up to 21 s, probably connections that were starved among 400 on
   one link, and got no backup although most workers were idle. Unordered request slots were a wrong guess: they are FIFO.
+  An idle worker now backs up such a unit. With one slow read on loopback, a load takes 0.06 to 0.09 s instead of 2.0.
 
 ## One machine
 
