@@ -121,3 +121,22 @@ checksums, commits the durable stages, and compares the rows across a restart. T
 (80,000 and 39,000 inputs, 3 processes on a loaded machine) found nothing. That is a shallow search:
 each input starts a server twice. `tools/build-sanitized 8 simulate && build-fuzz/simulate --count 500`
 passed, with 7,793 faults. The only finding was that the client library did not link with Clang 14.
+
+## The code added for 0.3.0
+
+The changes since `45bbe1d` to the object store, the etcd store and its legacy log, the Parquet module, the
+file readers and the export service were read against the sources below. Nothing was run for this reading.
+It found one wrong comment and no wrong behavior.
+
+| Assumption | Source | Result |
+|---|---|---|
+| The scope `goog:goog:auto:storage` signs as GOOG4, with `x-goog-content-sha256` | curl 7.88.1, `lib/http_aws_sigv4.c` | Agrees. Only the opening of Google's page on signatures was available, so the probe for status 412 remains the evidence that Cloud Storage accepts it. |
+| The parsed bundle is cached only without a CA directory; a null `CURLOPT_CAPATH` removes the default | `lib/vtls/openssl.c` and `lib/getinfo.c` at 7.88.1; `lib/setopt.c` and `lib/vtls/vtls_config.c` after 8.19 | Agrees |
+| An abandoned HTTP/1.1 transfer closes its connection; a wakeup before the poll is kept; the prerequisite callback also runs on a reused connection | `lib/multi.c`, `curl_multi_wakeup.3`, `CURLOPT_PREREQFUNCTION.3` at 7.88.1 | Agrees |
+| Endpoints: the service's variable, the global variable, the `services` section, the profile | botocore 1.43.11, `configprovider.py` | Agrees. An `endpoint_url` under the profile's `s3` property is accepted in addition. |
+| A bucket's region is in `x-amz-bucket-region` or the error's `Region`, with status 301 or 400 | botocore, `S3RegionRedirectorv2` | Agrees. botocore also takes it from 302 and 307, which libcurl follows here, and falls back to `HeadBucket`, which is not sent. |
+| Object Lock's refusal has status 400 and names `Content-MD5` | S3's messages as quoted in s3cmd issue 1436, Cyberduck issue 15557 and Alpakka issue 2773 | Both wordings match, for objects and for parts |
+| A response header has the term of the last applied entry; a commit index alone is not synced | etcd `v3rpc/header.go` and `server.go` at 3.4.23, 3.5.16 and 3.6.0; `raft.MustSync` | Agrees |
+| WAL frame header, record types and field numbers; `StatusResponse` | `wal/encoder.go`, `wal.go`, `raft.proto`, `rpc.proto` at 3.4.23; `record.proto` at 3.5.16 | Agree |
+| An etcd that denies `Status` is recent enough | `v3rpc/maintenance.go` at eight releases | Holds. The comment omitted that 3.4.42 denies it too. |
+| Legacy lists | parquet-format, `LogicalTypes.md` | Rules 1, 2, 4 and 5 agree. Under rule 3, an unannotated group's only repeated field is left out of the column's name; its values are read. |

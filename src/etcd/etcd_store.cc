@@ -33,7 +33,7 @@ constexpr base::Duration kInitialPeriod = 5s;
 
 Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   const Result<etcd_pb::StatusResponse> status = client.get_status();
-  // Only releases since 3.5.28 reserve this call for the root role.
+  // Only releases since 3.4.42 and 3.5.28, which are durable, reserve this call for the root role.
   if (status.status().message().find("etcdserver: permission denied") != std::string::npos) {
     return {};
   }
