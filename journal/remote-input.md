@@ -1,5 +1,7 @@
 # Input with slow seeks
 
+[splits-input.md](splits-input.md) replaced this design, which `45bbe1d` still has.
+
 A shuffled unit read 256 blocks, each a serial request or a Parquet page of every column. Shuffled
 Parquet took 99 s for 2M rows, and compressed objects passed through the submitter.
 

@@ -53,7 +53,7 @@ def start_job(server, start_train, start_spotps):
 
 
 def make_libsvm_text(row_count, seed=1):
-    """Returns text that hardly compresses, and the counts of its keys in all and in clicked rows."""
+    """Returns text that hardly compresses, and each row's label and key."""
     generator = random.Random(seed)
     rows = [(generator.randrange(2), generator.randrange(5000)) for _ in range(row_count)]
     text = "".join(f"{label} {key}:1 # {generator.randbytes(100).hex()}\n" for label, key in rows)
@@ -62,7 +62,8 @@ def make_libsvm_text(row_count, seed=1):
 
 def count_keys(rows):
     click_counts = Counter(key for label, key in rows if label)
-    return {key: (count, click_counts[key]) for key, count in Counter(key for _, key in rows).items()}
+    return {key: (count, click_counts[key])
+            for key, count in Counter(key for _, key in rows).items()}
 
 
 def compress_with_zstd(text):
@@ -128,8 +129,8 @@ def test_parquet_metadata_is_not_held_once_for_each_thread(
         server, start_job, write_files, tmp_path, column_count, row_count,  # noqa: F811
         row_group_size):
     columns = {f"c{index}": [row % 5 for row in range(row_count)] for index in range(column_count)}
-    write_files((tmp_path / "table", {"label": [row % 3 // 2 for row in range(row_count)], **columns},
-                 {"row_group_size": row_group_size}))
+    columns["label"] = [row % 3 // 2 for row in range(row_count)]
+    write_files((tmp_path / "table", columns, {"row_group_size": row_group_size}))
     server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
     train = start_job()
     assert read_peak_memory(train) < 600 * MIB
