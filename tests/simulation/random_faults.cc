@@ -259,23 +259,35 @@ void RandomFaults::isolate_host(Host& host) {
   });
 }
 
-void RandomFaults::expect_move(Host& worker, protocol::UnitIndex index) {
-  simulator_.schedule(kReassignmentTimeout, [=, this, &worker, fault_time = simulator_.now()] {
-    const protocol::UnitId unit = protocol::UnitNumbering(cluster_.spec).get_unit(index);
-    const auto* read = read_times_.find(index);
-    if (assignment_times_.at(index) >= fault_time ||
-        (read != nullptr && read->value >= fault_time) || last_grants_.contains(unit)) {
-      return;
-    }
-    simulator_.report_violation(
-        fmt::format("P4: unit {} stayed assigned to {}", index, worker.name));
+// After the timeout the unit may only wait in order: while workers are busy with earlier units.
+void RandomFaults::check_move(protocol::UnitIndex index, base::TimePoint fault_time,
+                              bool was_oldest) {
+  const protocol::UnitNumbering numbering(cluster_.spec);
+  const auto* read = read_times_.find(index);
+  if (assignment_times_.at(index) >= fault_time || (read != nullptr && read->value >= fault_time) ||
+      last_grants_.contains(numbering.get_unit(index))) {
+    return;
+  }
+  const bool is_overtaken = std::ranges::any_of(assignment_times_, [&](const auto& entry) {
+    return entry.first > index && entry.second.value > fault_time + kReassignmentTimeout;
   });
+  if (was_oldest || is_overtaken) {
+    return simulator_.report_violation(fmt::format("P4: unit {} was not assigned again", index));
+  }
+  bool is_oldest = true;
+  for (protocol::UnitIndex earlier_index = 0; earlier_index < index; ++earlier_index) {
+    is_oldest &= cluster_.get_job_state().is_committed(numbering.get_unit(earlier_index));
+  }
+  simulator_.schedule(1s, [=, this] { check_move(index, fault_time, is_oldest); });
 }
 
 void RandomFaults::expect_reassignment(Host& worker) {
   for (const auto& [end, entry] : worker.worker->get_reader().unprepared_units) {
-    // Otherwise another worker has it ready already.
-    if (read_times_.find(entry.units.begin) == nullptr) expect_move(worker, entry.units.begin);
+    const protocol::UnitIndex index = entry.units.begin;
+    if (read_times_.find(index) != nullptr) continue;  // Another worker may have it ready.
+    simulator_.schedule(kReassignmentTimeout - 1s, [=, this, fault_time = simulator_.now()] {
+      check_move(index, fault_time, /*was_oldest=*/false);
+    });
   }
   for (const auto& [attempt_id, holding] : held_attempts_) {
     if (holding.first != &worker) continue;

@@ -46,7 +46,7 @@ class RandomFaults {
   void crash_and_restart(Host& host, bool is_power_loss);
   void pause_host(Host& host);
   void isolate_host(Host& host);
-  void expect_move(Host& worker, protocol::UnitIndex index);
+  void check_move(protocol::UnitIndex index, base::TimePoint fault_time, bool was_oldest);
   void expect_reassignment(Host& worker);
 
   SimulatedCluster& cluster_;
