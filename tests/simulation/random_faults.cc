@@ -22,6 +22,9 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
       max_fault_duration_(is_workers_only ? 30s : simulator_.draw_duration(500ms, 20s)) {
   if (!is_workers_only) draw_background_faults();
   cluster_.on_packet = [this](const Packet& packet) {
+    if (packet.message.has_worker_report() && packet.sender == cluster_.workers.back().name) {
+      healthy_input_ = packet.message.worker_report().input();
+    }
     if (trigger_ != packet.message.body_case()) return;
     trigger_.reset();
     simulator_.schedule(simulator_.draw_duration(1us, 5ms), [this] { inject_fault(); });
@@ -259,9 +262,9 @@ void RandomFaults::isolate_host(Host& host) {
   });
 }
 
-// After the timeout the unit may only wait in order: while workers are busy with earlier units.
+// After the timeout the unit may only wait in order: while the healthy worker has earlier ones.
 void RandomFaults::check_move(protocol::UnitIndex index, base::TimePoint fault_time,
-                              bool was_oldest) {
+                              bool had_capacity) {
   const protocol::UnitNumbering numbering(cluster_.spec);
   const auto* read = read_times_.find(index);
   if (assignment_times_.at(index) >= fault_time || (read != nullptr && read->value >= fault_time) ||
@@ -271,14 +274,18 @@ void RandomFaults::check_move(protocol::UnitIndex index, base::TimePoint fault_t
   const bool is_overtaken = std::ranges::any_of(assignment_times_, [&](const auto& entry) {
     return entry.first > index && entry.second.value > fault_time + kReassignmentTimeout;
   });
-  if (was_oldest || is_overtaken) {
+  if (had_capacity || is_overtaken) {
     return simulator_.report_violation(fmt::format("P4: unit {} was not assigned again", index));
   }
-  bool is_oldest = true;
-  for (protocol::UnitIndex earlier_index = 0; earlier_index < index; ++earlier_index) {
-    is_oldest &= cluster_.get_job_state().is_committed(numbering.get_unit(earlier_index));
+  int64_t earlier_count = 0;
+  for (const auto& bounds :
+       {healthy_input_.unprepared_bounds(), healthy_input_.prepared_bounds()}) {
+    for (int position = 0; position < bounds.size(); position += 2) {
+      earlier_count += std::clamp(index, bounds[position], bounds[position + 1]) - bounds[position];
+    }
   }
-  simulator_.schedule(1s, [=, this] { check_move(index, fault_time, is_oldest); });
+  const bool has_capacity = earlier_count < 2 * int64_t{healthy_input_.read_depth()};
+  simulator_.schedule(1s, [=, this] { check_move(index, fault_time, has_capacity); });
 }
 
 void RandomFaults::expect_reassignment(Host& worker) {
@@ -286,7 +293,7 @@ void RandomFaults::expect_reassignment(Host& worker) {
     const protocol::UnitIndex index = entry.units.begin;
     if (read_times_.find(index) != nullptr) continue;  // Another worker may have it ready.
     simulator_.schedule(kReassignmentTimeout - 1s, [=, this, fault_time = simulator_.now()] {
-      check_move(index, fault_time, /*was_oldest=*/false);
+      check_move(index, fault_time, /*had_capacity=*/false);
     });
   }
   for (const auto& [attempt_id, holding] : held_attempts_) {
