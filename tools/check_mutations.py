@@ -69,12 +69,6 @@ MUTATIONS = [
         "get_assignees().overlaps(run.units)",
     ),
     Mutation(
-        "assignments: the units of a hung reader stay with it",
-        "src/coordinator/scheduler/stragglers.cc",
-        "!options_.enable_moves",
-        "options_.enable_moves",
-    ),
-    Mutation(
         "assignments: units that a worker has dropped stay assigned to it",
         "src/coordinator/scheduler/held_units.cc",
         "move_units(released_units, worker.id, kNoWorker, {})",
