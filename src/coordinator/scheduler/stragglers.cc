@@ -30,6 +30,7 @@ void Scheduler::tick(base::TimePoint now) {
   backup_budget_.update_probe_interval(timing_.get_typical_server_wait(), computing_backup_count);
   release_held_suspects();
   update_preferred_workers();
+  update_overdue_units();
   utilization_.add_interval(find_current_constraint(), options_.tick_interval);
   if (now_ - hang_checked_at_ >= rpc::kWorkerHeartbeatInterval) {
     hang_checked_at_ = now_;
@@ -140,9 +141,13 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   const base::Duration attempt_time = timing_.get_attempt_time(units.size());
   const base::Duration backup_time = timing_.get_read_time() + attempt_time;
   const auto get_time_to_block = [&] {
-    // A unit whose backup is late too is probably slow everywhere. Load units wait for servers, to
-    // whose load a backup only adds.
-    if (attempt.is_backup() || is_loading()) return Prediction::kInfinite;
+    // A unit whose backup is late too is probably slow everywhere.
+    if (attempt.is_backup()) return Prediction::kInfinite;
+    // A load unit that is pushing waits for servers, to whose load a backup only adds.
+    if (is_loading()) {
+      return attempt.phase == pb::ATTEMPT_COMPUTING && has_idle_worker() ? base::Duration{0}
+                                                                         : Prediction::kInfinite;
+    }
     const bool is_limit_reached = in_flight_unit_count_ + units.size() > get_in_flight_limit();
     return is_limit_reached ? base::Duration{0} : estimate_time_to_block(units.begin);
   };
@@ -193,8 +198,11 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
 
   constexpr uint32_t kMaxDoublingCount = 10;
   const int64_t part_length = std::min(choose_part_length(worker, units.begin), units.size());
+  // A move within a listed split repeats its whole read, which a short delay does not justify.
+  const base::Duration min_read_time =
+      find_split_end(units.begin) ? rpc::kWorkerHeartbeatInterval : base::Duration{0};
   const base::Duration move_time =
-      timing_.get_read_time(part_length) +
+      std::max(timing_.get_read_time(part_length), min_read_time) +
       timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
   const int backoff_factor = 1 << std::min(move_count, kMaxDoublingCount);
   const bool is_about_to_block =
