@@ -31,3 +31,14 @@ no difference. The shortest interval was chosen because it bounds the latency th
 Small jobs are no slower. From start to exit, in medians of five alternating runs without and with
 waiting, 1,000 rows took 0.58 and 0.55 s, 100,000 rows 0.86 and 0.84 s, and 2M rows 1.38 and 1.41 s
 (ranges 1.36-1.52 and 1.34-1.42).
+
+## Flushes undid the groups
+
+A [flush](etcd-flushed-writes.md) took along whatever commits had arrived, and then needed a flush itself. With
+a commit during every transaction, transactions ran back to back again. `benchmarks/pull_push` showed it: etcd
+took 18 ns per key, against 12 in `45bbe1d`. A flush now leaves an incomplete group behind.
+
+A simulated job of 1,280 units takes 83 batches instead of 178, in the same time. On a loaded machine, whose slow
+transactions form groups anyway, etcd took 17.6 and 17.1 ns per key instead of 22.4 and 19.1 (9,600 units).
+
+Letting the flush wait for the next group took 15.7 ns (one run). It was not kept, because it doubles a commit's wait.

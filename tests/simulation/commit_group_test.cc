@@ -33,6 +33,15 @@ TEST(CommitGroupTest, ManyUnitsInFlightShareTransactions) {
             measure_job(make_shape(32, 0ms)).batch_count);
 }
 
+TEST(CommitGroupTest, CommitsThatArriveDuringEveryTransactionStillFormGroups) {
+  ClusterShape shape = make_shape(32, 30ms);
+  shape.compute_time = 20ms;
+  shape.clock_count = 20;
+  const JobCost cost = measure_job(shape);
+  // A complete group has a quarter of the units in flight, and each worker has at least one.
+  EXPECT_LT(cost.batch_count, shape.partition_count * shape.clock_count / (shape.worker_count / 4));
+}
+
 TEST(CommitGroupTest, FewUnitsInFlightNeverWait) {
   EXPECT_EQ(measure_job(make_shape(2, 30ms)).duration, measure_job(make_shape(2, 0ms)).duration);
 }

@@ -138,7 +138,11 @@ void LogWriter::schedule_write() {
 
 void LogWriter::start_due_write() {
   if (is_writing_) return;
-  if (provisional_write_ && !provisional_write_->batch.empty()) return start_write();
+  if (provisional_write_ && !provisional_write_->batch.empty()) {
+    // A flush that carried an incomplete group would need a flush too, and so on without a pause.
+    if (is_group_incomplete()) closed_writes_.emplace_back().tail = provisional_write_->tail;
+    return start_write();
+  }
   if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty()) return;
   const base::Duration delay =
       context_.options.log.max_group_interval - context_.get_time_since(write_start_time_);
