@@ -15,9 +15,10 @@ from pathlib import Path
 from .checker import check_history, summarize_history
 from .job_sequence import JobSequence
 from .recording import Interruption, Recording, RunSpec
+from .split_sequence import SplitSequence
 
 # These have no scenario file: they run consecutive jobs on separately started nodes.
-SEQUENCE_SCENARIOS = ("lifecycle", "runs")
+SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": SplitSequence}
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS)
@@ -81,7 +82,7 @@ def check_run(spec: RunSpec, binary: Path, parent_directory: Path) -> bool:
     start_time = time.monotonic()
     directory = parent_directory / spec.get_name()
     if spec.scenario in SEQUENCE_SCENARIOS:
-        sequence = JobSequence(spec, binary, directory)
+        sequence = SEQUENCE_SCENARIOS[spec.scenario](spec, binary, directory)
         sequence.run_and_check_jobs()
         violations, notes = sequence.violations, sequence.notes
     else:

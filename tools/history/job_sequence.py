@@ -9,7 +9,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 import storage_server
 from check_integer_sums import read_commits
@@ -50,7 +50,7 @@ class JobSequence:
         self._spec = spec
         self._binary = binary
         self._directory = directory
-        self._has_runs = spec.scenario == "runs"
+        self._has_runs = spec.scenario != "lifecycle"
         self._history_directory = directory / "history"
         self._finish_path = directory / "finish"
         self._deadline = time.monotonic() + recording.TIMEOUT_SECONDS
@@ -60,6 +60,9 @@ class JobSequence:
         self._storage.requires_signature = True
         generator = random.Random(spec.seed)
         self._storage.select_fault = lambda: generator.choice(STORAGE_FAULTS)
+        self._storage.select_request_fault = self._select_request_fault
+        self._uploaded_part_paths: list[str] = []
+        self._is_export_interrupted = threading.Event()
         environment = {name: value for name, value in recording.make_environment(binary).items()
                        if not name.startswith(("AWS_", "SPOTPS_"))}
         environment |= storage_server.make_environment(
@@ -106,13 +109,26 @@ class JobSequence:
 
     def _start_workers(self) -> None:
         if self._has_runs:
-            self._cluster.set_workers(RUN_WORKER_COUNT,
-                                      [str(self._binary), "worker", "--threads=2"],
-                                      {"SPOTPS_TRACE_DIRECTORY": str(self._history_directory)})
+            self._start_builtin_workers(RUN_WORKER_COUNT)
         else:
             self._cluster.set_workers(recording.WORKER_COUNT, [
                 sys.executable, "-m", "history.worker", str(self._history_directory),
                 str(self._finish_path), "0"], {})
+
+    def _start_builtin_workers(self, worker_count: int) -> None:
+        self._cluster.set_workers(worker_count, [str(self._binary), "worker", "--threads=2"],
+                                  {"SPOTPS_TRACE_DIRECTORY": str(self._history_directory)})
+
+    def _apply_due_faults(self, status: JobStatus) -> None:
+        self._cluster.apply_due_faults(status)
+
+    def _select_request_fault(self, request: Any) -> str | None:
+        """Holds the upload of every part but the first until the export has been interrupted."""
+        if request.command == "PUT" and request.path.endswith(".npy"):
+            self._uploaded_part_paths.append(request.path)
+            if len(self._uploaded_part_paths) > 1:
+                self._is_export_interrupted.wait(recording.TIMEOUT_SECONDS)
+        return None
 
     def _wait_until(self, predicate: Callable[[JobStatus], Any], description: str,
                     applies_faults: bool = False) -> JobStatus:
@@ -122,11 +138,11 @@ class JobSequence:
                 if predicate(status):
                     return status
                 if applies_faults:
-                    self._cluster.apply_due_faults(status)
+                    self._apply_due_faults(status)
             time.sleep(POLL_SECONDS)
         raise TimeoutError(f"timeout while waiting for {description}; see {self._directory}/logs")
 
-    def _submit_job(self, name: str) -> Job:
+    def _make_job(self, name: str) -> Job:
         spec = self._spec
         if self._has_runs:
             history = History(runs.PARTITION_COUNT, spec.clock_count, spec.staleness_bound)
@@ -135,18 +151,21 @@ class JobSequence:
             history = History(recording.PARTITION_COUNT, spec.clock_count // 3,
                               spec.staleness_bound)
             arguments = list(recording.JOB_OPTIONS)
-        arguments += [f"--clocks={history.clock_count}", f"--staleness={spec.staleness_bound}",
-                      f"--servers={SERVER_COUNT}"]
-        if name == "bucket":
-            arguments += [f"--output={OUTPUT_URL}", f"--work-directory={self._directory / 'work'}"]
-        else:
-            arguments.append(f"--output={self._directory / name}")
+        arguments.append(f"--clocks={history.clock_count}")
         if self._jobs and not self._has_runs:
             model_directory = self._directory / self._jobs[0].name / "model"
             history.initial_model = records.read_model(model_directory)
             arguments.append(f"--init-model={model_directory}")
+        return Job(name, arguments, history)
+
+    def _submit_job(self, name: str) -> Job:
+        job = self._make_job(name)
+        job.arguments += [f"--staleness={self._spec.staleness_bound}", f"--servers={SERVER_COUNT}"]
+        if name == "bucket":
+            job.arguments += [f"--output={OUTPUT_URL}", f"--work-directory={self._directory}/work"]
+        else:
+            job.arguments.append(f"--output={self._directory / name}")
         self._finish_path.unlink(missing_ok=True)
-        job = Job(name, arguments, history)
         self._start_submitter(job)
         earlier_ids = {earlier_job.job_id for earlier_job in self._jobs}
         job.job_id = str(self._wait_until(
@@ -225,22 +244,13 @@ class JobSequence:
 
     def _run_bucket_job(self) -> None:
         """Kills a server and the submitter while parts are uploaded, and downloads the model."""
-        part_paths: list[str] = []
-        is_interrupted = threading.Event()
-
-        def delay_part(request: Any) -> None:
-            if request.command == "PUT" and request.path.endswith(".npy"):
-                part_paths.append(request.path)
-                is_interrupted.wait(0 if len(part_paths) == 1 else recording.TIMEOUT_SECONDS)
-
-        self._storage.select_request_fault = delay_part
         job = self._submit_job("bucket")
         self._finish_training(job)
-        self._wait_until(lambda _: len(part_paths) > 1, "the upload of a part")
+        self._wait_until(lambda _: len(self._uploaded_part_paths) > 1, "the upload of a part")
         self._cluster.apply_server_fault("kill")
         self._submitter.kill()
         self._submitter.wait()
-        is_interrupted.set()
+        self._is_export_interrupted.set()
         self._start_submitter(job)
         self._expect_exit_status(0)
         for path, (contents, _) in list(self._storage.objects.items()):
@@ -268,9 +278,12 @@ class JobSequence:
         else:
             history.commits = [(partition, clock, attempt_id) for partition, clock, attempt_id
                                in read_commits(output_directory).tolist()]
-            if self._has_runs:
-                self.violations += runs.check_run_results(history, output_directory, self._binary)
-            else:
-                history.final_model = records.read_model(output_directory / "model")
-            self.violations += check_history(history, has_values=not self._has_runs)
             self.notes.append(f"{job.name} job: {summarize_history(history)}")
+            self.violations += self._check_results(job, output_directory)
+
+    def _check_results(self, job: Job, output_directory: Path) -> Iterator[Violation]:
+        if self._has_runs:
+            yield from runs.check_run_results(job.history, output_directory, self._binary)
+        else:
+            job.history.final_model = records.read_model(output_directory / "model")
+        yield from check_history(job.history, has_values=not self._has_runs)

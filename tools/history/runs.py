@@ -33,7 +33,8 @@ def load_trace(path: Path, history: History, start_time: float, end_time: float)
         time_text, _, event, attempt_id, partition, clock = line.split("\t")
         if event == "joined":
             is_selected = start_time <= float(time_text) <= end_time
-        if attempt_id == "0" or not is_selected:
+        # commits.tsv omits the units that load a warm start.
+        if attempt_id == "0" or int(clock) < 0 or not is_selected:
             continue
         if attempt_id not in attempts:
             attempts[attempt_id] = Attempt(int(attempt_id), int(partition), int(clock),
@@ -69,6 +70,10 @@ def check_run_results(history: History, output_directory: Path,
                            keys_per_unit=KEYS_PER_UNIT, binary=binary)
     except AssertionError as error:
         yield Violation("wrong_model", str(error))
+    yield from check_lengths(history)
+
+
+def check_lengths(history: History) -> Iterator[Violation]:
     mean_length = len(history.commits) / max(1, len(list_winners(history)))
     if mean_length < MIN_MEAN_RUN_LENGTH:
         yield Violation("missing_coverage", f"the mean run length is {mean_length:.1f}; expected "

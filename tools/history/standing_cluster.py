@@ -93,7 +93,8 @@ class StandingCluster:
         self._workers += [Node(f"worker-{index}", []) for index in range(len(self._workers), count)]
         for node in self._workers:
             node.command = command
-            node.environment = {**environment, "SPOTPS_WORKER_NAME": node.name}
+            node.environment = {**environment, "SPOTPS_WORKER_NAME": node.name,
+                                "AWS_ACCESS_KEY_ID": node.name}
 
     def supervise_nodes(self) -> None:
         now = time.monotonic()
@@ -118,12 +119,15 @@ class StandingCluster:
             self.apply_worker_fault(self._generator.choice(["kill", "pause", "warn"]))
         if now >= self._next_machine_fault_time and self.has_recovered(status):
             self._next_machine_fault_time = now + MACHINE_FAULT_INTERVAL_SECONDS
-            kind, targets_active_machine = next(self._machine_faults)
-            if targets_active_machine:
-                index = self._addresses.index(status["active_coordinator"])
-                self._apply_fault(kind, [self._coordinators[index], self._servers[index]])
-            else:
-                self.apply_server_fault(kind)
+            self.apply_machine_fault(status)
+
+    def apply_machine_fault(self, status: dict[str, Any]) -> None:
+        kind, targets_active_machine = next(self._machine_faults)
+        if targets_active_machine:
+            index = self._addresses.index(status["active_coordinator"])
+            self._apply_fault(kind, [self._coordinators[index], self._servers[index]])
+        else:
+            self.apply_server_fault(kind)
 
     def has_recovered(self, status: dict[str, Any]) -> bool:
         return (all(node.due_time is None for node in self._coordinators + self._servers) and

@@ -3,7 +3,7 @@
 import itertools
 import math
 from dataclasses import dataclass
-from typing import Iterator
+from typing import Iterable, Iterator
 
 import numpy as np
 
@@ -78,8 +78,24 @@ def measure_clock_stalls(history: History) -> Iterator[Delay]:
                     compute_uptime_seconds(history, start_time, end_time))
 
 
+def measure_unit_stalls(history: History) -> Iterator[Delay]:
+    """The time for which each unit is the oldest uncommitted one, for jobs with long clocks."""
+    commit_times = get_commit_times(history)
+    units = sorted(commit_times, key=lambda unit: unit[::-1])
+    advance_times = np.maximum.accumulate([commit_times[unit] for unit in units])
+    for unit, (start_time, end_time) in zip(units[1:], itertools.pairwise(advance_times)):
+        # The time of the last commits is unknown if their workers died before the answer.
+        if end_time < math.inf:
+            yield Delay("unit_stall", f"the oldest unit {unit}, from {start_time:.3f},",
+                        compute_uptime_seconds(history, start_time, end_time))
+
+
 def check_timing(history: History) -> Iterator[Violation]:
-    for delay in itertools.chain(measure_reassignments(history), measure_clock_stalls(history)):
+    return check_delays([*measure_reassignments(history), *measure_clock_stalls(history)])
+
+
+def check_delays(delays: Iterable[Delay]) -> Iterator[Violation]:
+    for delay in delays:
         if delay.seconds > LIMIT_SECONDS:
             yield Violation(delay.kind, f"{delay.description} waited {delay.seconds:.1f} s; "
                             f"expected at most {LIMIT_SECONDS} s")
