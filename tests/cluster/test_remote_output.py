@@ -105,7 +105,10 @@ def test_servers_upload_through_latency_errors_and_expiring_tokens(storage, tmp_
         environment = os.environ | issuer.make_instance_environment()
         run_spotps("train", *JOB, "--output", OUTPUT_URL, cwd=tmp_path, env=environment)
         repetition = run_spotps("train", *JOB, "--output", OUTPUT_URL, check=False, env=environment)
+        refusal = run_spotps("train", *JOB, "--staleness", 7, "--output", OUTPUT_URL, check=False,
+                             env=environment)
     assert repetition.returncode == 0 and "already published" in repetition.stderr
+    assert refusal.returncode == 1 and "already exists" in refusal.stderr
     assert not (tmp_path / "s3:").exists()
     assert storage.expired_request_count > 0
     assert all("-server" in name for name in list_part_names(storage))

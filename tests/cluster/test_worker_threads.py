@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -45,6 +46,19 @@ def test_sums_are_exact_after_a_drain_and_a_kill(start_train, start_spotps, thre
 def test_worker_stays_on_one_thread(start_train, start_spotps):
     train = start_train(*make_integer_arguments(64, 100_000), "--workers", 0, "--servers", 2)
     assert count_compute_threads(start_worker(train, start_spotps, "--threads=1").pid) == 1
+
+
+@pytest.mark.parametrize("job_arguments, worker_arguments", [(["--compute-time-ms=20"], []),
+                                                             ([], ["--compute-time-ms=20"])])
+def test_emulated_compute_takes_one_unit_at_a_time(start_train, start_spotps, job_arguments,
+                                                   worker_arguments):
+    train = start_train(*make_integer_arguments(64, 100_000), "--workers", 0, "--servers", 2,
+                        *job_arguments)
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    start_time = time.monotonic()
+    start_worker(train, start_spotps, "--threads=8", *worker_arguments)
+    unit_count = train.wait_for_commits()["committed_unit_count"]
+    assert 0.02 * unit_count <= time.monotonic() - start_time
 
 
 def test_train_divides_the_cores_among_its_workers(start_train):
