@@ -254,6 +254,8 @@ class JobSequence:
         self._start_submitter(job)
         self._expect_exit_status(0)
         for path, (contents, _) in list(self._storage.objects.items()):
+            if not path.startswith("/bucket/output/"):
+                continue
             local_path = self._directory / job.name / Path(path).relative_to("/bucket/output")
             local_path.parent.mkdir(parents=True, exist_ok=True)
             local_path.write_bytes(contents)

@@ -94,6 +94,13 @@ class SplitSequence(JobSequence):
                          applies_faults=True)
         self._start_submitter(job)
 
+    def _restart_from_checkpoints(self, job: Job) -> None:
+        """The active coordinator's machine also loses its disks."""
+        status = self._wait_until(self._cluster.has_recovered, "two replicas of every shard")
+        self._cluster.kill_all_processes()
+        self._cluster.erase_machine_disks(status["active_coordinator"])
+        super()._restart_from_checkpoints(job)
+
     def _check_results(self, job: Job, output_directory: Path) -> Iterator[Violation]:
         history = job.history
         for check in check_commit_counts, check_outcomes, runs.check_push_order, runs.check_lengths:

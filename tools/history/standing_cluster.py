@@ -149,6 +149,19 @@ class StandingCluster:
         while self._processes:
             self._processes.pop().wait()
 
+    def erase_machine_disks(self, coordinator_address: str) -> None:
+        """Requires that the machine's processes have exited."""
+        index = self._addresses.index(coordinator_address)
+        self._erase_disk(self._coordinators[index])
+        self._erase_disk(self._servers[index])
+
+    def _erase_disk(self, node: Node) -> None:
+        # The etcd member may still write, so the directory is renamed first.
+        with contextlib.suppress(FileNotFoundError):
+            path = (self._directory / node.name).rename(
+                self._directory / f"erased-{node.name}-{time.monotonic_ns()}")
+            shutil.rmtree(path, ignore_errors=True)
+
     def _apply_fault(self, kind: str, nodes: list[Node]) -> None:
         signal_number = {"pause": signal.SIGSTOP, "warn": signal.SIGTERM}.get(kind, signal.SIGKILL)
         now = time.monotonic()
@@ -162,11 +175,7 @@ class StandingCluster:
                                             node.due_time if kind == "pause" else None))
             if kind == "empty_disk":
                 node.process.wait()
-                # The etcd member may still write, so the directory is renamed first.
-                with contextlib.suppress(FileNotFoundError):
-                    path = (self._directory / node.name).rename(
-                        self._directory / f"erased-{len(self.faults)}")
-                    shutil.rmtree(path, ignore_errors=True)
+                self._erase_disk(node)
 
     def _make_node(self, role: str, index: int, *arguments: str) -> Node:
         name = f"{role}-{index}"
