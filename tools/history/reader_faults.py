@@ -66,14 +66,15 @@ class ReaderFaults:
 def measure_repeated_reads(requests: list[InputRequest], history: History) -> Iterator[Delay]:
     """From each hung or slow request to the first other request for any of its bytes.
 
-    A faulty request of the same worker does not count. One that nothing replaces takes FAULT_SECONDS.
+    The same worker's faulty requests do not count. The delay is at most FAULT_SECONDS.
     """
     for request in (request for request in requests if request.fault_kind):
         recovery_time = min(
             (other.time for other in requests if other.overlaps(request) and
              (other.worker_name != request.worker_name or not other.fault_kind)), default=math.inf)
         if recovery_time > request.time:
-            yield Delay("slow_reassignment", f"the read of {request.path} on {request.worker_name}, "
+            yield Delay("slow_reassignment",
+                        f"the read of {request.path} on {request.worker_name}, "
                         f"after {request.fault_kind} at {request.time:.3f},",
                         compute_uptime_seconds(history, request.time,
                                                min(recovery_time, request.time + FAULT_SECONDS)))

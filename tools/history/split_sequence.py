@@ -20,7 +20,7 @@ COMPUTE_TIME_MS = 30
 
 
 class SplitSequence(JobSequence):
-    """The first job reads gzip CSV. The others continue its model, from Parquet if that is built."""
+    """The first job reads gzip CSV. The others continue its model, on Parquet if available."""
 
     def __init__(self, spec: RunSpec, binary: Path, directory: Path) -> None:
         super().__init__(spec, binary, directory)
@@ -107,7 +107,7 @@ class SplitSequence(JobSequence):
             yield from check(history)
         yield from self._input.check_counts(read_counts(output_directory / "model"),
                                             pass_count=1 if job is self._jobs[0] else 2)
-        end_time = max(time for time in timing.get_commit_times(history).values() if time < math.inf)
+        end_time = max(set(timing.get_commit_times(history).values()) - {math.inf})
         requests = [request for request in self._reader_faults.requests
                     if job.start_time <= request.time < end_time]
         reads = list(measure_repeated_reads(requests, history))

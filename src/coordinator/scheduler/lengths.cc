@@ -75,10 +75,10 @@ int64_t Scheduler::choose_run_length(const WorkerState& worker, UnitIndex index)
   const double share = std::min(
       timing_.get_relative_speed(worker) / static_cast<double>(slot_count_ + trainer_count_), 1.0);
   const auto count_units_within = [&](base::Duration time) -> double {
-    const base::Duration unit_time = timing_.get_expected_time(worker);
-    return unit_time == base::Duration{0} || is_loading()
-               ? worker.max_run_length
-               : base::to_seconds(time) / base::to_seconds(unit_time);
+    const base::Duration unit_time =
+        is_loading() ? emulated_time_ : timing_.get_expected_time(worker);
+    return unit_time == base::Duration{0} ? worker.max_run_length
+                                          : base::to_seconds(time) / base::to_seconds(unit_time);
   };
   const double server_length =
       std::min(count_units_within(std::max(timing_.get_exchange_time(), kMinRunTime)),

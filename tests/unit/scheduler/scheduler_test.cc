@@ -154,6 +154,24 @@ TEST_F(SchedulerTest, RunThatMustBeAloneWaitsForDurableCommits) {
   EXPECT_THAT(take_grants(1), ElementsAre(protocol::UnitId{0, 1}));
 }
 
+TEST_F(SchedulerTest, RunsThatAreAssignedDuringAWarmStartFollowTheEmulatedTime) {
+  pb::JobSpec spec = make_spec(1000, 3);
+  spec.set_load_unit_count(1);
+  spec.set_compute_time_ms(30);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->set_max_run_length(500);
+  start_job(spec);
+  pb::WorkerHello hello;
+  hello.set_max_run_length(500);
+  scheduler_->add_worker(1, hello, now_);
+  pb::WorkerReport report;
+  report.mutable_input()->set_read_depth(1);
+  scheduler_->handle_report(1, report, now_);
+  const pb::WorkerUpdate update = scheduler_->take_effects(now_).updates[1];
+  ASSERT_EQ(update.assignments_size(), 1);
+  EXPECT_EQ(update.assignments(0).run_length(), SchedulerOptions().run_time / 30ms);
+}
+
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
