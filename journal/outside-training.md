@@ -80,7 +80,9 @@ host was contended.
 | All but training | 1.01-1.27 | 0.58-0.81 | 2.67-3.60 | 1.82-2.32 |
 
 The tiny job took 0.45-0.56 s and now takes 0.46-0.60 s; etcd's start is half of it. Its version check, 25 ms, was
-moved off the critical path after these runs.
+moved off the critical path after these runs. In a second series, at a4c3bf5, its median of 15 runs was 0.45 s
+(0.41-0.57) against 0.49 s (0.42-0.54). All but training then took 0.53-0.64 s against 0.89-1.05 s for `lr`, and
+2.0-2.5 s against 2.5-5.5 s for `fm`.
 
 `fm` is left with its search and with the discards of 5.5 GB of server files. Preallocating WAL segments, so that
 they have one extent, cut the deletion of 768 MB only from 0.12 to 0.10 s in a test program, and was not built.
