@@ -93,7 +93,8 @@ class StandingCluster:
         self._workers += [Node(f"worker-{index}", []) for index in range(len(self._workers), count)]
         for node in self._workers:
             node.command = command
-            node.environment = {**environment, "SPOTPS_WORKER_NAME": node.name}
+            node.environment = {**environment, "SPOTPS_WORKER_NAME": node.name,
+                                "AWS_ACCESS_KEY_ID": node.name}
 
     def supervise_nodes(self) -> None:
         now = time.monotonic()
@@ -118,12 +119,15 @@ class StandingCluster:
             self.apply_worker_fault(self._generator.choice(["kill", "pause", "warn"]))
         if now >= self._next_machine_fault_time and self.has_recovered(status):
             self._next_machine_fault_time = now + MACHINE_FAULT_INTERVAL_SECONDS
-            kind, targets_active_machine = next(self._machine_faults)
-            if targets_active_machine:
-                index = self._addresses.index(status["active_coordinator"])
-                self._apply_fault(kind, [self._coordinators[index], self._servers[index]])
-            else:
-                self.apply_server_fault(kind)
+            self.apply_machine_fault(status)
+
+    def apply_machine_fault(self, status: dict[str, Any]) -> None:
+        kind, targets_active_machine = next(self._machine_faults)
+        if targets_active_machine:
+            index = self._addresses.index(status["active_coordinator"])
+            self._apply_fault(kind, [self._coordinators[index], self._servers[index]])
+        else:
+            self.apply_server_fault(kind)
 
     def has_recovered(self, status: dict[str, Any]) -> bool:
         return (all(node.due_time is None for node in self._coordinators + self._servers) and
@@ -145,6 +149,19 @@ class StandingCluster:
         while self._processes:
             self._processes.pop().wait()
 
+    def erase_machine_disks(self, coordinator_address: str) -> None:
+        """Requires that the machine's processes have exited."""
+        index = self._addresses.index(coordinator_address)
+        self._erase_disk(self._coordinators[index])
+        self._erase_disk(self._servers[index])
+
+    def _erase_disk(self, node: Node) -> None:
+        # The etcd member may still write, so the directory is renamed first.
+        with contextlib.suppress(FileNotFoundError):
+            path = (self._directory / node.name).rename(
+                self._directory / f"erased-{node.name}-{time.monotonic_ns()}")
+            shutil.rmtree(path, ignore_errors=True)
+
     def _apply_fault(self, kind: str, nodes: list[Node]) -> None:
         signal_number = {"pause": signal.SIGSTOP, "warn": signal.SIGTERM}.get(kind, signal.SIGKILL)
         now = time.monotonic()
@@ -158,11 +175,7 @@ class StandingCluster:
                                             node.due_time if kind == "pause" else None))
             if kind == "empty_disk":
                 node.process.wait()
-                # The etcd member may still write, so the directory is renamed first.
-                with contextlib.suppress(FileNotFoundError):
-                    path = (self._directory / node.name).rename(
-                        self._directory / f"erased-{len(self.faults)}")
-                    shutil.rmtree(path, ignore_errors=True)
+                self._erase_disk(node)
 
     def _make_node(self, role: str, index: int, *arguments: str) -> Node:
         name = f"{role}-{index}"
