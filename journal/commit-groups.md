@@ -41,4 +41,7 @@ took 18 ns per key, against 12 in `45bbe1d`. A flush now leaves an incomplete gr
 A simulated job of 1,280 units takes 83 batches instead of 178, in the same time. On a loaded machine, whose slow
 transactions form groups anyway, etcd took 17.6 and 17.1 ns per key instead of 22.4 and 19.1 (9,600 units).
 
+With the change and without, three runs each, `lr` on 10M generated rows had the same held-out loss (0.46684 to 0.46693), and
+the latency-bound rounds of the flush's entry took 1.32 to 1.48 s against 1.38 to 1.62.
+
 Letting the flush wait for the next group took 15.7 ns (one run). It was not kept, because it doubles a commit's wait.
