@@ -95,7 +95,11 @@ void Scheduler::adopt_units(WorkerState& worker, UnitRange units) {
     retry.interrupted_at.reset();
     open_units_.insert_units(part, worker.id, std::move(retry));
     if (worker.unprepared_units.overlaps(part) && worker.find_read(part) == nullptr) {
-      worker.reads.push_back({.units = part, .assigned_at = now_, .is_timed = false});
+      // A failover must not restart the timeout of a hung read.
+      worker.reads.push_back({.units = part,
+                              .assigned_at = now_,
+                              .started_at = now_ - worker.reader_inactive_time,
+                              .is_timed = false});
       ++read_count_;
     }
   }

@@ -172,6 +172,26 @@ TEST_F(SchedulerTest, RunsThatAreAssignedDuringAWarmStartFollowTheEmulatedTime) 
   EXPECT_EQ(update.assignments(0).run_length(), SchedulerOptions().run_time / 30ms);
 }
 
+TEST_F(SchedulerTest, FailoverDoesNotRestartTheTimeoutOfAHungRead) {
+  pb::JobSpec spec = make_spec(1, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(10);
+  for (const auto& [inactive_ms, expected_count] : {std::pair(1000, 0), {7000, 1}}) {
+    start_job(spec);
+    add_worker(1, 1);
+    add_worker(2, 1);
+    pb::WorkerReport report;
+    report.mutable_input()->set_read_depth(1);
+    scheduler_->handle_report(2, report, now_);
+    for (const int64_t bound : {0, 10}) report.mutable_input()->add_unprepared_bounds(bound);
+    report.mutable_input()->set_inactive_ms(inactive_ms);
+    scheduler_->handle_report(1, report, now_);
+    now_ += SchedulerOptions().tick_interval;
+    scheduler_->tick(now_);
+    EXPECT_EQ(scheduler_->take_effects(now_).updates[2].assignments_size(), expected_count);
+  }
+}
+
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
