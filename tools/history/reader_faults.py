@@ -37,18 +37,20 @@ class ReaderFaults:
         self.requests: list[InputRequest] = []
         self._kinds = itertools.cycle(["hung_reader", "slow_reader"])
         self._fault: AppliedFault | None = None
+        self._is_fault_due = False
 
     def apply_due_fault(self) -> None:
-        """Targets the worker that read last, since a standby reads nothing."""
-        if self.requests and not self._get_active_fault():
-            self._fault = AppliedFault(next(self._kinds), self.requests[-1].worker_name, 0,
-                                       time.monotonic(), None)
+        """Targets the worker that reads next, since a standby reads nothing."""
+        self._is_fault_due = not self._get_active_fault()
 
     def handle_request(self, request: Any) -> str | None:
         """Returns the fault that the storage server applies to a read of the input."""
         match = re.search(r"Credential=(worker-\d+)/", request.headers["Authorization"])
         if not match:
             return None
+        if self._is_fault_due and not self._get_active_fault():
+            self._is_fault_due = False
+            self._fault = AppliedFault(next(self._kinds), match[1], 0, time.monotonic(), None)
         fault = self._get_active_fault()
         kind = fault.kind if fault and fault.name == match[1] else None
         first_offset, last_offset = map(int, re.findall(r"\d+", request.headers["Range"]))

@@ -93,6 +93,9 @@ class SplitSequence(JobSequence):
         self._wait_until(lambda status: status["min_clock"] >= 0, "the end of the warm start",
                          applies_faults=True)
         self._start_submitter(job)
+        # After a cancellation, the same command would start another job.
+        log_path = self._directory / "logs" / f"operator-{job.name}.log"
+        self._wait_until(lambda _: "resuming job" in log_path.read_text(), "the resumption")
 
     def _restart_from_checkpoints(self, job: Job) -> None:
         """The active coordinator's machine also loses its disks."""
