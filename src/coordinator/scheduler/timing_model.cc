@@ -190,8 +190,12 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
             .delayed_since = now - inactive_time,
             .misses_deadline = true};
   }
-  // A read that advances may take any time until another has finished.
-  if (read_times_.is_empty()) return {.is_uncertain = true};
+  // A read that advances may take any time until another has finished. After a failover the others
+  // may all have finished already, so an untimed read has the deadline.
+  if (read_times_.is_empty() &&
+      (read.is_timed || elapsed_time <= get_max_overrun({}, move_count))) {
+    return {.is_uncertain = true};
+  }
   const base::Duration planned_time = get_read_time(read.units.size()) - elapsed_time;
   const base::Duration overrun = std::max(kZero, -planned_time);
   return {.remaining_time = std::max(kZero, planned_time) + kOverrunRatio * overrun,

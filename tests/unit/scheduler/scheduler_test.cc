@@ -192,6 +192,28 @@ TEST_F(SchedulerTest, FailoverDoesNotRestartTheTimeoutOfAHungRead) {
   }
 }
 
+TEST_F(SchedulerTest, SlowReadMovesAfterAFailoverAlthoughNoOtherReadFinishes) {
+  pb::JobSpec spec = make_spec(1, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(10);
+  start_job(spec);
+  add_worker(1, 1);
+  add_worker(2, 1);
+  pb::WorkerReport idle_report;
+  idle_report.mutable_input()->set_read_depth(1);
+  pb::WorkerReport reading_report = idle_report;
+  for (const int64_t bound : {0, 10}) reading_report.mutable_input()->add_unprepared_bounds(bound);
+  const base::TimePoint start_time = now_;
+  do {
+    now_ += SchedulerOptions().tick_interval;
+    scheduler_->handle_report(1, reading_report, now_);
+    scheduler_->handle_report(2, idle_report, now_);
+    scheduler_->tick(now_);
+    ASSERT_LT(now_ - start_time, 5s);
+  } while (scheduler_->take_effects(now_).updates[2].assignments().empty());
+  EXPECT_GT(now_ - start_time, 3s);
+}
+
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {
   start_job(make_spec(1, 0));
   add_worker(1, 1);
