@@ -51,9 +51,9 @@ MUTATIONS = [
     ),
     Mutation(
         "saving a row for a snapshot before its update",
-        "src/table/shard_rows.cc",
-        "snapshot->preserve_rows(batch);",
-        "snapshot->is_finished();",
+        "src/table/table_snapshot.cc",
+        "std::memcpy(row, saved.data(), stride);",
+        "",
     ),
     Mutation(
         "a task on the rows follows the sweep of the slices before it",
