@@ -20,12 +20,18 @@ size_t choose_sample_feature_count(const pb::Workload& workload) {
   constexpr size_t kLinearFeatureCount = size_t{1} << 22;
   constexpr size_t kMaxValueCount = size_t{1} << 27;  // Bounds the memory with many factors.
   constexpr double kNegligibleFraction = 1.0 / 256;   // Of the input.
+  // With fewer rows of the rarer label, most keys are noise and the search chooses too low a rate.
+  constexpr double kMinMinorityRowCount = 8192;
   const pb::Manifest& manifest = workload.manifest();
   const models::Model& model = models::get_model(workload.model().kind());
   if (!model.has_factors()) {
-    const double feature_count = manifest.estimated_row_count() * manifest.mean_feature_count();
-    return std::clamp<size_t>(kNegligibleFraction * feature_count, kLinearFeatureCount,
-                              4 * kLinearFeatureCount);
+    const double minority_fraction = std::min(manifest.mean_label(), 1 - manifest.mean_label());
+    const double row_count =
+        std::max(kNegligibleFraction * manifest.estimated_row_count(),
+                 minority_fraction > 0 ? kMinMinorityRowCount / minority_fraction
+                                       : manifest.estimated_row_count());
+    return static_cast<size_t>(std::clamp<double>(row_count * manifest.mean_feature_count(),
+                                                  kLinearFeatureCount, 4 * kLinearFeatureCount));
   }
   return std::min(model.has_real_labels() ? kLinearFeatureCount / 2 : 2 * kLinearFeatureCount,
                   kMaxValueCount / workload.model().factor_count());
