@@ -19,6 +19,7 @@ from benchmarks.quality.references import (predict_with_vowpal_wabbit, read_rows
 
 MIN_KEPT_GAIN_PERCENT = 98
 MAX_CALIBRATION_ERROR = 0.03
+SUITES_WITHOUT_BASELINE = ("delay", "hourly", "weights", "large", "stress")
 FAULT_KINDS = ("warn", "kill", "silence")
 
 
@@ -89,7 +90,7 @@ class Comparison:
         if case.model == "mf":
             self.baseline_loss = self.compute_once(
                 "offsets", lambda: tune_sequential_model("offsets", self.inputs)["loss"])
-        elif shutil.which("vw") and case.suite not in ("delay", "large", "stress"):
+        elif shutil.which("vw") and case.suite not in SUITES_WITHOUT_BASELINE:
             self.baseline_loss = self.compute_once(
                 "vw", lambda: self.compute_loss(predict_with_vowpal_wabbit(self.inputs)))
 

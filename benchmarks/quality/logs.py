@@ -1,10 +1,14 @@
 """Writes LIBSVM logs that a stationary planted model does not describe."""
 
+import subprocess
 from collections.abc import Iterator
+from itertools import islice
 from pathlib import Path
+from random import Random
 
 import numpy as np
 
+from benchmarks.common import SPOTPS_BINARY
 from benchmarks.quality.datasets import (CHUNK_ROW_COUNT, MAX_INDEX, Integers, Rows, draw_fields,
                                          draw_zipf, format_rows)
 
@@ -49,6 +53,35 @@ def generate_noisy_chunks(seed: int, row_count: int, is_held_out: bool) -> Itera
         rows = append_indexes(fields, 1000 + draw_zipf(random, 5_000_000, shape))
         rows.values[:, -shape[1]:] = values
         yield format_rows(random.logistic(size=len(logits)) < logits, rows)
+
+
+def generate_synthetic_lines(location: str) -> Iterator[bytes]:
+    """Yields the rows of a "synthetic:" location in LIBSVM format."""
+    options = ["--" + text.replace("_", "-") for text in location.split(":")[1].split(",")]
+    with subprocess.Popen([SPOTPS_BINARY, "generate", "--format=libsvm", *options],
+                          stdout=subprocess.PIPE) as generator:
+        yield from generator.stdout or []
+    if generator.returncode != 0:
+        raise subprocess.CalledProcessError(generator.returncode, generator.args)
+
+
+def downsample_non_clicks(seed: int, lines: Iterator[bytes]) -> Iterator[bytes]:
+    """Gives each non-click a weight of 1, 4 or 16, and keeps it with probability 1 / weight."""
+    random = Random(seed)
+    for line in lines:
+        label, _, features = line.partition(b" ")
+        weight = 1 if float(label) > 0 else random.choice((1, 4, 16))
+        if random.random() * weight < 1:
+            yield b"%b:%d %b" % (label, weight, features)
+
+
+def write_zstd_files(directory: Path, lines: Iterator[bytes], rows_per_file: int) -> str:
+    """Returns the location of the files, whose names sort in the order of lines."""
+    directory.mkdir()
+    for index, text in enumerate(iter(lambda: b"".join(islice(lines, rows_per_file)), b"")):
+        subprocess.run(["zstd", "-q", "-1", "-o", directory / f"{index:05}.libsvm.zst"],
+                       input=text, check=True)
+    return str(directory)
 
 
 def write_chunks(path: Path, chunks: Iterator[bytes]) -> str:

@@ -9,9 +9,10 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY, run_command
+from benchmarks.common import BUILD_DIRECTORY, run_command
 from benchmarks.quality.cases import Inputs
 from benchmarks.quality.datasets import Floats
+from benchmarks.quality.logs import generate_synthetic_lines
 
 MF_EPOCH_COUNT = 20
 # Exponents of sqrt(2), relative to a model's first setting.
@@ -61,10 +62,7 @@ def tune_sequential_model(model: str, inputs: Inputs) -> Any:
 def read_rows(location: str) -> Iterator[tuple[float, bytes]]:
     """Yields each row's label, and its features as a line of Vowpal Wabbit's text format."""
     if location.startswith("synthetic:"):
-        options = ["--" + text.replace("_", "-") for text in location.split(":")[1].split(",")]
-        with subprocess.Popen([SPOTPS_BINARY, "generate", "--format=libsvm", *options],
-                              stdout=subprocess.PIPE) as generator:
-            yield from map(split_libsvm_row, generator.stdout or [])
+        yield from map(split_libsvm_row, generate_synthetic_lines(location))
         return
     with open(location, "rb") as file:
         if not location.endswith(".csv"):

@@ -15,8 +15,8 @@ from benchmarks.common import CACHE_DIRECTORY
 from benchmarks.quality.cases import Case, list_cases
 from benchmarks.quality.comparison import Comparison, Result
 
-SUITES = ["real", "drift", "noise", "synthetic", "planted", "mf", "small", "delay", "large",
-          "stress"]
+SUITES = ["real", "drift", "noise", "synthetic", "planted", "mf", "small", "delay", "hourly",
+          "weights", "large", "stress"]
 MAX_SPREAD_PERCENT = 0.5
 MAX_REGRESSION_PERCENT = 0.1
 

@@ -22,6 +22,7 @@ struct Hyperparameters {
 
 struct Examples {
   std::vector<float> labels;
+  std::vector<float> weights;
   std::vector<uint32_t> offsets = {0};
   std::vector<uint64_t> keys;
   std::vector<uint32_t> row_numbers;
@@ -53,7 +54,8 @@ class SequentialLearner {
         if (factor_count_ > 0)
           initialize_factors(examples.keys[feature], get_row(examples, feature));
       }
-      const float residual = predict(examples, example) - examples.labels[example];
+      const float residual =
+          examples.weights[example] * (predict(examples, example) - examples.labels[example]);
       update_weight(residual, intercept_);
       for (size_t feature = begin; feature < end; ++feature) {
         float* const row = get_row(examples, feature);

@@ -92,6 +92,8 @@ class Experiment {
   void append_batch(const data::ExampleBatch& batch, Examples& examples) {
     const size_t first_feature = examples.keys.size();
     examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
+    examples.weights.insert(examples.weights.end(), batch.weights.begin(), batch.weights.end());
+    examples.weights.resize(examples.labels.size(), 1);
     for (size_t row = 1; row <= batch.get_row_count(); ++row) {
       examples.offsets.push_back(first_feature + batch.row_offsets[row]);
     }
