@@ -69,12 +69,6 @@ void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::Job
       options.damping == 0 ? 0 : workload.training().in_flight_fraction(), spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   scheduling.set_ramp_fraction(1 / get_delay_sensitivity(workload));
-  // A pass of fewer rows barely corrects its residuals, so amplification cannot stabilize it.
-  constexpr uint32_t kMinRowsPerPass = 16;  // For each concurrent pass.
-  if (options.unit_size && *options.unit_size < kMinRowsPerPass * kMinRowsPerPass) {
-    scheduling.set_max_units_in_flight(std::min<uint64_t>(
-        scheduling.max_units_in_flight(), 1 + *options.unit_size / kMinRowsPerPass));
-  }
   // Nothing is amplified at the start, so that suits only a job whose units merge into few runs.
   if (!options.unit_size) {
     scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);

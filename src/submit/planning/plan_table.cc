@@ -7,6 +7,7 @@
 #include "models/training/wire_row_codec.h"
 #include "protocol/table_spec.h"
 #include "submit/planning/feature_coupling.h"
+#include "submit/planning/plan_units.h"
 
 namespace spotps::submit {
 namespace {
@@ -44,20 +45,25 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
 void plan_damping(const JobOptions& options, const SampledRows& sample, double coupling,
                   pb::Workload& workload) {
   constexpr double kMinDamping = 1.0 / 8;
+  constexpr double kStableDamping = 1.0 / 2;
+  const double pass_row_count = get_min_pass_row_count(options, workload);
   const double row_length = 1 + workload.manifest().mean_feature_count();
   const double scale = options.damping ? 2 * *options.damping / row_length : 1;
   // A table without accumulators has no history, so its passes are not amplified.
   if (options.optimizer == "sgd") coupling = 1;
-  const double damping = scale * std::clamp(std::max(coupling, 1 / row_length), kMinDamping, 0.5);
+  // The amplified intercept takes at least 2 * row_length rows to absorb a residual that all rows
+  // share. Until then the other keys correct it too.
+  const double unabsorbed_fraction = 2 * row_length / pass_row_count;
+  const double damping =
+      scale * std::clamp(std::max({coupling, 1 / row_length, unabsorbed_fraction}), kMinDamping,
+                         kStableDamping);
   pb::TrainingSettings& training = *workload.mutable_training();
   if (workload.model().factor_count() == 0) return training.set_damping_per_feature(damping);
   training.set_damping_per_feature(2 * damping);
   // Factors have no intercept. Unless some keys are frequent enough for their c to saturate in the
   // shortest pass, the damping must also cover the direction that all keys share.
-  constexpr double kSharedDirectionDamping = 1.0 / 4;
-  const double occurrence_count =
-      options.unit_size.value_or(4096) * measure_dominant_frequency(sample);
-  const double shared_damping = std::min(2 / occurrence_count, kSharedDirectionDamping);
+  const double occurrence_count = pass_row_count * measure_dominant_frequency(sample);
+  const double shared_damping = std::min(2 / occurrence_count, kStableDamping);
   training.set_factor_damping_per_feature(
       scale * std::max({coupling * coupling, 1 / row_length, shared_damping}));
 }

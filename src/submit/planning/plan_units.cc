@@ -58,6 +58,11 @@ Status check_unit_size(const JobOptions& options, const pb::Workload& workload) 
 
 }  // namespace
 
+double get_min_pass_row_count(const JobOptions& options, const pb::Workload& workload) {
+  return options.unit_size ? *options.unit_size
+                           : std::min(kMinPlannedRowCount, get_max_row_count(workload));
+}
+
 uint32_t get_fleet_partition_count(const JobOptions& options) {
   return std::max(kPartitionsPerWorker * options.worker_count, kMinPartitionCount);
 }

@@ -5,6 +5,9 @@
 
 namespace spotps::submit {
 
+// Returns the rows of the shortest pass that plan_units plans for a large predictive job.
+double get_min_pass_row_count(const JobOptions& options, const pb::Workload& workload);
+
 // Divides the input of a built-in model into units. Sets workload's layout, and the partitions,
 // clocks and in-flight limit of spec. Requires workload's model and manifest.
 Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder order,

@@ -93,11 +93,28 @@ TEST(PlanJobTest, DuplicateFieldsGetMoreFactorDampingAndLessDelay) {
             plain.spec.scheduling().max_units_in_flight());
 }
 
-TEST(PlanJobTest, FactorsAllowFewTinyUnitsInFlight) {
+TEST(PlanJobTest, TinyUnitsGetTheDampingThatIsStableWithoutAmplification) {
   const Plan plan = make_plan(
       "rows=2e4",
       {.model = "fm", .unit_size = 8, .learning_rate = 0.1F, .factor_learning_rate = 0.01F});
-  EXPECT_EQ(plan.spec.scheduling().max_units_in_flight(), 1);
+  EXPECT_EQ(plan.workload.training().damping_per_feature(), 1);
+  EXPECT_EQ(plan.workload.training().factor_damping_per_feature(), 0.5F);
+}
+
+TEST(PlanJobTest, ShortUnitsGetMoreDamping) {
+  const auto get_damping = [](uint32_t unit_size) {
+    return make_plan("rows=2e4", {.unit_size = unit_size, .learning_rate = 0.1F})
+        .workload.training()
+        .damping_per_feature();
+  };
+  EXPECT_GT(get_damping(256), 1.5 * get_damping(4096));
+}
+
+// The best rate for the whole input is 0.14. The smallest sample has too few clicks, and gives
+// 0.07.
+TEST(PlanJobTest, RareClicksDoNotLowerTheLearningRate) {
+  const Plan plan = make_plan("rows=3e6,ad_log=1,click_farm=1,click_rate=0.015,seed=201,day=1", {});
+  EXPECT_GT(plan.spec.tables(0).column_groups(0).learning_rate(), 0.1F);
 }
 
 TEST(PlanJobTest, SmallShuffledJobMixesAWholeEpochInOneUnit) {
