@@ -102,3 +102,49 @@ at dimension 1 against 67.5 and 69.7; depth 24 with 8 workers gives 76.1 and 73.
 
 A WAL limit of 600 MiB instead of 256 cuts the disk bytes at dimension 1 from 33 to 28 per key: 65.5, 71.3 and
 63.7M keys/s against 59.7, 66.4 and 61.8, idle.
+
+## After sorted hashes replaced row IDs
+
+The new goal was 1.5 times the rate of `45bbe1d` at dimension 1, and no loss elsewhere. Dimension 1 is slower instead.
+Three alternating runs on 8 cores of a Zen 5 machine with a load of 30 to 57, after the
+[commit groups](commit-groups.md) were restored, in M keys/s. Every model was exact.
+
+| Options | `45bbe1d` | Now |
+|---|---|---|
+| `--units 9600` | 58.6, 55.6, 38.0 | 41.2, 42.0, 29.3 |
+| The same in Python | 48.9, 44.5, 36.5 | 41.8, 41.2, 30.5 |
+| `--dimension 16 --units 2400` | 12.1, 12.2, 11.3 | 13.5, 11.4, 10.2 |
+| `--keys-per-unit 100 --units 19200` | 0.56, 0.58, 0.41 | 0.63, 0.53, 0.42 |
+| The same in Python | 0.43, 0.49, 0.33 | 0.51, 0.48, 0.36 |
+
+There the rate at dimension 1 follows the CPU time: 171, 168 and 209 ns per key against 116, 116 and 160. The disk
+gets 26 bytes per key instead of 14, and 201 instead of 178 at dimension 16. The scheduler's concurrency limit
+cannot be the cause: it shrinks only at waits above 250 ms. Locking the server's mutex takes 0.3% of the samples.
+
+CPU ns per key from `perf`, with both versions running at once, before the commit groups were restored:
+
+| | `45bbe1d` | Sorted hashes |
+|---|---|---|
+| Finding and inserting rows | 25 | 42 |
+| Decoding keys or row IDs | 3 | 9 |
+| The rest of the servers and coordinators | 54 | 67 |
+| Workers | 45 | 51 |
+| etcd | 12 | 18 |
+
+A key now takes three lookups in a hash table, where it took one and two accesses to a dense array. In the probe loop,
+60% of the samples are at the prefetch instruction, so outstanding misses or page walks limit it. A read that has a sweep
+to itself takes 24 to 26 ns per key, and an operation in a sweep of 7 to 40 blocks 18 to 19.
+
+None of these was kept. Variants were drawn at random for each call within one run, so that they shared the noise.
+
+| Change | Result |
+|---|---|
+| Prefetch distances of 16, 32 and 512 instead of 64 | Lookups 41%, 11% and 3% slower |
+| Demand loads instead of prefetches; after them | 14 to 21% slower; 10% slower |
+| No store whose address depends on a probe | 3% slower |
+| Sweep steps of 64, 128 and 512 keys instead of 256 | Sweeps 39% and 13% slower, and 3% faster. Not tried on large tables. |
+| Prefetching the start of a hash list (separate runs) | At most 1 ns per key |
+| Two threads for each server; no shedding of pulls (one run each) | Within the noise |
+
+Free lookups would only restore the release's CPU time. The goal needs fewer visits to each key: for example, a
+replica could keep a pull's row addresses for its push. Sharing sweeps among all of a server's pulls is also untried.
