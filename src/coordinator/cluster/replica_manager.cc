@@ -319,9 +319,13 @@ void ReplicaManager::update_speeds() {
   }
   if (!is_steady) return speed_meter_.reset();
   speed_meter_.add_sample(loads, context_.executor.now());
+  // Workers shift their pulls after a move, which changes the estimates again.
+  const bool has_estimates =
+      std::ranges::any_of(loads, [](const ServerLoad& load) { return load.speed != 1; });
+  const double tolerance = has_estimates ? 2 * kSpeedTolerance : kSpeedTolerance;
   // Nothing moves after the seal, so the next job's first map gets the exact speeds for free.
   const std::vector<double> speeds =
-      speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
+      speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : tolerance);
   if (!log_.is_job_running()) speed_meter_.reset();
   if (speeds.empty()) return;
   spdlog::info("the servers' relative speeds are {:.2f}", fmt::join(speeds, ", "));

@@ -54,7 +54,7 @@ constexpr SyntheticParameter kParameters[] = {
     {"click_farm", Spec::kClickFarmFieldNumber, 0, 0, 1,
      "Ad log: bursts of clicks from short-lived users"},
     {"interactions", Spec::kInteractionsFieldNumber, 0, 0, 1,
-     "16 fields with 1 million keys, whose signal is mostly pairwise"},
+     "32 fields with 1 million keys, whose signal is mostly pairwise"},
     {"ratings", Spec::kRatingsFieldNumber, 0, 0, 1, "Low-rank ratings instead of clicks"},
     {"users", Spec::kUserCountFieldNumber, 10000, 1, 4e9, "Ratings: number of users"},
     {"items", Spec::kItemCountFieldNumber, 2000, 1, 4e9, "Ratings: number of items"},
