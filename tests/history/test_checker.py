@@ -221,3 +221,11 @@ def test_run_is_loaded_from_a_trace_and_must_commit_all_its_units(tmp_path):
     history.commits[2] = (2, 0, 8)
     assert {item.kind for item in check_history(history, has_values=False)} == \
         {"lost_acknowledgement", "commit_without_push"}
+
+
+def test_run_that_is_granted_with_the_welcome_keeps_its_length(tmp_path):
+    path = tmp_path / "worker-0.12.tsv"
+    path.write_text("1\t0\tgranted\t7\t0\t0\n1\t0\tgranted\t7\t1\t0\n1\t0\tjoined\t0\t0\t0\n")
+    history = History(2, 1, 0)
+    load_trace(path, history, 0, 9)
+    assert [attempt.run_length for attempt in history.attempts] == [2]

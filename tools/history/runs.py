@@ -24,13 +24,23 @@ MIN_MEAN_RUN_LENGTH = 2
 OUTCOMES_BY_EVENT = {"committed": "saved", "rejected": "rejected", "released": "released"}
 
 
+def read_trace_events(path: Path) -> list[list[str]]:
+    """Returns each line's fields. "joined" is moved before the grants that arrived with it."""
+    events: list[list[str]] = []
+    for line in path.read_text().split("\n")[:-1]:
+        fields, index = line.split("\t"), len(events)
+        while fields[2] == "joined" and index > 0 and events[index - 1][2] == "granted":
+            index -= 1
+        events.insert(index, fields)
+    return events
+
+
 def load_trace(path: Path, history: History, start_time: float, end_time: float) -> None:
     """Appends the attempts of the sessions that joined between start_time and end_time."""
     worker_name, _, pid = path.stem.rpartition(".")
     attempts: dict[str, Attempt] = {}
     is_selected = False
-    for line in path.read_text().split("\n")[:-1]:
-        time_text, _, event, attempt_id, partition, clock = line.split("\t")
+    for time_text, _, event, attempt_id, partition, clock in read_trace_events(path):
         if event == "joined":
             is_selected = start_time <= float(time_text) <= end_time
         # commits.tsv omits the units that load a warm start.
