@@ -1,6 +1,6 @@
 """The quality matrix: inputs and limits."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -156,34 +156,36 @@ def list_delay_cases(seed: int) -> list[Case]:
             make_delay_case("lr", f"click_rate=0.25,seed={seed}", 25_000_000, False)]
 
 
-def make_file_case(suite: str, model: str, parameters: str, row_count: int,
-                   write_input: Callable[[Path, Iterator[bytes]], str]) -> Case:
-    """write_input stores the generated LIBSVM lines at the given path, and returns its location."""
-    def prepare_inputs(directory: Path) -> Inputs:
-        lines = generate_synthetic_lines(f"synthetic:{parameters},rows={row_count}")
-        return Inputs(write_input(directory / "train.libsvm", lines),
-                      f"synthetic:{parameters},rows={HELD_OUT_ROW_COUNT},held_out=1,soft_labels=1")
+def make_held_out_location(location: str) -> str:
+    return f"{location},rows={HELD_OUT_ROW_COUNT},held_out=1,soft_labels=1"
 
-    return Case(suite, model, f"{suite} {parameters} {row_count // 1_000_000}M", prepare_inputs,
+
+def make_hourly_case(model: str, seed: int, rows_per_hour: int) -> Case:
+    """One zstd file for each hour. Its splits are long, so they commit out of order."""
+    location = f"synthetic:ad_log=1,day=3,click_rate=0.035,seed={seed}"
+    row_count = (HOURS_PER_DAY - 1) * rows_per_hour
+    training = f"{location},rows={row_count}"
+
+    def write_inputs(directory: Path) -> Inputs:
+        lines = generate_synthetic_lines(training)
+        return Inputs(write_zstd_files(directory / "train", lines, rows_per_hour),
+                      make_held_out_location(location), reference_training=training)
+
+    return Case("hourly", model, f"hourly files {row_count:,} rows seed={seed}", write_inputs,
                 checks_calibration=True)
 
 
-def list_hourly_cases(seed: int) -> list[Case]:
-    """One zstd file for each hour. Only one worker reads a file, so hours commit out of order."""
-    return [make_file_case("hourly", model, f"ad_log=1,day=3,click_rate=0.035,seed={seed}",
-                           (HOURS_PER_DAY - 1) * rows_per_hour,
-                           partial(write_zstd_files, rows_per_file=rows_per_hour))
-            for model, rows_per_hour in (("lr", 435_000), ("fm", 220_000))]
-
-
-def list_weight_cases(seed: int) -> list[Case]:
+def make_weight_case(model: str, seed: int) -> Case:
     """Row weights compensate for downsampled non-clicks. The held-out rows are not sampled."""
-    def write_input(path: Path, lines: Iterator[bytes]) -> str:
-        return write_chunks(path, downsample_non_clicks(seed, lines))
+    location = ",".join([f"synthetic:click_rate=0.1,seed={seed}", *MODEL_PARAMETERS[model]])
 
-    return [make_file_case("weights", model,
-                           ",".join([f"click_rate=0.1,seed={seed}", *MODEL_PARAMETERS[model]]),
-                           4_000_000, write_input) for model in CLICK_MODELS]
+    def write_inputs(directory: Path) -> Inputs:
+        lines = downsample_non_clicks(seed, generate_synthetic_lines(f"{location},rows=4e6"))
+        return Inputs(write_chunks(directory / "train.libsvm", lines),
+                      make_held_out_location(location))
+
+    return Case("weights", model, f"downsampled non-clicks seed={seed}", write_inputs,
+                checks_calibration=True)
 
 
 def list_stress_cases(seed: int) -> list[Case]:
@@ -230,5 +232,6 @@ def list_cases(seed: int, data_directory: Path | None) -> list[Case]:
             *(replace(case, max_excess_percent=None) for case in small),
             *(replace(case, max_excess_percent=0.2)
               for case in list_plain_cases("large", 100_000_000, [seed])),
-            *list_delay_cases(seed), *list_hourly_cases(seed), *list_weight_cases(seed),
-            *list_stress_cases(seed)]
+            *list_delay_cases(seed),
+            make_hourly_case("lr", seed, 435_000), make_hourly_case("fm", seed, 220_000),
+            *(make_weight_case(model, seed) for model in CLICK_MODELS), *list_stress_cases(seed)]
