@@ -49,7 +49,8 @@ class MapTable {
       const protocol::Slice slice = protocol::decode_slices(bytes)->front();
       SPOTPS_CHECK(schema_->validate_update(slice).ok());
       for (const protocol::Block& block : slice.blocks) {
-        schema_->apply_updates(block, 0, find_rows(decode_hashes(block), /*creates_rows=*/true), staleness_fraction);
+        schema_->apply_updates(block, 0, find_rows(decode_hashes(block), /*creates_rows=*/true),
+                               staleness_fraction);
       }
     }
   }
