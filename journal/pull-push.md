@@ -121,7 +121,19 @@ There the rate at dimension 1 follows the CPU time: 171, 168 and 209 ns per key 
 gets 26 bytes per key instead of 14, and 201 instead of 178 at dimension 16. The scheduler's concurrency limit
 cannot be the cause: it shrinks only at waits above 250 ms. Locking the server's mutex takes 0.3% of the samples.
 
-CPU ns per key from `perf`, with both versions running at once, before the commit groups were restored:
+On 16 cores of an idle EPYC machine of family 25, alternating:
+
+| Options | `45bbe1d` | Now |
+|---|---|---|
+| `--units 12000` | 61.0, 60.8, 64.5 | 53.6, 55.4, 53.7 |
+| Its CPU ns per key | 221, 215, 214 | 247, 242, 245 |
+| Without the restored commit groups | | 51.0, 55.4, 55.4 |
+| On tmpfs, not durable | | 60.1, 59.6, 59.0 |
+| `--dimension 16 --units 1440` | 14.3, 15.9, 15.9 | 16.4, 16.3, 15.1 |
+
+We had expected 5% from the commit groups, but their gain is within the noise. The disk costs about 10% of the rate.
+
+CPU ns per key from `perf` on Zen 5, with both versions running at once, before the commit groups were restored:
 
 | | `45bbe1d` | Sorted hashes |
 |---|---|---|
