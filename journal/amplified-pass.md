@@ -102,3 +102,71 @@ planning from 1.29-1.37 s to 0.87-0.94 s on a loaded machine.
 On clusters, identical jobs on 2M rows of `ad_log` predicted 0.99 to 1.10 times the actual clicks, even with one worker. The
 simulator's runs agreed within 0.3%. A run that was "alone in flight" was granted before its predecessor's commit was durable,
 so both corrected the same error without amplification. Such a run now waits, and 12 jobs gave 1.079 to 1.095.
+
+## Rare clicks
+
+On `click_farm` (seed 201, 3M rows) the sample had about 2,000 clicks, and the search chose a rate of 0.069 where 0.14 is
+best. The sample of `lr` now grows to hold 8,192 rows of the rarer label, up to the existing bound of four times its size.
+
+| Seed | 201 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| Sequential gain kept, smallest sample | 93.1 | 102.0 | 103.8 | 97.5 | 100.6 |
+| Four times the sample (chosen) | 100.7 | 104.1 | 101.6 | 105.1 | 102.4 |
+| That, without the final cooldown | 102.9 | 104.1 | 96.6 | 104.1 | 99.7 |
+
+Clusters keep 98.6% to 100.0% on seed 201 instead of 91.5%, and 99.8% to 104% on three new seeds. The larger sample also measures a
+larger `G`, so these jobs take 34 to 52 rounds instead of 34. Planning takes 0.31 s instead of 0.14 s at 3% clicks.
+The sample is unchanged at 25% clicks, and from 110M rows of 39 fields, where it already had its largest size.
+
+Predicted clicks still miss: 0.93 to 1.07 times the sequential model's, which itself predicts 0.80 to 1.17 times the actual
+clicks of the next hour. Without the cooldown, the simulator's range widened from 0.95-1.04 to 0.93-1.08.
+
+## An independent check
+
+Clusters under revocations, on seeds that informed nothing. A cell is the worst excess over tuned sequential AdaGrad, and the gain kept:
+
+| Input | Workers | `lr` | `fm` | Predicted clicks |
+|---|---|---|---|---|
+| `ad_log` as 23 zstd files, 10M rows, seed 7411 | 8, 32 | -0.21% (102) | +0.19% (98.4) | 0.98-1.01 |
+| The same rows, generated | 8 | -0.21% (102) | +0.11% (99.1) | 0.99-1.00 |
+| Suite `hourly`, seed 901 | 8; `lr` also 64, 200 | -0.06% (100) | +0.08% (99.3) | 0.98-0.99 |
+| `ad_log`, 2M rows cold and warm (`lr` also 10M), seed 901 | 8 | -0.16% (101) | +0.02% (99.8) | **0.95**-0.99 |
+| `interactions`, likewise | 8 | -0.03% (100) | +0.13% (99.0) | 1.00 |
+| Suite `weights`, seed 901 | 8 | +0.10% (99.4) | +0.07% (99.5) | 1.00-1.01 |
+
+With the files and 32 workers, a unit of `lr` committed on average 6% of the job away from its position, and at most 27%.
+The suite `weights` is 0.03% to 0.08% worse than 45bbe1d.
+
+The test of late keys at 2M rows once kept 97.9% on a loaded machine. About 170 more runs kept 98.6% to 100%. Pausing etcd,
+a server or a worker did not reproduce it, and counting commits that are not yet durable in `M` gained nothing.
+An untested cause is that one of the last runs, which are not amplified, pulls from a lagging replica.
+
+## Short passes
+
+`lr` diverged on 40 uniform fields of 200 values with `--unit-size 256`. The bound on `σ` lets the intercept absorb only `1 / (2 L)`
+of a shared residual per row. In a pass of `n` rows the other keys thus see `2 L / n` of it, and correct that `1 / d` times.
+`d` is now at least `2 L / n`. The log-loss is 0.5325 with default units:
+
+| Units | `d = 1/8` | `d ≥ 2 L / n` |
+|---|---|---|
+| 256 rows, cluster of 200 workers | 0.6300 | 0.5331 |
+| 256 rows, 400 workers | 0.6019 | 0.5335 |
+| The same at a rate of 0.3 | 1.1698 | 0.5377 |
+| 512 rows, 400 workers | 0.5329 | 0.5332 |
+
+Default units have the same `n / L` at 400 features per row; that was not run.
+
+## Which constants are needed
+
+| Removed | Effect | Decision |
+|---|---|---|
+| The limit of one unit in flight for every 16 rows of a tiny unit | With the damping above, `fm` loses 0.01% on units of 8 rows, in 340 rounds instead of 260,000 | Removed |
+| The factors' bound of 1/4, for the stability bound of 1/2 | -0.02% to +0.01%; up to 47% more rounds with units of 256 rows | Removed |
+| The weights' least `d`, 1/8 | +0.02%, and the divergence above grew by 1% to 5% | Kept as a margin |
+| `G` | ml-tag +0.11%, and by user +0.23%, with 200 workers | Kept |
+| `S` | Duplicate fields with `lr` +0.02%; `fm` not run | Kept, since it sets the limit of `fm` |
+| The order's margin of 0.5% | ml-tag +0.23%, and with `fm` +1.05% | Kept |
+| The 1/3 in the factors' first rate | +0.07% to +0.21% on 2,000 rows and +0.07% on `interactions`, but -2.1% for `mf` on 300,000 ratings | Kept; `mf` deserves another look |
+| The cooldown | At most +0.04% on six inputs, but see rare clicks | Kept |
+
+That leaves 18 with the ramp's floor, and 19 with the sample's 8,192 clicks.

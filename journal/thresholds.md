@@ -9,12 +9,12 @@ explains the retries.
 | Term | Value |
 |---|---|
 | Amplification `σ` | `1 + (M - 1) * min(1, e / n)`. `M` is the rows in flight over the push's rows, `n` the key's occurrences in the push, and `e` those that its share of the intercept's `H` predicts. It is cut to `sqrt(A + H) / (2 * rate * mean(m h Σ x²))`, but not below 1. |
-| Damping `d` | `max(ρ, 1/L)`, clamped to 1/8 to 1/2. `ρ` is the largest share of a row's features that occur together in the sample. |
+| Damping `d` | `max(ρ, 1/L, 2 L / rows of a unit)`, clamped to 1/8 to 1/2. `ρ` is the largest share of a row's features that occur together in the sample. |
 | A key that occurs once in a push | Pulls `w0` and pushes `g`. With `s` the share of the committed rows that the pull missed, the server does `w -= g / max(sqrt(A + H + g²) / rate, d L s H);  H += g²`. |
 
 Without delay, that is sequential AdaGrad.
 
-**Factors** follow the same rule, with one `H` for each key and `d = max(ρ², 1/L)`, or up to 1/4 if no key
+**Factors** follow the same rule, with one `H` for each key and `d = max(ρ², 1/L)`, or up to 1/2 if no key
 is frequent. The weights' `d` then doubles. In `fm`, frequent keys' factor steps fall linearly from `B` times
 AdaGrad's to `1 / sqrt(B)` times, and the initial factors are divided by `sqrt(B)`. `B` is the square root of the input's
 size over the sample's, at most 6.
@@ -32,7 +32,6 @@ row's weights and factors, at least 1.
 | Cap | `8% * min(1, 1% / G) / S` of the input, and at least `1% / S` of the job. With factors, at most `1% / sqrt(S)`. |
 | Small job | The 8% shrinks to 0 between 1.64 and 0.82 million rows. A smaller job runs one unit at a time, with the same result on any fleet. |
 | Ramp and taper | `1 / S` of the committed rows, earlier runs included, and 1/4 of the remaining ones; at least 1/32 of the cap |
-| `--unit-size` below 256 | One unit for every 16 rows of a unit, plus one |
 
 At 8%, a job of any size takes about 31 push latencies. A clock has 1/12 of the job. The last units run in input
 order. Frequent keys' steps shrink to 0 over the last 4,096 rows, unless the input drifts.
@@ -52,9 +51,9 @@ If one order wins, only its own kind of held-out rows counts from then on. If ne
 similar, each of the sample's last five tenths is also scored before it is trained on, which can raise the rate.
 `shuffle` reads 256 blocks for each unit, from its split.
 
-The tuned constants are 2, 1/2, 1/8, 1/4, 6, 3, 8%, 1% (twice), 1/8, 1/4, 16 and the last 4,096 in the rule, and 0.5,
-1/3, 1/2, 1/10, 2 and 0.5% in the search: 19 in all. That omits the starts 1 and 0.06, and the bounds on cost: the
-sizes of samples, clocks, units and blocks, the 1/32 and the 20 epochs.
+The tuned constants are 2, 1/2, 1/8, 6, 3, 8%, 1% (twice), 1/8, 1/4, 1/32 and the last 4,096 in the rule, and 0.5,
+1/3, 1/2, 1/10, 2, 0.5% and the sample's 8,192 clicks in the search: 19 in all. That omits the stability bound `d = 1/2`,
+the starts 1 and 0.06, and the bounds on cost: the sizes of samples, clocks, units and blocks, and the 20 epochs.
 
 ## Bytes for each key on the wire
 
