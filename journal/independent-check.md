@@ -334,3 +334,56 @@ threads of servers and workers were run, but not read.
 | `GradientTest` | Replaced by `LocalPassTest` | The comparison with numerical derivatives remains, for one row. |
 | `PlanTableTest`, and cases of `PlanJobTest` | Replaced by `SearchTest`, or removed with their mechanisms | Compared by name only. Those on extreme values and on repeated neighbouring rows have no evident successor. |
 | `test_divergence_on_unscaled_values_names_the_remedy` | Replaced by `test_values_of_any_scale_are_fitted` | Yes: SGD must now fit such values, and another test still requires the divergence error. |
+
+## The check after splits, the ordered table and flushed etcd writes
+
+No earlier scenario had input. None reached a stage without keys either: that needs distinct keys, one table and
+512 bytes for each shard, which the simulation's workers do not send. The scenario `splits` runs three integer jobs
+on a million rows in 48 uneven objects, from a mock bucket that fails 15% of the requests. It has the faults of `runs`,
+with a failover about every 5 s, and one worker's reads always hang or arrive at 4 KB/s.
+
+| Promise, besides P1 to P5 | How it is exercised | Kind of violation |
+|---|---|---|
+| A unit's rows do not depend on its reader or on how the split is cut | Every row has a feature of its own; gzip CSV and Parquet, in order and shuffled | `wrong_model`, `commit_count` |
+| A hung or slow reader's splits move within 10 s | The bucket records each worker's requests | `slow_reassignment` |
+| The oldest unit can always be read | Clocks are too long here for `clock_stall` | `unit_stall` |
+| A stage without keys equals the full one | A profile of the servers shows `restore_keys` | `wrong_model`, `replica_digest` |
+| Workers load a warm start exactly once | Half way, the submitter and a worker are killed and a machine fails | `wrong_model`, `unfinished` |
+| An acknowledged commit survives a recovery of etcd | Every process is killed, and the active machine loses its disks | `lost_acknowledgement` |
+| A repeated command completes an export to a bucket | As in `runs` | `exit_status`, `wrong_model` |
+
+Not covered: the values that built-in workers read, the compact formats of `lr` and `fm`, a tight input memory, and a
+real S3 server. Shuffled input has one split, which every worker reads, so its requests say little about moves.
+
+| | Finding | State |
+|---|---|---|
+| 18 | Splits that were assigned during a warm start ignored `--compute-time-ms`. Runs took up to 10 s, failovers kept aborting them, and units waited 30 s. | Fixed, with a test |
+| 19 | After a failover a hung reader got its split back, and the timeout restarted: 11.1 s. | Fixed, with a test |
+| 20 | **An unbounded stall.** One worker read at 4 KB/s, and the coordinator failed after the other reads had finished. Its successor had no read time to compare with, so two workers stayed idle until the trial ended after 30 s. | Fixed, with a test. The trial ends after 4.8 s. |
+| 21 | **A miss of P4's 10 s.** A killed worker's run in clock 2 waited 16.3 s, in which only earlier units were granted. Hung and slow reads were not repeated within 13 s, probably for that reason or for lack of move credit. The simulation's check excuses a wait behind earlier units; this one does not. | Open; a documented limit. An assignment beyond the reader's capacity would meet the letter of P4, but delay older units. |
+| 22 | With shuffled input the oldest unit once waited 10.6 s, across a failover. Each reassignment there reads the whole input again. | Open; the cause is not established |
+| 23 | A trace lists the first grants before `joined`. The checker dropped them, which was harmless while they had one unit, and reported `commit_without_push`. | The checker was wrong. The stored history passes with the corrected loader; that change has had no independent review. |
+
+Two mistakes in the first scenario: it could cancel a job before the repeated command had attached, which then rightly
+started a new one; and it aimed a fault at the last reader, which often read nothing more.
+
+| Check, at a load average of 25 to 110 | Result |
+|---|---|
+| `tools/check-history --jobs 4`, once, at ff5dc38, before the fix of 20 | 50 of 52 runs passed, with 5,155 faults, 401,035 reads, 235,035 acknowledgements and 2,532 rejections. The others are findings 21 (10.5 s) and 23. |
+| `splits` with `--seeds 2`, before and after the fix of 20 | Two and three of three runs missed the time limit. Every count was exact. |
+| `tools/check_mutations.py`, with 2,000 unmodified seeds | All 27 are caught, the last at seed 6,819. One made a snapshot's scan endless and hung the tool, so it was replaced. |
+| 40 kills of every process under load, each with the loss of one machine's disks | No violation in 53,500 reads and 25,550 acknowledgements |
+| A custom worker that updates the pulled keys, another table, a second pull's keys or one other key, under the faults of `processes` | Exact |
+| Remote gzip and Parquet jobs of 45bbe1d, in both orders, killed at 30%, converted, and killed again at 60% | Exact |
+
+A reading found no wrong result in the ordered table, sweeps and snapshots, retained pulls, `accept_commit` and its
+grants, the log writer, seed selection, or the conversion of files and units. The readers and the editor of old etcd
+logs were not read. Consecutive jobs of one term reuse attempt IDs; only the job ID tells them apart.
+
+| Changed test | As strict? |
+|---|---|
+| Four `RowKernelTest` cases of the update rule of 0.1.0 | No: that rule moved to the migration. Restored as `LegacyUpdateRuleTest`. |
+| Two cases of `test_worker_stays_on_one_thread` | No. Emulated compute may now use more threads, but must still take one unit at a time, which a new test requires. |
+| A repeated command for a bucket now succeeds | No: nothing then checked the refusal of another command there. Restored. |
+| Row IDs, key files, affinity, the partition table, trial elections, summed gradients | Their mechanisms are gone |
+| Blended updates, unit layouts, a corrupt initial model, another region, exit statuses, the rest | Moved or adapted. `LocalPassTest` and `SliceTest` were compared by their assertions only. |
