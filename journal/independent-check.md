@@ -371,6 +371,7 @@ started a new one; and it aimed a fault at the last reader, which often read not
 |---|---|
 | `tools/check-history --jobs 4`, once, at ff5dc38, before the fix of 20 | 50 of 52 runs passed, with 5,155 faults, 401,035 reads, 235,035 acknowledgements and 2,532 rejections. The others are findings 21 (10.5 s) and 23. |
 | `splits` with `--seeds 2`, before and after the fix of 20 | Two and three of three runs missed the time limit. Every count was exact. |
+| `splits` with the default seed, after that fix, at e1fc270 | One of three runs missed it, with 11.5 s for a hung read. Every count was exact. |
 | `tools/check_mutations.py`, with 2,000 unmodified seeds | All 27 are caught, the last at seed 6,819. One made a snapshot's scan endless and hung the tool, so it was replaced. |
 | 40 kills of every process under load, each with the loss of one machine's disks | No violation in 53,500 reads and 25,550 acknowledgements |
 | A custom worker that updates the pulled keys, another table, a second pull's keys or one other key, under the faults of `processes` | Exact |
