@@ -8,7 +8,7 @@ times with 800 one-thread workers, 0.3 us of server CPU and 70 bytes per example
 
 ## Results
 
-3e9 synthetic rows, TLS, no faults; [benchmarks.md](../docs/benchmarks.md#on-separate-machines) has the method.
+3e9 synthetic rows, TLS, no faults; [earlier-measurements.md](earlier-measurements.md#on-separate-machines) has the method.
 Server CPU time is the whole process's, export included. The changes were not measured separately here.
 
 | Machines | Version, in the order run | Start to exit, s | Steady, M/s | Server us | Bytes |

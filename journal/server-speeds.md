@@ -20,9 +20,18 @@ preferences by it. Samples of one second varied by 20% in that run, so replicas 
 measurement, and only for a server that is 60% busy and a fifth slower than assumed. At the seal any difference
 counts, because the next job's first map is free.
 
-## Measurements
+## On the fleet
 
-No gain in the rate has been measured yet. In the simulation, which has no CPUs, a server that reports twice the
+Three runs of 3e9 generated rows had steady rates of 132, 129 and 112M examples/s. The first two moved replicas
+once. The third moved them four times in 30 s: workers shift pulls away from a busy server, which then looks fast
+and gets more replicas. In a long job on 8 servers, the one with the slowest pushes ended up with 21 of 96. Later
+estimates now need twice the change of the first. That bounds the churn, and was not timed by itself; the bias
+remains, and counting the pulls that each server answers should remove it. Without speeds, two other sets of
+machines gave 116 and 103M, so the gain is probable but not isolated.
+
+## On one machine
+
+No gain in the rate was measured there. In the simulation, which has no CPUs, a server that reports twice the
 utilization goes from 8 replicas to 4 and keeps 4 across a failover.
 
 With real processes, one of four servers had one core and the others two, under an integer job of 50,000 keys
