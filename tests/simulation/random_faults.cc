@@ -22,9 +22,6 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, bool is_workers_only)
       max_fault_duration_(is_workers_only ? 30s : simulator_.draw_duration(500ms, 20s)) {
   if (!is_workers_only) draw_background_faults();
   cluster_.on_packet = [this](const Packet& packet) {
-    if (packet.message.has_worker_report() && packet.sender == cluster_.workers.back().name) {
-      healthy_input_ = packet.message.worker_report().input();
-    }
     if (trigger_ != packet.message.body_case()) return;
     trigger_.reset();
     simulator_.schedule(simulator_.draw_duration(1us, 5ms), [this] { inject_fault(); });
@@ -262,30 +259,14 @@ void RandomFaults::isolate_host(Host& host) {
   });
 }
 
-// After the timeout the unit may only wait in order: while the healthy worker has earlier ones.
-void RandomFaults::check_move(protocol::UnitIndex index, base::TimePoint fault_time,
-                              bool had_capacity) {
+void RandomFaults::check_move(protocol::UnitIndex index, base::TimePoint fault_time) {
   const protocol::UnitNumbering numbering(cluster_.spec);
   const auto* read = read_times_.find(index);
   if (assignment_times_.at(index) >= fault_time || (read != nullptr && read->value >= fault_time) ||
       last_grants_.contains(numbering.get_unit(index))) {
     return;
   }
-  const bool is_overtaken = std::ranges::any_of(assignment_times_, [&](const auto& entry) {
-    return entry.first > index && entry.second.value > fault_time + kReassignmentTimeout;
-  });
-  if (had_capacity || is_overtaken) {
-    return simulator_.report_violation(fmt::format("P4: unit {} was not assigned again", index));
-  }
-  int64_t earlier_count = 0;
-  for (const auto& bounds :
-       {healthy_input_.unprepared_bounds(), healthy_input_.prepared_bounds()}) {
-    for (int position = 0; position < bounds.size(); position += 2) {
-      earlier_count += std::clamp(index, bounds[position], bounds[position + 1]) - bounds[position];
-    }
-  }
-  const bool has_capacity = earlier_count < 2 * int64_t{healthy_input_.read_depth()};
-  simulator_.schedule(1s, [=, this] { check_move(index, fault_time, has_capacity); });
+  simulator_.report_violation(fmt::format("P4: unit {} was not assigned again", index));
 }
 
 void RandomFaults::expect_reassignment(Host& worker) {
@@ -293,7 +274,7 @@ void RandomFaults::expect_reassignment(Host& worker) {
     const protocol::UnitIndex index = entry.units.begin;
     if (read_times_.find(index) != nullptr) continue;  // Another worker may have it ready.
     simulator_.schedule(kReassignmentTimeout - 1s, [=, this, fault_time = simulator_.now()] {
-      check_move(index, fault_time, /*had_capacity=*/false);
+      check_move(index, fault_time);
     });
   }
   for (const auto& [attempt_id, holding] : held_attempts_) {

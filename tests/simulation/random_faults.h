@@ -46,7 +46,7 @@ class RandomFaults {
   void crash_and_restart(Host& host, bool is_power_loss);
   void pause_host(Host& host);
   void isolate_host(Host& host);
-  void check_move(protocol::UnitIndex index, base::TimePoint fault_time, bool had_capacity);
+  void check_move(protocol::UnitIndex index, base::TimePoint fault_time);
   void expect_reassignment(Host& worker);
 
   SimulatedCluster& cluster_;
@@ -65,7 +65,6 @@ class RandomFaults {
   // The last of each unit, on any worker.
   protocol::RangeMap<base::TimePoint> assignment_times_;
   protocol::RangeMap<base::TimePoint> read_times_;
-  pb::HeldUnits healthy_input_;  // Of the last worker, which has no faults if is_workers_only_.
   const Host* last_lost_server_ = nullptr;  // Null once redundancy is restored.
   std::deque<DegradedMachine> degraded_machines_;
   bool has_stopped_ = false;

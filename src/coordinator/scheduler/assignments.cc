@@ -47,7 +47,6 @@ bool Scheduler::has_read_capacity(const WorkerState& worker, UnitIndex index) co
       std::ranges::count_if(open_units_.get_ranges(worker.id),
                             [index](const auto& entry) { return entry.first <= index; });
   if (assignment_count >= kMaxAssignmentsPerRead * worker.read_depth) return false;
-  if (index < overdue_end_) return true;
   // A new worker gains one split each tick, or the first to join would take those of the others.
   const int64_t start_depth =
       split_ends_.empty() ? INT64_MAX : 1 + (now_ - worker.reading_since) / options_.tick_interval;
@@ -93,17 +92,39 @@ bool Scheduler::may_read_ahead(UnitIndex index) const {
 // Returns whether the unassigned units go ahead of what workers hold, and of the limits on reads.
 bool Scheduler::is_urgent(UnitRange units) const {
   const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units.begin)->value;
-  return retry.is_retry || retry.run_length > 0 || units.begin == get_oldest_index() ||
-         units.begin < overdue_end_;
+  return retry.is_retry || retry.run_length > 0 || units.begin == get_oldest_index();
+}
+
+// Returns whether the unassigned units cannot wait for an idle reader: their attempt was aborted,
+// their read missed its deadline, or half of kReassignmentDeadline has passed since their fault.
+bool Scheduler::is_overdue(UnitRange units, const RetryState& retry) const {
+  return units.begin < retry.aborted_end ||
+         (retry.interrupted_at &&
+          (retry.move_count > 0 || now_ - *retry.interrupted_at > rpc::kReassignmentDeadline / 2));
 }
 
 void Scheduler::update_overdue_units() {
-  overdue_end_ = 0;
-  if (!spec_.prepares_runs()) return;
+  has_overdue_units_ =
+      spec_.prepares_runs() && !fixed_assignment_ &&
+      std::ranges::any_of(open_units_.get_ranges(kNoWorker), [this](const auto& entry) {
+        return entry.first > 0 && is_overdue(entry.second.units, entry.second.value);
+      });
+}
+
+// Returns the first overdue units that the worker accepts, unless one of its reads is late.
+std::optional<protocol::UnitRange> Scheduler::find_overdue_units(const WorkerState& worker) {
+  const auto is_late = [&](const ReadState& read) {
+    return timing_.predict_finish(worker, read, /*move_count=*/0, now_).misses_deadline;
+  };
+  if (!has_overdue_units_ || std::ranges::any_of(worker.reads, is_late)) return std::nullopt;
+  size_t candidate_count = 0;
   for (const auto& [end, entry] : open_units_.get_ranges(kNoWorker)) {
-    const base::Duration wait_time = now_ - entry.value.interrupted_at.value_or(now_);
-    if (wait_time > rpc::kReassignmentDeadline / 2) overdue_end_ = end;
+    if (end <= 0 || !is_overdue(entry.units, entry.value)) continue;
+    if (accepts_units(worker, entry.units, entry.value)) return entry.units;
+    if (++candidate_count == kMaxCandidateCount) break;
   }
+  has_overdue_units_ = candidate_count > 0;
+  return std::nullopt;
 }
 
 // Returns the unassigned units to read next, from units on, so that reads finish in about the
@@ -145,8 +166,12 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
 void Scheduler::assign_units() {
   if (now_ < assignments_start_at_) return;
   while (WorkerState* worker = read_queue_.find_first()) {
+    if (const std::optional<UnitRange> overdue_units = find_overdue_units(*worker)) {
+      assign_split(*worker, *overdue_units);
+      continue;
+    }
     std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
-    const bool has_other_offer = has_skipped_units(0, units);
+    const bool has_other_offer = has_overdue_units_ || has_skipped_units(0, units);
     if (units && is_urgent(*units)) {
       if (!has_read_capacity(*worker, units->begin)) units.reset();
     } else if (!units || !may_read_ahead(units->begin) ||

@@ -27,8 +27,20 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
   return has_free_slot ? std::optional(busy_count) : std::nullopt;
 }
 
+// Returns a ready run that repeats an aborted attempt. It is inside the window, so it delays the
+// worker's older runs only by its own duration.
+std::optional<protocol::UnitRange> Scheduler::find_aborted_run(const WorkerState& worker) const {
+  for (const auto& [end, entry] : open_units_.get_ranges(worker.id)) {
+    if (entry.units.begin >= entry.value.aborted_end) continue;
+    const auto* run = worker.ready_runs.find(entry.units.begin);
+    if (run != nullptr && open_units_.get_assignees().covers(run->units)) return run->units;
+  }
+  return std::nullopt;
+}
+
 // Another worker may have cut the same units differently, and leased or committed some of them.
 std::optional<protocol::UnitRange> Scheduler::find_ready_run(const WorkerState& worker) const {
+  if (const std::optional<UnitRange> run = find_aborted_run(worker)) return run;
   for (const auto& [end, run] : worker.ready_runs) {
     if (!open_units_.get_assignees().covers(run.units)) continue;
     // A faulty worker does not compete with the one that has replaced it.
@@ -38,6 +50,11 @@ std::optional<protocol::UnitRange> Scheduler::find_ready_run(const WorkerState& 
   return std::nullopt;
 }
 
+// Orders aborted runs first, and the others by age. ready_run is the result of find_ready_run.
+int64_t Scheduler::get_grant_rank(const WorkerState& worker, UnitRange ready_run) const {
+  return find_aborted_run(worker) ? 0 : ready_run.begin;
+}
+
 std::optional<WorkerQueue::Priority> Scheduler::get_grant_priority(
     const WorkerState& worker) const {
   const std::optional<uint32_t> busy_count = count_busy_slots(worker);
@@ -45,7 +62,7 @@ std::optional<WorkerQueue::Priority> Scheduler::get_grant_priority(
   if (!requires_preparation()) return WorkerQueue::Priority{*busy_count, timing_.is_slow(worker)};
   const std::optional<UnitRange> run = find_ready_run(worker);
   if (!run) return std::nullopt;
-  return WorkerQueue::Priority{*busy_count >= worker.pipeline_depth, run->begin};
+  return WorkerQueue::Priority{*busy_count >= worker.pipeline_depth, get_grant_rank(worker, *run)};
 }
 
 // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
@@ -95,7 +112,7 @@ Constraint Scheduler::grant_ready_runs() {
   for (const int64_t would_wait : {0, 1}) {
     while (WorkerState* worker = grant_queue_.find_first({would_wait, 0})) {
       const std::optional<UnitRange> run = find_ready_run(*worker);
-      if (!run || run->begin != grant_queue_.get_priority(*worker)[1]) {
+      if (!run || get_grant_rank(*worker, *run) != grant_queue_.get_priority(*worker)[1]) {
         update_queues(*worker);
       } else if (const std::optional<Constraint> constraint = find_constraint(*run)) {
         if (would_wait == 0) last_constraint = *constraint;

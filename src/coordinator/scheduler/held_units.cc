@@ -78,6 +78,7 @@ void Scheduler::update_reads(WorkerState& worker) {
     if (worker.unprepared_units.overlaps(read.units)) return false;
     if (read.is_timed && !worker.failures && !worker.is_draining) {
       timing_.record_read(worker, read, now_);
+      store_verified_at_ = std::max(store_verified_at_, read.started_at);
       read_limit_.add_sample(now_ - read.started_at, read_count_);
       move_credit_ = std::min(move_credit_ + kMoveFraction, kMaxMoveCredit);
     }

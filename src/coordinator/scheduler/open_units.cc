@@ -11,6 +11,7 @@ void RetryState::merge(const RetryState& other) {
   is_retried_singly |= other.is_retried_singly;
   move_count = std::max(move_count, other.move_count);
   run_length = std::max(run_length, other.run_length);
+  aborted_end = std::max(aborted_end, other.aborted_end);
 }
 
 const OpenUnits::Ranges& OpenUnits::get_ranges(WorkerId assignee) const {

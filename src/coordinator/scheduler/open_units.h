@@ -22,6 +22,8 @@ struct RetryState {
   uint32_t move_count = 0;
   // Of the last assignment, whose worker may still hold runs; 0 if there was none.
   int64_t run_length = 0;
+  // The end of the last run among the units whose attempt was aborted.
+  protocol::UnitIndex aborted_end = protocol::kAllUnits.begin;
 
   bool avoids_worker(WorkerId worker_id) const {
     return std::ranges::count(avoided_worker_ids, worker_id) > 0;

@@ -77,6 +77,15 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
   }
   std::partial_sum(spec_.split_unit_counts().begin(), spec_.split_unit_counts().end(),
                    std::back_inserter(split_ends_));
+  // The rest of a partly committed split was interrupted, unless a worker reports that it holds it.
+  for (const auto& [end, entry] : uncommitted_units_) {
+    const UnitIndex begin = entry.units.begin;
+    const std::optional<UnitIndex> split_end = find_split_end(begin);
+    if (begin <= 0 || !split_end || find_split_end(begin - 1) != split_end) continue;
+    if (begin < get_window_end(get_oldest_index())) {
+      open_units_.move_units(entry.units, kNoWorker, kNoWorker, {.aborted_end = begin + 1});
+    }
+  }
   if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace(partition_owners_.size());
 }
 
@@ -406,7 +415,8 @@ void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_i
   if (run.attempt_ids.size() == 1) {
     run.retry.merge({.is_retry = true,
                      .interrupted_at = interrupted_at,
-                     .is_retried_singly = failure_policy_.has_suspect(attempt.units)});
+                     .is_retried_singly = failure_policy_.has_suspect(attempt.units),
+                     .aborted_end = attempt.units.end});
   }
   effects_.aborted_attempt_ids.push_back(attempt_id);
   erase_attempt(worker, attempt_id);

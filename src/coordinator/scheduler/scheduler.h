@@ -158,7 +158,9 @@ class Scheduler {
 
   // grants.cc: leases.
   std::optional<uint32_t> count_busy_slots(const WorkerState& worker) const;
+  std::optional<UnitRange> find_aborted_run(const WorkerState& worker) const;
   std::optional<UnitRange> find_ready_run(const WorkerState& worker) const;
+  int64_t get_grant_rank(const WorkerState& worker, UnitRange ready_run) const;
   std::optional<WorkerQueue::Priority> get_grant_priority(const WorkerState& worker) const;
   void grant_backups();
   void grant_prepared_backup(UnitRange units);
@@ -175,7 +177,9 @@ class Scheduler {
   base::Duration estimate_backlog(const WorkerState& worker, UnitIndex end) const;
   bool may_read_ahead(UnitIndex index) const;
   bool is_urgent(UnitRange units) const;
+  bool is_overdue(UnitRange units, const RetryState& retry) const;
   void update_overdue_units();
+  std::optional<UnitRange> find_overdue_units(const WorkerState& worker);
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
@@ -268,8 +272,9 @@ class Scheduler {
   uint32_t trainer_count_ = 0;
   uint64_t slot_count_ = 0;  // Of the trainers.
   size_t read_count_ = 0;
-  // Units before this include some that a fault interrupted long ago, and wait for no idle reader.
-  UnitIndex overdue_end_ = 0;
+  bool has_overdue_units_ = false;  // As of the last tick.
+  // The store was responsive at this time: a read that started then has finished.
+  base::TimePoint store_verified_at_;
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
 

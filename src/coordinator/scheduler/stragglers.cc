@@ -221,9 +221,14 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   }
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
-  // When many reads are slow, the store is, and repeating them would add to its load.
-  const bool is_required = prediction.remaining_time == Prediction::kInfinite ||
-                           (prediction.misses_deadline && units.contains(get_oldest_index()));
+  // When many reads are slow, the store is, and repeating them would add to its load. A delay is
+  // isolated if a read that started during it has finished, or if no other worker is reading.
+  const bool is_delay_isolated =
+      read != nullptr &&
+      (store_verified_at_ > now_ - prediction.overrun || read_count_ == worker.reads.size());
+  const bool is_required =
+      prediction.remaining_time == Prediction::kInfinite ||
+      (prediction.misses_deadline && (is_delay_isolated || units.contains(get_oldest_index())));
   if (is_read_slow && !is_required) {
     if (move_credit_ < 1) return;
     --move_credit_;

@@ -90,6 +90,45 @@ TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
   }
 }
 
+TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
+  // Each worker holds one split of 20 s, whose read is too long to subdivide it.
+  FleetOptions options{.worker_count = 2,
+                       .partition_count = 200,
+                       .clock_count = 1,
+                       .get_unit_time = [](protocol::UnitId) { return 200ms; },
+                       .store_latency = 5s};
+  options.scheduling.set_prepares_runs(true);
+  options.scheduling.mutable_split_unit_counts()->Resize(2, 100);
+  FleetSimulation fleet(options);
+  constexpr protocol::UnitId kAbortedUnit{0, 102};
+  std::vector<double> start_seconds;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (unit != kAbortedUnit) return;
+    if (start_seconds.empty()) fleet.schedule(10ms, [&] { fleet.kill_worker(worker); });
+    start_seconds.push_back(fleet.get_elapsed_seconds());
+  };
+  fleet.run_for(60s);
+  EXPECT_TRUE(fleet.is_complete());
+  ASSERT_EQ(start_seconds.size(), 2);
+  EXPECT_LT(start_seconds[1] - start_seconds[0], 7);
+}
+
+TEST(SplitsTest, LateReadMovesWithoutMoveCredit) {
+  // Ten splits give less credit than one move needs, and the late one is far from the oldest.
+  FleetOptions options = make_split_options(3, 10);
+  options.get_unit_time = [](protocol::UnitId) { return 200ms; };
+  FleetSimulation fleet(options);
+  std::vector<double> read_seconds;
+  fleet.on_read = [&](Worker& worker, UnitRange units) {
+    if (!units.contains(protocol::UnitIndex{5} * kSplitLength)) return;
+    if (read_seconds.empty()) worker.fetch_speed = 0.001;
+    read_seconds.push_back(fleet.get_elapsed_seconds());
+  };
+  fleet.run_for(60s);
+  ASSERT_GE(read_seconds.size(), 2);
+  EXPECT_LT(read_seconds[1] - read_seconds[0], 7);
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
