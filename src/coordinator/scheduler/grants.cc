@@ -32,6 +32,8 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
 std::optional<protocol::UnitRange> Scheduler::find_aborted_run(const WorkerState& worker) const {
   for (const auto& [end, entry] : open_units_.get_ranges(worker.id)) {
     if (entry.units.begin >= entry.value.aborted_end) continue;
+    // A job's last window can end inside the aborted run, and must not block the oldest unit.
+    if (entry.units.begin >= get_window_end(get_oldest_index())) break;
     const auto* run = worker.ready_runs.find(entry.units.begin);
     if (run != nullptr && open_units_.get_assignees().covers(run->units)) return run->units;
   }

@@ -116,6 +116,7 @@ TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
 TEST(SplitsTest, LateReadMovesWithoutMoveCredit) {
   // Ten splits give less credit than one move needs, and the late one is far from the oldest.
   FleetOptions options = make_split_options(3, 10);
+  options.uses_cpu = false;
   options.get_unit_time = [](protocol::UnitId) { return 200ms; };
   FleetSimulation fleet(options);
   std::vector<double> read_seconds;
