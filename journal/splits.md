@@ -96,4 +96,25 @@ early or are ready out of order. `tools/check_mutations.py` keeps the first two.
 | A worker accepts a grant for other units than its prepared run | None of 1,000 seeds; `HeldInputTest` covers it |
 
 The first check of P4 demanded a new assignment within 10 s, and failed in 3 of 6,000 seeds. Those units were
-far ahead, and the only healthy worker was full with earlier ones. The check now excuses exactly that.
+far ahead, and the only healthy worker was full with earlier ones. The check excused that until the
+next change.
+
+## Interrupted units go first
+
+`tools/check-history --scenarios splits --seeds 1 2` missed P4's 10 s in four of six runs. Three rules changed:
+
+- **Overdue units are assigned first, beyond a reader's capacity**, to a worker without a late read. Those are an aborted
+  run, a read that missed its deadline, and any other lost units after 5 s. Before, they only made all earlier units
+  urgent, which filled the readers. A successor treats the unclaimed rest of a partly committed split as aborted.
+- **An aborted run inside the window is granted first.** The rest of its split is not, so older units wait for one run.
+- **A late read needs no move credit if its delay is isolated:** a read that started during the delay has finished, or
+  no other worker is reading. Any other read that advances still needs credit, since the store may be saturated.
+
+| Check, at a load average of 20 to 120 | Result |
+|---|---|
+| That command at the parent of 33eef35 | Five of six runs passed. One hung read was not repeated within 13 s. |
+| The same at 33eef35, which changes nothing about reads | All six passed: reassignments within 9.3 s, repeated reads within 7.1 s, stalls up to 8.1 s |
+| `build/split_ablations`, before and after | 46 of 54 times are equal, and the others differ by -2.0 to +0.9 s |
+
+The remaining miss is open. That read hung during a warm start, the coordinator fell silent before the read's timeout,
+and two more failovers followed. A successor knows neither a read's age nor that it was moved, which may be the cause.

@@ -91,16 +91,16 @@ TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
 }
 
 TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
-  // Each worker holds one split of 20 s, whose read is too long to subdivide it.
+  // Each worker holds two splits of 20 s, whose reads are too long to subdivide them.
   FleetOptions options{.worker_count = 2,
-                       .partition_count = 200,
+                       .partition_count = 400,
                        .clock_count = 1,
                        .get_unit_time = [](protocol::UnitId) { return 200ms; },
                        .store_latency = 5s};
   options.scheduling.set_prepares_runs(true);
-  options.scheduling.mutable_split_unit_counts()->Resize(2, 100);
+  options.scheduling.mutable_split_unit_counts()->Resize(4, 100);
   FleetSimulation fleet(options);
-  constexpr protocol::UnitId kAbortedUnit{0, 102};
+  constexpr protocol::UnitId kAbortedUnit{0, 202};
   std::vector<double> start_seconds;
   fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
     if (unit != kAbortedUnit) return;
