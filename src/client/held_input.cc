@@ -97,7 +97,12 @@ void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
   }
   for (const auto& [end, run] : runs_) {
     merge_range(run.units, *input.mutable_prepared_bounds());
-    if (run.value.attempt_id == 0 && input.ready_run_bounds_size() < 2 * kMaxReportedRunCount) {
+    // The first run of a range may repeat an aborted attempt, and is then granted before older
+    // ones.
+    const bool starts_range =
+        input.prepared_bounds(input.prepared_bounds_size() - 2) == run.units.begin;
+    if (run.value.attempt_id == 0 &&
+        (starts_range || input.ready_run_bounds_size() < 2 * kMaxReportedRunCount)) {
       append_range(run.units, *input.mutable_ready_run_bounds());
     }
   }

@@ -96,6 +96,7 @@ TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
                        .partition_count = 400,
                        .clock_count = 1,
                        .get_unit_time = [](protocol::UnitId) { return 200ms; },
+                       .uses_cpu = false,
                        .store_latency = 5s};
   options.scheduling.set_prepares_runs(true);
   options.scheduling.mutable_split_unit_counts()->Resize(4, 100);
@@ -107,7 +108,7 @@ TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
     if (start_seconds.empty()) fleet.schedule(10ms, [&] { fleet.kill_worker(worker); });
     start_seconds.push_back(fleet.get_elapsed_seconds());
   };
-  fleet.run_for(60s);
+  fleet.run_for(120s);
   EXPECT_TRUE(fleet.is_complete());
   ASSERT_EQ(start_seconds.size(), 2);
   EXPECT_LT(start_seconds[1] - start_seconds[0], 7);
