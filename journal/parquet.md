@@ -46,3 +46,9 @@ and shuffling choose row groups rather than small blocks.
 
 Shuffled blocks are far smaller than pages, so each decodes a page of every column. On 2M local rows,
 `train` took 6.4 s in time order and 99 s shuffled, against 3.2 and 3.9 s for text (one run each).
+
+## A page index beyond the file's end
+
+The fuzzer found a read outside a heap buffer. Our file returned fewer bytes than asked for at its end, as Arrow's
+interface allows, but Arrow 17's page index reader trusts the footer's lengths. Such a read is now an error. The input is
+a seed of the fuzzer, `index-beyond-end.parquet`; it reaches the new check, and crashed only with some heap layouts.

@@ -22,9 +22,12 @@ arrow::Result<int64_t> SourceFile::Read(int64_t size, void* bytes) {
 }
 
 arrow::Result<std::shared_ptr<arrow::Buffer>> SourceFile::Read(int64_t size) {
+  // Arrow's page index reader does not check the size of the buffer that it gets.
+  if (size < 0 || size > byte_count_ - offset_) {
+    return arrow::Status::IOError(size, " bytes at offset ", offset_, " are outside the file");
+  }
   ARROW_ASSIGN_OR_RAISE(std::shared_ptr<arrow::Buffer> buffer,
-                        arrow::AllocateBuffer(std::clamp<int64_t>(size, 0, byte_count_ - offset_),
-                                              get_memory_pool()));
+                        arrow::AllocateBuffer(size, get_memory_pool()));
   ARROW_RETURN_NOT_OK(Read(buffer->size(), buffer->mutable_data()));
   return buffer;
 }
