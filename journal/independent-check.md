@@ -360,8 +360,8 @@ real S3 server. Shuffled input has one split, which every worker reads, so its r
 | 18 | Splits that were assigned during a warm start ignored `--compute-time-ms`. Runs took up to 10 s, failovers kept aborting them, and units waited 30 s. | Fixed, with a test |
 | 19 | After a failover a hung reader got its split back, and the timeout restarted: 11.1 s. | Fixed, with a test |
 | 20 | **An unbounded stall.** One worker read at 4 KB/s, and the coordinator failed after the other reads had finished. Its successor had no read time to compare with, so two workers stayed idle until the trial ended after 30 s. | Fixed, with a test. The trial ends after 4.8 s. |
-| 21 | **A miss of P4's 10 s.** A killed worker's run in clock 2 waited 16.3 s, in which only earlier units were granted. Hung and slow reads were not repeated within 13 s, probably for that reason or for lack of move credit. The simulation's check excused a wait behind earlier units; this one does not. | Mostly fixed; see [splits](splits.md#interrupted-units-go-first). One of 12 later runs missed the limit with a hung read. |
-| 22 | With shuffled input the oldest unit once waited 10.6 s, across a failover. Each reassignment there reads the whole input again. | Open; the cause is not established. At most 8.1 s in four runs after the fix of 21. |
+| 21 | **A miss of P4's 10 s.** A killed worker's run in clock 2 waited 16.3 s, in which only earlier units were granted. Hung and slow reads were not repeated within 13 s, probably for that reason or for lack of move credit. The simulation's check excused a wait behind earlier units; this one does not. | Fixed for runs; see [splits](splits.md#interrupted-units-go-first). Open for reads: 3 of 18 later runs missed the limit with a hung read. |
+| 22 | With shuffled input the oldest unit once waited 10.6 s, across a failover. Each reassignment there reads the whole input again. | Open; the cause is not established. 10.7 s in one of six runs after the fix of 21. |
 | 23 | A trace lists the first grants before `joined`. The checker dropped them, which was harmless while they had one unit, and reported `commit_without_push`. | The checker was wrong. The stored history passes with the corrected loader; that change has had no independent review. |
 
 Two mistakes in the first scenario: it could cancel a job before the repeated command had attached, which then rightly

@@ -114,7 +114,8 @@ next change.
 |---|---|
 | That command at the parent of 33eef35 | Five of six runs passed. One hung read was not repeated within 13 s. |
 | The same at 33eef35, which changes nothing about reads | All six passed: reassignments within 9.3 s, repeated reads within 7.1 s, stalls up to 8.1 s |
-| `build/split_ablations`, before and after | 46 of 54 times are equal, and the others differ by -2.0 to +0.9 s |
+| The same at 90769cf, where a report also lists an aborted run behind 64 older ones | Three of six passed. Two had a hung read that was not repeated within 13 s, and shuffled input stalled for 10.7 s. |
+| `build/split_ablations`, before and at 33eef35 | 46 of 54 times are equal, and the others differ by -2.0 to +0.9 s |
 
-The remaining miss is open. That read hung during a warm start, the coordinator fell silent before the read's timeout,
+The remaining misses are open. The first of those reads hung during a warm start, the coordinator fell silent before the read's timeout,
 and two more failovers followed. A successor knows neither a read's age nor that it was moved, which may be the cause.
