@@ -50,9 +50,10 @@ Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
       server_seconds + usage.commit_seconds() > usage.input_seconds() + usage.compute_seconds();
   const bool is_server_bound = is_remote && server_seconds >= usage.commit_seconds();
   const bool are_workers_saturated = status.useful_worker_count() > status.worker_count();
+  const bool has_surplus_workers = status.useful_worker_count() < status.worker_count();
   const bool has_idle_workers =
       !are_workers_saturated &&
-      (constraint != Constraint::kWorkers ||
+      ((constraint != Constraint::kWorkers && has_surplus_workers) ||
        usage.waiting_seconds() > kMaxWaitingFraction * protocol::sum_activity_seconds(usage));
 
   // Whatever the few attempts then spend their time on, faster ones would not help.
