@@ -42,3 +42,14 @@ Every fault kept commits going, and all that lasted a minute [missed 85% of the 
 capacity, and the copies of its replicas take more; between faults the rate was mostly 88 to 98%. Push p99 in the 20 s after a
 silent loss was 1.5 s, against 0.6 s before. 24 servers were not tried. In the first attempt, a server with a slow disk
 got replicas back twice and was evicted three times; a second eviction now starts a probation of 64 s.
+
+## Emulated compute from remote Parquet
+
+200 workers on 8 cores of a busy machine, for 50 s at 60 times the churn, had an efficiency of 0.996 without input and 0.915 from
+600 remote Parquet files. With `--partitions 400 --unit-size 32`, that run read 58 times its input, probably because each
+part of a split downloads its row group again. Default planning was not tried.
+
+## `fm` in the main job
+
+Its workers wait for 63% of their time. The limit admits about 5 runs, each of the minimum length. At 2% in flight,
+which loses too much on pairwise signal, training took 6 s instead of 10. Shorter runs (`kMaxLengthRatio` of 32) are untried.
