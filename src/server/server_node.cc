@@ -52,6 +52,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       reply.mutable_server_report();
       protocol::send_message(transport_, connection, reply);
     } else {
+      if (message->has_pull_request()) pull_bytes_ += frame.payload.size();
       route_request({connection, *std::move(message), std::move(frame.payload), context_.now()});
     }
   }
@@ -137,6 +138,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       if (report.has_resources()) {
         report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
         report.mutable_resources()->set_busy_seconds(get_options().measure_busy_seconds());
+        report.mutable_resources()->set_pull_bytes(pull_bytes_);
       }
     }
     // A server that receives nothing cannot follow the log, and lets itself be declared lost.
@@ -309,6 +311,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   net::Transport& transport_;
   uint64_t process_nonce_;
   float speed_ = 0;  // See ServerHello.
+  uint64_t pull_bytes_ = 0;
   RetainedLog log_;
   rpc::RunningClock clock_;
   rpc::LeaderLink link_;
