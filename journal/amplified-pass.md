@@ -18,6 +18,26 @@ rank-8 terms between all pairs of fields it cost 0.01% at 25M rows, and with six
 Unless marked "cluster", a figure below is one run of `simulate_delay`: the excess log-loss in percent over
 the same job with one unit in flight. All these inputs informed the rule.
 
+## The formulas
+
+A worker pulls each key's weight `w0` and accumulator `H`, and runs sequential AdaGrad over its rows.
+It assumes that `σ - 1` concurrent pushes move the key as it does, and pushes only its own change `δ`. For a row of
+`L` features with label `y`:
+
+```
+row:     p = sigmoid(Σ (w0 + δ) x);  h = p (1 - p);  m = row weight * min(1, 2 mean L / L)
+         r = p - y + clamp(h Σ (σ - 1) δ x, -1, 1)
+key:     g = m r x;  δ -= rate * g / sqrt(A + H + σ q + g²);  q += g²;  k += d L m h x²
+push:    q;  c = k / (σ k + sqrt(A + H + σ q) / rate);  u = δ + c w0
+server:  w = (1 - c) w + u;  H += q
+```
+
+The amplification `σ` follows from the rows in flight and the key's past frequency, and the damping `d` from how many
+features occur together. `A` is the initial accumulator. Without delay, this is sequential AdaGrad. For a key that occurs once, the
+server does `w -= g / max(sqrt(A + H + g²) / rate, d L s H)`, where `s` is the share of the committed rows that the pull missed.
+
+Factors follow the same rule; in `fm`, frequent keys' factor steps start longer and end shorter.
+
 ## Amplification for each key
 
 A pass adds `(σ - 1) δ` to its scores, as if the other pushes moved each key as it does. With `σ = M` for

@@ -16,3 +16,11 @@ warm start sees only values; there an ambiguous case is an error, which `attach_
 
 **Importing Debian's PyTorch broke the Parquet module.** Both load `libsnappy.so.1` and `libgflags.so.2.2`,
 in builds that cannot be shared. The module now also requests its own by their full file names.
+
+## The limit on units in flight
+
+If a table takes gradients, at most `1/T` of the job is in flight, where `T` is `sqrt(rows) / 5`, from 250 to 3,000,
+or 250 without `--data`.
+So 1e6 rows occupy 7 workers, and 1e9 rows 650. With `sgd`, `adagrad` or undamped `ftrl`, at most `sqrt(units) / 4` units
+are in flight. A smaller `--unit-size` uses more workers, and `--no-in-flight-limit` all.
+With 25 clocks, `muon` and `adam` also step after every `1/T` of the units.
