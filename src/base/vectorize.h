@@ -10,6 +10,14 @@
 
 namespace spotps::base {
 
+inline bool has_avx2() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("avx2");
+#else
+  return false;
+#endif
+}
+
 inline bool has_avx512() {
 #if defined(__x86_64__)
   return __builtin_cpu_supports("avx512f");

@@ -21,35 +21,8 @@ constexpr int kMinDigitBitCount = 6;  // Two digits cover the shard.
 constexpr int kMaxDigitBitCount = 11;
 // Two digits have about 2^this times as many values as a partition has keys.
 constexpr int kSpareBitCount = 5;
-constexpr size_t kChunkSize = 256;
 
 static_assert(1U << 2 * kMinDigitBitCount >= protocol::kMaxShardCount);
-
-// AVX-512 has the 64-bit multiplication that vectorizes get_shard.
-SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint32_t shard_count,
-                                 uint64_t* __restrict hashes, uint32_t* __restrict ranks) {
-  const uint64_t shard_bit_count = std::bit_width(shard_count - 1);
-  for (size_t index = 0; index < keys.size(); ++index) {
-    hashes[index] = protocol::hash_key(keys[index]);
-    const uint64_t shard = protocol::get_shard(keys[index], shard_count);
-    ranks[index] = (shard << 32 | hashes[index] >> 32) >> shard_bit_count;
-  }
-}
-
-// Calls visit_key(SortedKey) for each of keys.
-template <typename Visitor>
-void visit_hashed_keys(std::span<const uint64_t> keys, uint32_t shard_count, Visitor visit_key) {
-  std::array<uint64_t, kChunkSize> hashes;
-  std::array<uint32_t, kChunkSize> ranks;
-  for (size_t first_index = 0; first_index < keys.size(); first_index += kChunkSize) {
-    const size_t count = std::min(kChunkSize, keys.size() - first_index);
-    hash_keys(keys.subspan(first_index, count), shard_count, hashes.data(), ranks.data());
-#pragma GCC unroll 4
-    for (size_t offset = 0; offset < count; ++offset) {
-      visit_key({hashes[offset], ranks[offset], static_cast<uint32_t>(first_index + offset)});
-    }
-  }
-}
 
 // Requires keys in the order of rank >> shift, which includes the shard. Sorts the few groups that
 // this leaves out of order.
@@ -69,10 +42,10 @@ void sort_equal_digits(std::span<SortedKey> keys, int shift) {
   }
 }
 
-SPOTPS_VECTORIZED void sort_partition(std::span<SortedKey> keys, int partition_bit_count,
+SPOTPS_VECTORIZED void sort_digits(std::span<SortedKey> keys, int partition_bit_count,
                                       SortedKey* copy) {
   const int digit_bit_count = std::clamp<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2,
-                                              kMinDigitBitCount, kMaxDigitBitCount);
+                                              kMinDigitBitCount, std::min(kMaxDigitBitCount, (32 - partition_bit_count) / 2));
   const uint32_t mask = (1U << digit_bit_count) - 1;
   const int high_shift = 32 - partition_bit_count - digit_bit_count;
   const int low_shift = high_shift - digit_bit_count;
@@ -102,6 +75,17 @@ SPOTPS_VECTORIZED void sort_partition(std::span<SortedKey> keys, int partition_b
 
 }  // namespace
 
+// AVX-512 has the 64-bit multiplication that vectorizes get_shard.
+SPOTPS_VECTORIZED void hash_keys(std::span<const uint64_t> keys, uint32_t shard_count,
+                                 uint64_t* __restrict hashes, uint32_t* __restrict ranks) {
+  const uint64_t shard_bit_count = std::bit_width(shard_count - 1);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    hashes[index] = protocol::hash_key(keys[index]);
+    const uint64_t shard = protocol::get_shard(keys[index], shard_count);
+    ranks[index] = (shard << 32 | hashes[index] >> 32) >> shard_bit_count;
+  }
+}
+
 void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
                           Consumer consume_keys) {
   const int partition_bit_count =
@@ -127,22 +111,27 @@ void KeySorter::sort_keys(std::span<const uint64_t> keys, uint32_t shard_count,
     });
   }
 
+  uint32_t begin = 0;
+  for (const uint32_t end : partition_offsets_) {
+    sort_partition({output + std::exchange(begin, end), output + end}, partition_bit_count,
+                   shard_count, consume_keys);
+  }
+}
+
+void KeySorter::sort_partition(std::span<SortedKey> keys, int partition_bit_count,
+                               uint32_t shard_count, Consumer consume_keys) {
+  if (keys.empty()) return;
+  partition_copy_.reset(keys.size());
+  sort_digits(keys, partition_bit_count, partition_copy_.data());
   const int shard_shift = 32 - std::bit_width(shard_count - 1);
   const auto get_shard = [=](const SortedKey& key) { return uint64_t{key.rank} >> shard_shift; };
-  SortedKey* next_key = output;
-  for (const uint32_t end_offset : partition_offsets_) {
-    SortedKey* const end = output + end_offset;
-    partition_copy_.reset(end - next_key);
-    sort_partition({next_key, end}, partition_bit_count, partition_copy_.data());
-    while (next_key != end) {
-      const uint64_t shard = get_shard(*next_key);
-      SortedKey* const shard_end =
-          get_shard(end[-1]) == shard ? end : std::find_if(next_key, end, [&](const auto& key) {
-            return get_shard(key) != shard;
-          });
-      consume_keys(shard, {next_key, shard_end});
-      next_key = shard_end;
-    }
+  for (auto next_key = keys.begin(); next_key != keys.end();) {
+    const uint64_t shard = get_shard(*next_key);
+    const auto is_in_later_shard = [&](const SortedKey& key) { return get_shard(key) != shard; };
+    const auto shard_end = is_in_later_shard(keys.back())
+                               ? std::find_if(next_key, keys.end(), is_in_later_shard)
+                               : keys.end();
+    consume_keys(shard, {std::exchange(next_key, shard_end), shard_end});
   }
 }
 

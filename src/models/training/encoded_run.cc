@@ -35,7 +35,7 @@ size_t EncodedRun::get_byte_count() const {
     return ((arrays.size() * sizeof(arrays[0])) + ...);
   };
   size_t byte_count =
-      sum_sizes(labels, weights, row_offsets, full_row_lengths, key_indexes, values, keys,
+      sum_sizes(labels, weights, row_offsets, packed_features.ids, packed_features.rare_numbers, packed_features.rare_offsets, values, keys, list_key_indexes,
                 occurrence_counts, singletons.rows, singletons.values, key_scales);
   for (const client::ShardRead& read : key_slices.get_reads()) byte_count += read.slice.size();
   return byte_count;
@@ -50,12 +50,12 @@ RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload
 
 void RunCollector::start_examples(EncodedRun& run) {
   run.clear_rows();
-  indexer_.start_run();
+  indexer_.start_run(run);
 }
 
 void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {
   run.append_rows(batch);
-  indexer_.add_features(batch.keys);
+  indexer_.add_rows(batch.keys, batch.row_offsets.first(batch.get_row_count()), run);
   if (!is_predictive_) return;
   // Singletons share one scale.
   const float max_value = get_max_value_of_input_scale(training_);
@@ -67,16 +67,16 @@ void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run
 Status RunCollector::finish_examples(EncodedRun& run) {
   const bool has_intercept = is_predictive_ && run.get_row_count() > 0;
   if (has_intercept) indexer_.pin_key(kInterceptKey);
-  indexer_.finish_run(run, run.singletons);
+  indexer_.finish_run(run);
   run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
   run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
   if (!has_intercept) return {};
-  run.intercept_list_index = indexer_.get_last_pinned_index();
-  if (run.occurrence_counts[run.intercept_list_index] > 0) return make_intercept_key_error();
+  uint32_t& intercept_index = run.list_key_indexes[indexer_.get_last_pinned_index() - run.dictionary_size];
+  if (run.occurrence_counts[intercept_index] > 0) return make_intercept_key_error();
+  intercept_index = run.keys.size();
   run.keys.push_back(kInterceptKey);
   run.occurrence_counts.push_back(run.get_row_count());
   normalize_examples(training_, run, run.key_scales);
-  if (!run.key_scales.empty()) run.key_scales[run.intercept_list_index] = run.key_scales.back();
   for (float& value : run.singletons.values) value /= training_.value_scale();
   return {};
 }

@@ -11,12 +11,9 @@
 namespace spotps::models {
 
 // Everything about a run that does not depend on the model's parameters, so that an attempt only
-// pulls, trains and pushes. The examples are normalized, and their keys are the repeated list
-// followed by the intercept.
-struct EncodedRun : UnitExamples {
-  Singletons singletons;
+// pulls, trains and pushes. The examples are normalized, and their last key is the intercept.
+struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
-  uint32_t intercept_list_index = 0;  // No feature has this index.
   std::vector<float> key_scales;      // As normalize_examples returns them.
   double label_sum = 0;               // Before normalization.
 
@@ -24,8 +21,8 @@ struct EncodedRun : UnitExamples {
   size_t get_byte_count() const;
 };
 
-// Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes 2 bytes for
-// each feature and up to 40 more for each feature whose key is not a frequent one.
+// Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes up to 16 bytes
+// for each feature whose key is not a frequent one.
 class RunCollector {
  public:
   RunCollector(const pb::JobSpec& spec, const pb::Workload& workload);

@@ -23,9 +23,10 @@ size_t classify_count(uint32_t count) {
 }
 
 SPOTPS_VECTORIZED void look_up_keys(const uint64_t* slots, std::span<const uint64_t> keys,
-                                    FrequentKeys::Id* __restrict ids,
-                                    uint32_t* __restrict id_counts) {
+                                    size_t first_offset, FrequentKeys::Id* __restrict ids,
+                                    FrequentKeys::Usage* __restrict usages) {
   constexpr size_t kBlockSize = 256;
+  uint64_t occurrence = first_offset << 32 | 1;
   while (!keys.empty()) {
     const size_t count = std::min(kBlockSize, keys.size());
     std::array<uint64_t, kBlockSize> tags;
@@ -40,7 +41,8 @@ SPOTPS_VECTORIZED void look_up_keys(const uint64_t* slots, std::span<const uint6
       ids[index] = std::min(entries[index] ^ tags[index], FrequentKeys::kMaxKeyCount + index % 16);
     }
 #pragma GCC unroll 8
-    for (size_t index = 0; index < count; ++index) ++id_counts[ids[index]];
+    for (size_t index = 0; index < count; ++index) usages[ids[index]].bits += occurrence;
+    occurrence += kBlockSize << 32;
     keys = keys.subspan(count);
     ids += count;
   }
@@ -72,8 +74,8 @@ void FrequentKeys::replace_keys(std::span<const uint64_t> keys,
   }
 }
 
-void FrequentKeys::find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts) const {
-  look_up_keys(slots_.data(), keys, ids, id_counts);
+void FrequentKeys::find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const {
+  look_up_keys(slots_.data(), keys, first_offset, ids, usages);
 }
 
 }  // namespace spotps::models

@@ -17,6 +17,15 @@ class FrequentKeys {
   // counting IDs does not form one dependency chain.
   static constexpr size_t kIdLimit = kMaxKeyCount + 16;
 
+  // The occurrences of an ID.
+  struct Usage {
+    uint32_t get_count() const { return static_cast<uint32_t>(bits); }
+    // A single occurrence is at this offset, or soon after it.
+    uint32_t get_min_offset() const { return bits >> 32; }
+
+    uint64_t bits = 0;
+  };
+
   FrequentKeys() { replace_keys({}, {}); }
 
   // Selects the most frequent of these distinct keys.
@@ -25,8 +34,9 @@ class FrequentKeys {
   // Returns the key of each ID.
   std::span<const uint64_t> get_keys() const { return keys_; }
 
-  // Stores the ID of keys[i] in ids[i], and adds 1 to that element of id_counts.
-  void find_ids(std::span<const uint64_t> keys, Id* ids, uint32_t* id_counts) const;
+  // Stores the ID of keys[i] in ids[i], and adds an occurrence at first_offset + i to that element
+  // of usages.
+  void find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const;
 
  private:
   // A slot has the bits of a hash that its position does not imply, followed by the ID.

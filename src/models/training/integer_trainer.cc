@@ -52,23 +52,24 @@ class FormulaTrainer final : public UnitTrainer {
 class CountingTrainer final : public UnitTrainer {
  public:
   Result<double> update_unit(const EncodedRun& examples, Unit& unit) override {
-    if (examples.keys.empty()) return 0.0;
+    if (examples.list_key_indexes.empty()) return 0.0;
     RETURN_IF_ERROR(client::EncodedAccess::pull(unit, examples.key_slices).status());
     rows_.assign(examples.keys.size() * kIntegerDimension, 0);
-    for (size_t row = 0; row < examples.get_row_count(); ++row) {
-      const int64_t click_count = examples.labels[row] > 0 ? 1 : 0;
-      for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
-           ++offset) {
-        int64_t* const counts = &rows_[examples.key_indexes[offset] * kIntegerDimension];
-        counts[0] += 1;
-        counts[1] += click_count;
-      }
-    }
+    size_t row = 0;
+    examples.visit_features([&](size_t offset, size_t key_index) {
+      while (offset == examples.row_offsets[row + 1]) ++row;
+      int64_t* const counts = &rows_[key_index * kIntegerDimension];
+      counts[0] += 1;
+      counts[1] += examples.labels[row] > 0 ? 1 : 0;
+    });
     const client::BlockFormat format = {protocol::Operation::kUpdate,
                                         kIntegerDimension * sizeof(int64_t)};
     const auto copy_rows = [&](client::RowRange<std::byte> range) {
-      std::memcpy(range.rows, &rows_[range.first_key_index * kIntegerDimension],
-                  range.key_count * format.row_bytes);
+      for (size_t index = 0; index < range.key_count; ++index) {
+        const size_t key_index = examples.list_key_indexes[range.first_key_index + index];
+        std::memcpy(range.rows + index * format.row_bytes, &rows_[key_index * kIntegerDimension],
+                    kIntegerDimension * sizeof(int64_t));
+      }
     };
     RETURN_IF_ERROR(client::EncodedAccess::update(
         unit, kModelTable, examples.key_slices.encode_writes({&format, 1}, copy_rows)));

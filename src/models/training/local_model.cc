@@ -15,7 +15,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] PassTotals run_pass(const LearnerSettings& se
                                                        std::span<const uint32_t> rows,
                                                        const PassSchedule* schedule) {
   if (rows.empty()) return {};
-  return RowLearner<kHasValues, Shape, kHasDisplacements>(settings, model, examples)
+  RowUnpacker unpacker(examples);
+  return RowLearner<kHasValues, Shape, kHasDisplacements>(settings, model, examples, unpacker)
       .run_pass(rows, schedule);
 }
 
@@ -39,11 +40,12 @@ template <bool kHasValues>
 SPOTPS_VECTORIZED [[gnu::flatten]] RowCurvatures measure_curvatures(
     const LearnerSettings& settings, const ModelArrays& model, const UnitExamples& examples,
     std::span<const uint32_t> rows) {
+  RowUnpacker unpacker(examples);
   if (settings.factor_count == 0) {
-    return RowLearner<kHasValues, FactorShape<0>, false>(settings, model, examples)
+    return RowLearner<kHasValues, FactorShape<0>, false>(settings, model, examples, unpacker)
         .measure_curvatures(rows);
   }
-  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples)
+  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples, unpacker)
       .measure_curvatures(rows);
 }
 
@@ -53,10 +55,10 @@ void count_occurrences(const UnitExamples& examples, std::vector<float>& counts)
     return counts.assign(examples.occurrence_counts.begin(), examples.occurrence_counts.end());
   }
   counts.assign(examples.keys.size(), 0);
-  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
+  examples.visit_features([&](size_t offset, size_t key_index) {
     const float value = examples.values.empty() ? 1 : examples.values[offset];
-    counts[examples.key_indexes[offset]] += value * value;
-  }
+    counts[key_index] += value * value;
+  });
   counts.back() = static_cast<float>(examples.get_row_count());
 }
 
@@ -70,6 +72,7 @@ LocalModel::LocalModel(const LearnerSettings& settings)
 }
 
 void LocalModel::resize(size_t key_count, size_t row_count) {
+  key_count += kLaneCount;  // The null keys of UnpackedRow.
   const size_t state_float_count = key_count * group_count * kLaneCount;
   const size_t row_float_count = row_count * (factor_stride + 1);
   memory_.reset(state_float_count + key_count * factor_stride + row_float_count);
@@ -78,16 +81,12 @@ void LocalModel::resize(size_t key_count, size_t row_count) {
   row_factor_sums = row_count == 0 ? nullptr : get_factors(key_count);
   row_scalars = row_count == 0 ? nullptr : get_row_factor_sums(row_count);
   std::fill_n(get_factors(key_count), row_float_count, 0);
-}
-
-void LocalModel::copy_key(size_t source_index, size_t target_index) const {
-  std::copy_n(get_states(source_index), group_count, get_states(target_index));
-  std::copy_n(get_factors(source_index), factor_stride, get_factors(target_index));
+  for (size_t key = key_count - kLaneCount; key < key_count; ++key) clear_key(key, factor_stride);
 }
 
 void LocalModel::amplify_keys(const UnitExamples& examples, std::span<const uint32_t> rows,
                               double concurrent_pass_count) {
-  displacement_memory_.reset(examples.keys.size() * factor_stride);
+  displacement_memory_.reset((examples.keys.size() + kLaneCount) * factor_stride);
   std::fill(displacement_memory_.begin(), displacement_memory_.end(), 0);
   factor_displacements = displacement_memory_.data();
   const RowCurvatures curvatures = examples.values.empty()

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "base/lanes.h"
 #include "base/scratch_array.h"
 #include "models/training/unit_examples.h"
 
@@ -54,6 +56,15 @@ struct ModelArrays {
   float* get_row_factor_sums(size_t row) const { return row_factor_sums + row * factor_stride; }
   size_t get_factor_stride() const { return factor_stride; }
 
+  // Makes a key a null key: its values are 0, and so are its step sizes.
+  void clear_key(size_t key_index, size_t factor_count) const {
+    get_states(key_index)[0] = {.accumulator = HUGE_VALF};
+    if (factor_count > 0) get_states(key_index)[1] = {.accumulator = HUGE_VALF};
+    for (size_t column = 0; column < factor_count; column += base::kLaneCount) {
+      base::view_lanes(get_factors(key_index)[column]) = base::Lanes{};
+    }
+  }
+
   size_t group_count = 1;
   size_t factor_stride = 0;
   GroupState* states = nullptr;
@@ -80,8 +91,6 @@ class LocalModel : public ModelArrays {
   // Discards all keys. The caller must then set the states and factors of each. Unless row_count
   // is 0, the model has row terms, which are 0.
   void resize(size_t key_count, size_t row_count = 0);
-
-  void copy_key(size_t source_index, size_t target_index) const;
 
   // Takes one step for each of rows, in order. Returns the weighted sum of their losses, each
   // before its step. With concurrent passes it first sets the keys' amplifications, and requires

@@ -18,12 +18,12 @@ void compute_key_scales(const pb::TrainingSettings& training, const UnitExamples
     double count = 0;
   };
   std::vector<Moments> moments(examples.keys.size());
-  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
+  examples.visit_features([&](size_t offset, size_t key_index) {
     const double value = examples.values[offset];
-    Moments& key_moments = moments[examples.key_indexes[offset]];
+    Moments& key_moments = moments[key_index];
     key_moments.square_sum += value * value;
     key_moments.count += value != 0;
-  }
+  });
   for (const Moments& key_moments : moments) {
     const double count = std::max(key_moments.count, 1.0);
     const double magnitude = std::sqrt(key_moments.square_sum / count);
@@ -47,9 +47,9 @@ void normalize_examples(const pb::TrainingSettings& training, UnitExamples& exam
   key_scales.clear();
   if (examples.values.empty()) return;
   compute_key_scales(training, examples, key_scales);
-  for (size_t offset = 0; offset < examples.get_feature_count(); ++offset) {
-    examples.values[offset] /= key_scales[examples.key_indexes[offset]];
-  }
+  examples.visit_features([&](size_t offset, size_t key_index) {
+    examples.values[offset] /= key_scales[key_index];
+  });
 }
 
 }  // namespace spotps::models

@@ -13,6 +13,7 @@
 #include "base/prefetch.h"
 #include "models/training/amplification.h"
 #include "models/training/local_model.h"
+#include "models/training/row_unpacker.h"
 
 namespace spotps::models {
 
@@ -77,10 +78,11 @@ template <bool kHasValues, typename Shape, bool kHasDisplacements>
 class RowLearner {
  public:
   RowLearner(const LearnerSettings& settings, const ModelArrays& model,
-             const UnitExamples& examples)
+             const UnitExamples& examples, RowUnpacker& unpacker)
       : settings_(settings),
         model_(model),
         examples_(examples),
+        unpacker_(unpacker),
         intercept_(*model.get_states(examples.keys.size() - 1)),
         weight_steps_(find_max_row_length(examples)),
         factor_steps_(weight_steps_),
@@ -90,8 +92,13 @@ class RowLearner {
   PassTotals run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
     const float max_correction = settings_.has_squared_loss ? HUGE_VALF : 1;
     PassTotals totals;
+    const Row* next_row = nullptr;
     for (size_t index = 0; index < rows.size(); ++index) {
-      const Row row = get_row(rows[index]);
+      if (index % kBlockRowCount == 0) {
+        const size_t count = std::min(kBlockRowCount + kParameterDistance, rows.size() - index);
+        next_row = unpacker_.unpack_rows(rows.subspan(index, count)).data();
+      }
+      const Row row = *next_row++;
       const float weight = examples_.get_weight(row.index);
       if (weight == 0) {
         if (schedule != nullptr && model_.row_scalars != nullptr) model_.row_scalars[row.index] = 0;
@@ -101,7 +108,7 @@ class RowLearner {
       const Score score = compute_score(row, factor_sums);
       LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
       // The prefetches overlap a long dependency chain.
-      if (!kHasFactors || schedule == nullptr) prefetch_rows(rows.subspan(index));
+      if (!kHasFactors || schedule == nullptr) prefetch_rows(rows.subspan(index), next_row - 1);
       losses_.add_loss(weight, terms.linear_loss, terms.odds);
       if (schedule == nullptr) continue;
       const float decay = kHasFactors ? compute_decay(terms.residual, weight) : 0;
@@ -112,12 +119,12 @@ class RowLearner {
       const StepTerms step = make_step_terms(
           row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
       compute_steps(row, step, decay);
-      if (kHasFactors) prefetch_rows(rows.subspan(index));
+      if (kHasFactors) prefetch_rows(rows.subspan(index), next_row - 1);
       update_keys(row, step, factor_sums);
       if (model_.row_scalars == nullptr) continue;
       model_.row_scalars[row.index] = step.residual;
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-        get_vectors(model_.row_factor_sums, row.index)[vector] = factor_sums[vector];
+        get_row_factor_sums(row)[vector] = factor_sums[vector];
       }
     }
     totals.loss_sum = losses_.compute_sum();
@@ -130,24 +137,16 @@ class RowLearner {
     const size_t sample_size = std::min(rows.size(), kMaxSampleSize);
     RowCurvatures means;
     for (size_t index = 0; index < sample_size; ++index) {
-      const Row row = get_row(rows[index * rows.size() / sample_size]);
+      const Row row = unpacker_.unpack_rows(rows.subspan(index * rows.size() / sample_size, 1))[0];
       FactorVectors factor_sums;
       const float curvature =
           compute_loss_terms(compute_score(row, factor_sums).value, 0).curvature *
           examples_.get_weight(row.index) * get_length_weight(row) /
           static_cast<float>(sample_size);
-      // A singleton's normalized value is about 1, and its own factors are small.
-      const float singleton_count = get_full_length(row) - static_cast<float>(row.length + 1);
-      means.weights +=
-          curvature * (weight_steps_.sum_squared_slopes(row.length + 1) + singleton_count);
+      means.weights += curvature * weight_steps_.sum_squared_slopes(row.length + 1);
       if constexpr (kHasFactors) {
         compute_factor_slopes(row, factor_sums);
-        Vector squares = {};
-        for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-          squares += factor_sums[vector] * factor_sums[vector];
-        }
-        means.factors += curvature * (factor_steps_.sum_squared_slopes(row.length) +
-                                      singleton_count * sum_lanes(squares));
+        means.factors += curvature * factor_steps_.sum_squared_slopes(row.length);
       }
     }
     return means;
@@ -159,17 +158,12 @@ class RowLearner {
   static constexpr size_t kVectorCount = Shape::kVectorCount;
   static constexpr bool kHasFactors = kVectorCount > 0;
   static constexpr float kFullWeightLengthRatio = 2;
+  static constexpr size_t kBlockRowCount = 32;
+  // Parameters are prefetched this many rows ahead.
+  static constexpr size_t kParameterDistance = kHasFactors ? 2 : 4;
 
   using FactorVectors = Vector[std::max<size_t>(kVectorCount, 1)];
-
-  struct Row {
-    size_t index;
-    const uint32_t* key_indexes;
-    const float* values;
-    size_t length;
-
-    float get_value(size_t feature) const { return kHasValues ? values[feature] : 1; }
-  };
+  using Row = UnpackedRow;
 
   // A row's score, and the change to it that the concurrent passes are assumed to make.
   struct Score {
@@ -210,7 +204,8 @@ class RowLearner {
       } else {
         steps += squared_residual;
       }
-      const Lanes slowdowns = slowdown * steps;
+      // A null key's accumulator is infinite, and its product with 0 would be NaN.
+      const Lanes slowdowns = (slowdown + 1e-20F) * steps;
       for (size_t lane = 0; lane < kLaneCount; ++lane) steps[lane] = std::sqrt(steps[lane]);
       view_lanes(step_sizes[index]) = learning_rate / (steps + slowdowns);
     }
@@ -240,55 +235,66 @@ class RowLearner {
         lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
   }
 
-  Row get_row(size_t row) const {
-    const size_t offset = examples_.row_offsets[row];
-    return {row, examples_.key_indexes.data() + offset,
-            kHasValues ? examples_.values.data() + offset : nullptr,
-            examples_.row_offsets[row + 1] - offset};
+  static float get_value(Row row, size_t index) { return kHasValues ? row.values[index] : 1; }
+
+  // Calls visit_feature(index, lane) for each feature. Without factors, that includes the intercept and
+  // the padding to whole vectors, which cost less than the mispredicted end of a loop.
+  template <typename Visitor>
+  static void visit_features(Row row, Visitor visit_feature) {
+    if constexpr (kHasFactors) {
+      for (size_t index = 0; index < row.length; ++index) visit_feature(index, 0);
+    } else {
+      for (size_t index = 0; index <= row.length; index += kLaneCount) {
+#pragma GCC unroll 8
+        for (size_t lane = 0; lane < kLaneCount; ++lane) visit_feature(index + lane, lane);
+      }
+    }
   }
+
   size_t get_vector_count() const {
     return kVectorCount == kMaxVectorCount ? model_.factor_stride / kLaneCount : kVectorCount;
   }
-  GroupState* get_states(size_t key) const { return model_.states + key * (kHasFactors ? 2 : 1); }
-  Vector* get_vectors(float* array, size_t index) const {
-    return reinterpret_cast<Vector*>(array) + index * get_vector_count();
+  // In these two, key is an element of key_offsets.
+  GroupState* get_states(size_t key) const {
+    static_assert(sizeof(GroupState) == kKeyOffsetScale);
+    return reinterpret_cast<GroupState*>(reinterpret_cast<std::byte*>(model_.states) +
+                                         key * (kHasFactors ? 2 : 1));
   }
-  // Includes the singletons and the intercept.
-  float get_full_length(Row row) const {
-    const std::vector<uint32_t>& lengths = examples_.full_row_lengths;
-    return static_cast<float>(
-        1 + (lengths.empty() ? static_cast<uint32_t>(row.length) : lengths[row.index]));
+  Vector* get_vectors(float* array, size_t key) const {
+    return reinterpret_cast<Vector*>(reinterpret_cast<std::byte*>(array) +
+                                     key * (sizeof(Vector) / kKeyOffsetScale) * get_vector_count());
   }
+  Vector* get_row_factor_sums(Row row) const {
+    return get_vectors(model_.row_factor_sums, size_t{row.index} * kKeyOffsetScale);
+  }
+  // Includes the intercept.
+  static float get_full_length(Row row) { return static_cast<float>(row.length + 1); }
   // The errors of a long row's many weights add up in its residual, so it counts less.
   float get_length_weight(Row row) const {
     const float max_length = kFullWeightLengthRatio * (settings_.mean_row_length + 1);
     return get_full_length(row) <= max_length ? 1 : max_length / get_full_length(row);
   }
 
-  // Prefetches the features of one later row, and the parameters of a nearer one.
-  void prefetch_rows(std::span<const uint32_t> rows) const {
-    constexpr size_t kFeatureDistance = 12;
-    constexpr size_t kParameterDistance = kHasFactors ? 2 : 4;
-    if (rows.size() <= 2 * kFeatureDistance) return;
-    base::prefetch_line(&examples_.row_offsets[rows[2 * kFeatureDistance]]);
-    const Row far_row = get_row(rows[kFeatureDistance]);
-    base::prefetch_line(&examples_.labels[far_row.index]);
+  // Prefetches the features of a row of the next block, and the parameters of a nearer row. rows
+  // and unpacked_rows begin with the current row.
+  void prefetch_rows(std::span<const uint32_t> rows, const Row* unpacked_rows) const {
+    constexpr size_t kFeatureDistance = kBlockRowCount + 2 * kParameterDistance;
+    constexpr size_t kOffsetDistance = kFeatureDistance + 12;
+    if (rows.size() <= kOffsetDistance) return;
+    unpacker_.prefetch_offsets(rows[kOffsetDistance]);
+    unpacker_.prefetch_features(rows[kFeatureDistance]);
+    const Row row = unpacked_rows[kParameterDistance];
+    base::prefetch_line(&examples_.labels[row.index]);
     if (kHasFactors && model_.row_scalars != nullptr) {
-      base::prefetch_line(get_vectors(model_.row_factor_sums, far_row.index));
+      base::prefetch_line(get_row_factor_sums(row));
     }
-    for (size_t index = 0; index < far_row.length; index += base::kCacheLineBytes / sizeof(float)) {
-      base::prefetch_line(far_row.key_indexes + index);
-      if constexpr (kHasValues) base::prefetch_line(far_row.values + index);
-    }
-    const Row near_row = get_row(rows[kParameterDistance]);
-#pragma GCC unroll 4
-    for (size_t index = 0; index < near_row.length; ++index) {
-      const size_t key = near_row.key_indexes[index];
+    visit_features(row, [&](size_t index, size_t /*lane*/) {
+      const size_t key = row.key_offsets[index];
       base::prefetch_line(get_states(key));
       if constexpr (kHasFactors) base::prefetch_line(get_vectors(model_.factors, key));
       if constexpr (kHasDisplacements)
         base::prefetch_line(get_vectors(model_.factor_displacements, key));
-    }
+    });
   }
 
   // Also gathers the accumulators.
@@ -301,17 +307,17 @@ class RowLearner {
     for (size_t vector = 0; vector < get_vector_count(); ++vector) {
       factor_sums[vector] = displacement_sums[vector] = Vector{};
       if (has_row_terms)
-        factor_sums[vector] = get_vectors(model_.row_factor_sums, row.index)[vector];
+        factor_sums[vector] = get_row_factor_sums(row)[vector];
     }
-    // Two sums halve the dependency chain.
-    Lanes sums[2] = {view_state(intercept_)};
+    // Several sums shorten the dependency chain.
+    Lanes sums[4] = {kHasFactors ? view_state(intercept_) : Lanes{}};
     Vector interactions = {};
     Vector displacements = {};
-    const auto add_feature = [&](size_t index, Lanes& sum) {
-      const size_t key = row.key_indexes[index];
-      const float value = row.get_value(index);
+    visit_features(row, [&](size_t index, size_t lane) {
+      const size_t key = row.key_offsets[index];
+      const float value = get_value(row, index);
       GroupState* const states = get_states(key);
-      sum += view_state(states[0]) * value;
+      sums[lane % 4] += view_state(states[0]) * value;
       accumulators[index] = states[0].accumulator;
       if constexpr (kHasValues) squared_slopes[index] = value * value;
       if constexpr (kHasFactors) {
@@ -333,18 +339,11 @@ class RowLearner {
         interactions += products;
         if constexpr (kHasDisplacements) displacements -= own_displacements;
       }
-    };
-    size_t index = 0;
-    if constexpr (!kHasFactors) {
-      for (; index + 4 <= row.length; index += 4) {
-        for (size_t offset = 0; offset < 4; ++offset) add_feature(index + offset, sums[offset % 2]);
-      }
-    }
-    for (; index < row.length; ++index) add_feature(index, sums[0]);
-    accumulators[row.length] = intercept_.accumulator;
-    if constexpr (kHasValues) squared_slopes[row.length] = 1;
+    });
+    if constexpr (kHasFactors) accumulators[row.length] = intercept_.accumulator;
+    if constexpr (kHasFactors && kHasValues) squared_slopes[row.length] = 1;
 
-    const Lanes total = sums[0] + sums[1];
+    const Lanes total = kHasFactors ? sums[0] : (sums[0] + sums[1]) + (sums[2] + sums[3]);
     Score score = {total[0] + total[1] + (has_row_terms ? model_.row_scalars[row.index] : 0),
                    total[4] - total[0]};
     if constexpr (kHasFactors) score.value += sum_lanes(interactions);
@@ -385,9 +384,9 @@ class RowLearner {
     for (size_t first_index = 0; first_index < row.length; first_index += kLaneCount) {
       alignas(sizeof(Lanes)) Lanes squares[kLaneCount];
       for (size_t offset = 0; offset < kLaneCount; ++offset) {
-        const size_t index = std::min(first_index + offset, row.length - 1);
-        const Vector* const factors = get_vectors(model_.factors, row.key_indexes[index]);
-        const float value = row.get_value(index);
+        const size_t index = first_index + offset;
+        const Vector* const factors = get_vectors(model_.factors, row.key_offsets[index]);
+        const float value = get_value(row, index);
         Vector sums = {};
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
           const Vector slopes = factor_sums[vector] - factors[vector] * value;
@@ -450,9 +449,9 @@ class RowLearner {
     const Lanes increments = {0, 0, square, 0, 0, step.curvature, square, 0};
     const Lanes factor_increments = {0, 0, factor_square, 0, 0, step.curvature, factor_square, 0};
     const Lanes gradients = {step.residual, 0, 0, 0, step.residual, 0, 0, 0};
-    const auto update_key = [&](size_t index) {
-      const size_t key = row.key_indexes[index];
-      const float value = row.get_value(index);
+    visit_features(row, [&](size_t index, size_t /*lane*/) {
+      const size_t key = row.key_offsets[index];
+      const float value = get_value(row, index);
       GroupState* const states = get_states(key);
       add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
       if constexpr (kHasFactors) {
@@ -471,20 +470,14 @@ class RowLearner {
         }
         add_to_state(factor_increments * squared_slopes[index], states[1]);
       }
-    };
-    size_t index = 0;
-    if constexpr (!kHasFactors) {
-      for (; index + 4 <= row.length; index += 4) {
-        for (size_t offset = 0; offset < 4; ++offset) update_key(index + offset);
-      }
-    }
-    for (; index < row.length; ++index) update_key(index);
-    add_to_state(increments - gradients * step_sizes[row.length], intercept_);
+    });
+    if (kHasFactors) add_to_state(increments - gradients * step_sizes[row.length], intercept_);
   }
 
   const LearnerSettings settings_;
   const ModelArrays model_;
   const UnitExamples& examples_;
+  RowUnpacker& unpacker_;  // As a member, it would keep the others out of registers.
   GroupState& intercept_;
   RowSteps weight_steps_;
   RowSteps factor_steps_;  // compute_steps multiplies their step_sizes by the residual.

@@ -8,6 +8,7 @@
 #include "base/scratch_array.h"
 #include "data/example_batch.h"
 #include "models/training/key_indexer.h"
+#include "models/training/packed_features.h"
 #include "models/workload.h"
 
 namespace spotps::models {
@@ -17,13 +18,13 @@ struct UnitExamples {
   std::vector<float> labels;
   std::vector<float> weights;  // Of the rows. Empty if every weight is 1.
   std::vector<uint32_t> row_offsets;
+  // ExampleCollector sets the first of these two, and RunIndexer the second.
   base::ScratchArray<uint32_t> key_indexes;
+  PackedFeatures packed_features;
   std::vector<float> values;  // Empty if every value is 1.
   // Distinct. For a predictive model with any rows, the last is kInterceptKey.
   std::vector<uint64_t> keys;
-  // These two are empty unless RunIndexer has set them. The lengths include the singletons.
-  std::vector<uint32_t> occurrence_counts;  // Of each key.
-  std::vector<uint32_t> full_row_lengths;
+  std::vector<uint32_t> occurrence_counts;  // Of each key. Only RunIndexer sets them.
   uint64_t bad_row_count = 0;
   // The units that these rows are from, numbered by clock and then by partition.
   uint64_t first_unit_index = 0;
@@ -32,8 +33,20 @@ struct UnitExamples {
   size_t get_row_count() const { return labels.size(); }
   size_t get_feature_count() const { return row_offsets.back(); }
   float get_weight(size_t row) const { return weights.empty() ? 1 : weights[row]; }
+  bool is_packed() const { return !packed_features.rare_offsets.empty(); }
 
-  // These two leave the keys and key_indexes to the caller.
+  // Calls visit_feature(offset, key index) for each feature that is not a singleton.
+  template <typename Visitor>
+  void visit_features(Visitor visit_feature) const {
+    for (size_t offset = 0; offset < key_indexes.size(); ++offset) {
+      visit_feature(offset, key_indexes[offset]);
+    }
+    packed_features.visit_numbers([&](size_t offset, int32_t number) {
+      if (number >= 0) visit_feature(offset, number);
+    });
+  }
+
+  // These two leave the keys and the features' key indexes to the caller.
   void clear_rows();
   void append_rows(const data::ExampleBatch& batch);
 };

@@ -61,6 +61,16 @@ struct BlockCodec {
     return key_scale != 1 && settings.has_accumulators && accumulator == 0;
   }
 
+  // Returns the key index of an element of the repeated list, and prefetches a later key.
+  size_t locate_key(size_t list_index) const {
+    if (list_index + 2 * kPrefetchDistance < list_key_indexes.size()) {
+      const size_t later_key = list_key_indexes[list_index + 2 * kPrefetchDistance];
+      base::prefetch_line(model.get_states(later_key));
+      if (factor_count > 0) base::prefetch_line(model.get_factors(later_key));
+    }
+    return list_key_indexes[list_index];
+  }
+
   void prefetch_row_terms(size_t index) const {
     if (factor_count == 0 || index + kPrefetchDistance >= singleton_rows.size()) return;
     const uint32_t row = singleton_rows[index + kPrefetchDistance];
@@ -68,7 +78,7 @@ struct BlockCodec {
     base::prefetch_line(&model.row_scalars[row]);
   }
 
-  // Calls convert_row(key index, reader of the pulled row, its vector) for each row of range.
+  // Calls convert_row(list index, reader of the pulled row, its vector) for each row of range.
   // Unless output is nullptr, the changed vectors then become those of its rows, and the result is
   // the bits of their largest magnitude.
   template <Operation kRead, typename ConvertRow>
@@ -100,11 +110,14 @@ struct BlockCodec {
   void load_keys(PulledRange range) const {
     const float weight_multiplier = 1 / settings.weights.label_scale;
     const float factor_multiplier = 1 / settings.factors.label_scale;
-    const auto load_key = [&](size_t key, FieldReader reader, float* factors) {
+    const auto load_key = [&](size_t index, FieldReader reader, float* factors) {
+      const size_t key = locate_key(index);
       const float scale = get_key_scale(key);
       const auto normalize_accumulator = [scale](const Group& group, float stored) {
         return group.initial_accumulator + (scale == 1 ? stored : stored / scale / scale);
       };
+      // The key's other index, if it has two.
+      model.clear_key(dictionary_size + index, factor_count);
       GroupState* const states = model.get_states(key);
       const float weight = reader.read_number<Value>() * scale * weight_multiplier;
       states[0] = {
@@ -153,19 +166,20 @@ struct BlockCodec {
     };
     FieldWriter writer(output);
     uint32_t max_bits = 0;
-    const auto write_blend = [&](size_t key, FieldReader reader, float* factors) {
+    const auto write_blend = [&](size_t index, FieldReader reader, float* factors) {
+      const size_t key = locate_key(index);
       const float scale = get_key_scale(key);
       const GroupState* const states = model.get_states(key);
       const float pulled_weight = reader.read_number<Value>();
       const float contraction = compute_group_contraction(settings.weights, states[0]);
       // u must contain the product with exactly the c that the server decodes.
-      const auto contraction_code = Contraction::encode(contraction, get_random(key));
+      const auto contraction_code = Contraction::encode(contraction, get_random(index));
       const float change = states[0].weight_change * settings.weights.label_scale;
       const float update = (scale == 1 ? change : change / scale) +
                            Contraction::decode(contraction_code) * pulled_weight;
       const float square_sum = states[0].squared_gradient_sum * scale * scale;
       writer.write_number<Value>(update);
-      writer.write_number<typename Formats::SquareSum>(square_sum, get_random(key));
+      writer.write_number<typename Formats::SquareSum>(square_sum, get_random(index));
       writer.write_code(contraction_code);
       max_bits =
           std::max(max_bits, get_magnitude_bits(std::abs(update) + square_sum + contraction));
@@ -192,7 +206,7 @@ struct BlockCodec {
       }
       if (!settings.has_admission) return;
       // The intercept is always admitted.
-      writer.write_code<uint16_t>(key == intercept_list_index
+      writer.write_code<uint16_t>(key == intercept_index
                                       ? UINT16_MAX
                                       : std::min<uint32_t>(occurrence_counts[key], UINT16_MAX));
     };
@@ -251,7 +265,9 @@ struct BlockCodec {
   ModelArrays model;
   const float* key_scales;
   const uint32_t* occurrence_counts;
-  size_t intercept_list_index;
+  std::span<const uint32_t> list_key_indexes;
+  size_t dictionary_size;
+  size_t intercept_index;
   std::span<const uint32_t> singleton_rows;
   const float* singleton_values;
   float singleton_scale;
@@ -268,7 +284,9 @@ BlockCodec<Formats, Count> make_block_codec(Formats /*formats*/, Count factor_co
           model,
           run.key_scales.empty() ? nullptr : run.key_scales.data(),
           run.occurrence_counts.data(),
-          run.intercept_list_index,
+          run.list_key_indexes,
+          run.dictionary_size,
+          run.keys.size() - 1,
           run.singletons.rows,
           run.singletons.values.empty() ? nullptr : run.singletons.values.data(),
           singleton_scale,
@@ -327,6 +345,7 @@ WireRowCodec::WireRowCodec(const pb::TableSpec& table, const pb::Workload& workl
 void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer> replies,
                              LocalModel& model) const {
   model.resize(run.keys.size(), run.get_row_count());
+  for (size_t key = 0; key < run.dictionary_size; ++key) model.clear_key(key, settings_.factor_count);
   const auto load_as = [&](auto formats, auto factor_count) {
     const auto codec =
         make_block_codec(formats, factor_count, settings_, run, model, get_singleton_scale(run));
@@ -337,12 +356,10 @@ void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer
       return load_as(protocol::RowFormats<protocol::Float32>(), factor_count);
     load_as(protocol::RowFormats<Bfloat16>(), factor_count);
   });
-  model.copy_key(run.intercept_list_index, run.keys.size() - 1);
 }
 
 std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
     const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model) const {
-  model.copy_key(run.keys.size() - 1, run.intercept_list_index);
   // Values, row weights and real labels give gradients of any magnitude.
   const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() &&
                                      run.values.empty() && run.singletons.values.empty();
