@@ -31,16 +31,16 @@ bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint no
   for (const auto& range : update.revoked_ranges()) release_units({range.begin(), range.end()});
   if (unprepared_units_.empty()) progress_time_ = now;
   for (const auto& assignment : update.assignments()) {
-    add_assignment({{assignment.begin(), assignment.end()}, assignment.run_length()});
+    add_assignment({{assignment.begin(), assignment.end()}, assignment.run_length()}, now);
   }
   return true;
 }
 
 // Omits the units that are held already.
-void HeldInput::add_assignment(const Assignment& assignment) {
+void HeldInput::add_assignment(const Assignment& assignment, base::TimePoint now) {
   if (!callbacks_.on_assigned) return;
-  protocol::RangeMap<uint64_t> new_units;
-  new_units.insert(assignment.units, ++assignment_count_);
+  protocol::RangeMap<HeldRead> new_units;
+  new_units.insert(assignment.units, {++assignment_count_, now});
   for (const auto& [end, entry] : unprepared_units_) new_units.erase(entry.units);
   for (const auto& [end, entry] : runs_) new_units.erase(entry.units);
   for (const auto& [end, entry] : new_units) {
@@ -51,17 +51,28 @@ void HeldInput::add_assignment(const Assignment& assignment) {
 
 void HeldInput::add_ready_run(protocol::UnitRange units, PreparedRun prepared) {
   if (unprepared_units_.covers(units)) runs_.insert(units, {std::move(prepared)});
+  if (const auto* entry = unprepared_units_.find(units.begin)) {
+    for (const protocol::UnitRange rest : list_unprepared_ranges(entry->value.assignment_id)) {
+      unprepared_units_.at(rest.begin).waiting_since.reset();
+    }
+  }
   unprepared_units_.erase(units);
 }
 
-bool HeldInput::fail_read(protocol::UnitIndex index) {
-  const auto* failed_entry = unprepared_units_.find(index);
-  if (failed_entry == nullptr) return false;
+std::vector<protocol::UnitRange> HeldInput::list_unprepared_ranges(uint64_t assignment_id) const {
   std::vector<protocol::UnitRange> ranges;
   for (const auto& [end, entry] : unprepared_units_) {
-    if (entry.value == failed_entry->value) ranges.push_back(entry.units);
+    if (entry.value.assignment_id == assignment_id) ranges.push_back(entry.units);
   }
-  for (const protocol::UnitRange units : ranges) release_units(units);
+  return ranges;
+}
+
+bool HeldInput::fail_read(protocol::UnitIndex index) {
+  const auto* entry = unprepared_units_.find(index);
+  if (entry == nullptr) return false;
+  for (const protocol::UnitRange units : list_unprepared_ranges(entry->value.assignment_id)) {
+    release_units(units);
+  }
   return true;
 }
 
@@ -92,9 +103,6 @@ void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
   pb::HeldUnits& input = *report.mutable_input();
   input.set_sequence(sequence_);
   input.set_read_depth(callbacks_.read_depth);
-  for (const auto& [end, entry] : unprepared_units_) {
-    merge_range(entry.units, *input.mutable_unprepared_bounds());
-  }
   for (const auto& [end, run] : runs_) {
     merge_range(run.units, *input.mutable_prepared_bounds());
     // The first run of a range may repeat an aborted attempt, and is then granted before older
@@ -106,8 +114,22 @@ void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
       append_range(run.units, *input.mutable_ready_run_bounds());
     }
   }
-  if (unprepared_units_.empty() || !callbacks_.get_progress) return;
-  const InputProgress progress = callbacks_.get_progress();
+  if (!unprepared_units_.empty()) add_reads(input, now);
+}
+
+void HeldInput::add_reads(pb::HeldUnits& input, base::TimePoint now) {
+  const InputProgress progress =
+      callbacks_.get_progress ? callbacks_.get_progress() : InputProgress{progress_counter_ + 1};
+  for (const auto& [end, entry] : unprepared_units_) {
+    HeldRead& read = unprepared_units_.at(entry.units.begin);
+    if (!read.waiting_since || progress.is_waiting_for_memory) read.waiting_since = now;
+    pb::HeldUnits::UnpreparedRange& range = *input.add_unprepared_ranges();
+    range.set_begin(entry.units.begin);
+    range.set_end(end);
+    range.set_waiting_ms((now - *read.waiting_since) / std::chrono::milliseconds(1));
+    range.set_is_fetched(std::ranges::any_of(
+        progress.fetched_ranges, std::bind_front(&protocol::UnitRange::overlaps, entry.units)));
+  }
   if (std::exchange(progress_counter_, progress.counter) != progress.counter ||
       progress.is_waiting_for_memory) {
     progress_time_ = now;

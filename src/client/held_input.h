@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/executor.h"
 #include "protocol/messages.pb.h"
@@ -22,6 +23,7 @@ using PreparedRun = std::shared_ptr<void>;
 struct InputProgress {
   uint64_t counter = 0;  // Changes while reading advances.
   bool is_waiting_for_memory = false;
+  std::vector<protocol::UnitRange> fetched_ranges;  // Their remote bytes have arrived.
 };
 
 // A worker's reader. The callbacks run on the session's executor, and must neither block nor call
@@ -34,6 +36,12 @@ struct InputCallbacks {
   // The range may cover any parts of any assignments.
   std::function<void(protocol::UnitRange)> on_revoked;
   std::function<InputProgress()> get_progress;
+};
+
+struct HeldRead {
+  uint64_t assignment_id = 0;
+  // Unset from a ready run until the next report.
+  std::optional<base::TimePoint> waiting_since;
 };
 
 struct HeldRun {
@@ -73,11 +81,13 @@ class HeldInput {
   void fill_report(pb::WorkerReport& report, base::TimePoint now);
 
  private:
-  void add_assignment(const Assignment& assignment);
+  void add_assignment(const Assignment& assignment, base::TimePoint now);
+  std::vector<protocol::UnitRange> list_unprepared_ranges(uint64_t assignment_id) const;
+  void add_reads(pb::HeldUnits& input, base::TimePoint now);
 
   InputCallbacks callbacks_;
   uint64_t sequence_ = 0;
-  protocol::RangeMap<uint64_t> unprepared_units_;  // The value identifies the assignment.
+  protocol::RangeMap<HeldRead> unprepared_units_;
   uint64_t assignment_count_ = 0;
   protocol::RangeMap<HeldRun> runs_;
   uint64_t progress_counter_ = 0;

@@ -174,6 +174,17 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return tasks_.empty() && !streams_.empty();
   }
 
+  std::vector<UnitRange> list_fetched_ranges() {
+    const std::lock_guard lock(mutex_);
+    std::vector<UnitRange> ranges;
+    for (const std::shared_ptr<Stream>& stream : streams_) {
+      if (!stream->traits.is_remote || !stream->source) continue;
+      if (!stream->buffer || !stream->buffer->buffer->is_fetching())
+        ranges.push_back(stream->units);
+    }
+    return ranges;
+  }
+
  private:
   // The functions up to open_source require mutex_.
 
@@ -518,5 +529,9 @@ void InputPipeline::remove_units(UnitRange units) {
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 
 bool InputPipeline::is_waiting_for_memory() const { return state_->is_waiting_for_memory(); }
+
+std::vector<UnitRange> InputPipeline::list_fetched_ranges() const {
+  return state_->list_fetched_ranges();
+}
 
 }  // namespace spotps::models

@@ -36,10 +36,12 @@ class InputPipeline {
   void add_split(UnitRange units, uint64_t run_length);
   void remove_units(UnitRange units);
 
-  // Returns a number that grows while rows are decoded, or requests receive bytes or are retried.
+  // Returns a number that grows while rows are decoded, or requests receive bytes or responses.
   uint64_t get_progress_count() const;
   // Whether units wait only until prepared runs are dropped.
   bool is_waiting_for_memory() const;
+  // Returns the units of remote input that wait only for their decoding.
+  std::vector<UnitRange> list_fetched_ranges() const;
 
  private:
   class State;

@@ -14,6 +14,11 @@ UnitRange convert_range(protocol::UnitRange units) {
           static_cast<uint64_t>(std::max<protocol::UnitIndex>(units.end, 0))};
 }
 
+protocol::UnitRange convert_range(UnitRange units) {
+  return {static_cast<protocol::UnitIndex>(units.begin),
+          static_cast<protocol::UnitIndex>(units.end)};
+}
+
 std::vector<UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workload) {
   const data::ReaderOptions options = {.includes_fields =
                                            workload.model().kind() == pb::MODEL_CUSTOM};
@@ -46,11 +51,7 @@ class WorkerInput {
              },
          .on_revoked =
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
-         .get_progress =
-             [this] {
-               return client::InputProgress{pipeline_.get_progress_count(),
-                                            pipeline_.is_waiting_for_memory()};
-             }});
+         .get_progress = [this] { return get_progress(); }});
   }
 
   WorkerInput(const WorkerInput&) = delete;
@@ -58,6 +59,15 @@ class WorkerInput {
   ~WorkerInput() { runtime_->stop_input(); }
 
  private:
+  client::InputProgress get_progress() const {
+    client::InputProgress progress{pipeline_.get_progress_count(),
+                                   pipeline_.is_waiting_for_memory()};
+    for (const UnitRange units : pipeline_.list_fetched_ranges()) {
+      progress.fetched_ranges.push_back(convert_range(units));
+    }
+    return progress;
+  }
+
   PipelineOptions make_pipeline_options(const WorkerOptions& worker_options) {
     const JobInfo& job = runtime_->get_layout().info;
     PipelineOptions options = {.inputs = list_inputs(job, workload_),
@@ -73,9 +83,7 @@ class WorkerInput {
       return make_builtin_run_builder(spec, workload_);
     };
     options.on_ready = [this](UnitRange units, std::shared_ptr<void> examples) {
-      runtime_->add_ready_run({static_cast<protocol::UnitIndex>(units.begin),
-                               static_cast<protocol::UnitIndex>(units.end)},
-                              std::move(examples));
+      runtime_->add_ready_run(convert_range(units), std::move(examples));
     };
     options.on_failure = [this](uint64_t unit, const Status& error) {
       runtime_->fail_read(static_cast<protocol::UnitIndex>(unit), error);

@@ -218,9 +218,9 @@ CURLcode perform_transfer(CURLM* multi_handle, Transfer& transfer) {
                             ? wait_for_transfer(multi_handle, transfer)
                             : CURLE_FAILED_INIT;
   base::get_curl().multi_remove_handle(multi_handle, handle);
-  transfer_event_count.fetch_add(1, std::memory_order_relaxed);
   HttpResponse& response = transfer.attempt.response;
   base::get_curl().easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status_code);
+  if (response.status_code != 0) transfer_event_count.fetch_add(1, std::memory_order_relaxed);
   for (curl_header* header = nullptr;
        (header = base::get_curl().easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
     response.headers[absl::AsciiStrToLower(header->name)] = header->value;

@@ -94,7 +94,7 @@ Status make_http_error(const HttpResponse& response);
 // Returns " (CODE: MESSAGE)" for an error response of S3 or STS, and otherwise "".
 std::string describe_aws_error(const HttpResponse& response);
 
-// Returns a number that grows whenever a request of this process receives bytes or ends.
+// Returns a number that grows whenever a request of this process receives bytes or a response.
 uint64_t get_transfer_event_count();
 
 }  // namespace spotps::object_store

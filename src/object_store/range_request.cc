@@ -84,9 +84,8 @@ RangeRequest::RangeRequest(FileInfo file, uint64_t offset, size_t size,
   transfer_ = std::move(transfer);
 }
 
-bool RangeRequest::has_failed() const {
-  return bytes_.wait_for(std::chrono::seconds(0)) == std::future_status::ready &&
-         !bytes_.get().ok();
+bool RangeRequest::is_finished() const {
+  return bytes_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
 
 Result<std::string_view> RangeRequest::wait_for_bytes() const {

@@ -23,7 +23,8 @@ class RangeRequest {
 
   uint64_t get_offset() const { return offset_; }
   size_t get_size() const { return size_; }
-  bool has_failed() const;
+  bool is_finished() const;
+  bool has_failed() const { return is_finished() && !bytes_.get().ok(); }
 
   // Makes an unfinished request fail with kAborted.
   void cancel_transfer() { stop_source_.request_stop(); }

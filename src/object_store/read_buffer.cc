@@ -122,6 +122,13 @@ Result<std::unique_ptr<ByteSource>> ReadBuffer::open_source(const FileInfo& file
   return std::make_unique<Source>(shared_from_this(), file);
 }
 
+bool ReadBuffer::is_fetching() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(blocks_, [](const auto& entry) {
+    return entry.second.request && !entry.second.request->is_finished();
+  });
+}
+
 void ReadBuffer::cancel_reads() {
   const std::lock_guard lock(mutex_);
   is_cancelled_ = true;

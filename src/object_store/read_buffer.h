@@ -28,6 +28,9 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
   // The source holds a reference to the buffer. A local file is read directly.
   Result<std::unique_ptr<ByteSource>> open_source(const FileInfo& file);
 
+  // Returns whether any request is unfinished.
+  bool is_fetching();
+
   // Makes current and later reads of remote files fail with kAborted.
   void cancel_reads();
 

@@ -27,6 +27,7 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
   if (worker.read_depth == 0 || !is_available(worker) || worker.has_hung_reader()) {
     return std::nullopt;
   }
+  if (has_late_read(worker)) return WorkerQueue::Priority{2, std::ssize(worker.reads)};
   if (!has_read_capacity(worker, protocol::kAllUnits.end)) {
     const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
     return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
@@ -111,16 +112,14 @@ void Scheduler::update_overdue_units() {
       });
 }
 
-// Returns the first overdue units that the worker accepts, unless one of its reads is late.
+// Returns the first overdue units that the worker accepts.
 std::optional<protocol::UnitRange> Scheduler::find_overdue_units(const WorkerState& worker) {
-  const auto is_late = [&](const ReadState& read) {
-    return timing_.predict_finish(worker, read, /*move_count=*/0, now_).misses_deadline;
-  };
-  if (!has_overdue_units_ || std::ranges::any_of(worker.reads, is_late)) return std::nullopt;
+  if (!has_overdue_units_) return std::nullopt;
   size_t candidate_count = 0;
   for (const auto& [end, entry] : open_units_.get_ranges(kNoWorker)) {
     if (end <= 0 || !is_overdue(entry.units, entry.value)) continue;
-    if (accepts_units(worker, entry.units, entry.value)) return entry.units;
+    const bool is_own_late_read = worker.find_read(entry.units) != nullptr && has_late_read(worker);
+    if (!is_own_late_read && accepts_units(worker, entry.units, entry.value)) return entry.units;
     if (++candidate_count == kMaxCandidateCount) break;
   }
   has_overdue_units_ = candidate_count > 0;

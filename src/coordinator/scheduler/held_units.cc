@@ -7,12 +7,20 @@ namespace {
 
 constexpr uint32_t kMaxReadDepth = 1024;
 
-// Ignores ranges that overlap an earlier one or exceed valid_units.
+base::Duration convert_milliseconds(uint64_t milliseconds) {
+  return std::chrono::milliseconds(std::min<uint64_t>(milliseconds, UINT32_MAX));
+}
+
+// Ignores units if they overlap ranges or exceed valid_units.
+void add_range(protocol::UnitRange units, protocol::UnitRange valid_units,
+               protocol::RangeSet& ranges) {
+  if (valid_units.contains(units) && !ranges.overlaps(units)) ranges.insert(units);
+}
+
 void add_ranges(const google::protobuf::RepeatedField<int64_t>& bounds,
                 protocol::UnitRange valid_units, protocol::RangeSet& ranges) {
   for (int index = 0; index + 1 < bounds.size(); index += 2) {
-    const protocol::UnitRange units{bounds[index], bounds[index + 1]};
-    if (valid_units.contains(units) && !ranges.overlaps(units)) ranges.insert(units);
+    add_range({bounds[index], bounds[index + 1]}, valid_units, ranges);
   }
 }
 
@@ -32,13 +40,14 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& inpu
   if (worker.read_depth == 0) worker.reading_since = now_;
   worker.read_depth = std::min(input.read_depth(), kMaxReadDepth);
   worker.is_waiting_for_memory = input.is_waiting_for_memory();
-  worker.reader_inactive_time =
-      std::chrono::milliseconds(std::min<uint64_t>(input.inactive_ms(), UINT32_MAX));
+  worker.reader_inactive_time = convert_milliseconds(input.inactive_ms());
   const UnitRange valid_units{0, numbering_.get_clock_begin(clock_count_)};
   worker.unprepared_units = worker.ready_runs = {};
-  add_ranges(input.unprepared_bounds(), valid_units, worker.unprepared_units);
+  for (const auto& range : input.unprepared_ranges()) {
+    add_range({range.begin(), range.end()}, valid_units, worker.unprepared_units);
+  }
   add_ranges(input.ready_run_bounds(), valid_units, worker.ready_runs);
-  update_reads(worker);
+  update_reads(worker, input);
 
   protocol::RangeSet held_units = worker.unprepared_units;
   add_ranges(input.prepared_bounds(), valid_units, held_units);
@@ -66,7 +75,21 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& inpu
   for (const auto& [end, entry] : held_units) adopt_units(worker, entry.units);
 }
 
-void Scheduler::update_reads(WorkerState& worker) {
+void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
+  for (const auto& range : input.unprepared_ranges()) {
+    const UnitRange units{range.begin(), range.end()};
+    if (units.empty() || !worker.unprepared_units.covers(units)) continue;
+    const base::TimePoint waiting_since = now_ - convert_milliseconds(range.waiting_ms());
+    if (worker.find_read(units) == nullptr) {
+      // An earlier coordinator or session assigned it, and its deadline must not restart.
+      worker.reads.push_back(
+          {.units = units, .assigned_at = now_, .started_at = waiting_since, .is_timed = false});
+      ++read_count_;
+    }
+    for (ReadState& read : worker.reads) {
+      if (read.units.overlaps(units)) read.waiting_since = waiting_since;
+    }
+  }
   for (ReadState& read : worker.reads) {
     if (read.is_timed && worker.ready_runs.overlaps(read.units))
       timing_.record_partial_read(read, now_);
@@ -95,14 +118,6 @@ void Scheduler::adopt_units(WorkerState& worker, UnitRange units) {
     RetryState retry = open_units_.erase_units(part);
     retry.interrupted_at.reset();
     open_units_.insert_units(part, worker.id, std::move(retry));
-    if (worker.unprepared_units.overlaps(part) && worker.find_read(part) == nullptr) {
-      // A failover must not restart the timeout of a hung read.
-      worker.reads.push_back({.units = part,
-                              .assigned_at = now_,
-                              .started_at = now_ - worker.reader_inactive_time,
-                              .is_timed = false});
-      ++read_count_;
-    }
   }
 }
 

@@ -196,8 +196,7 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
   if (!was_loading) return;
   // The times of load units say nothing about the others.
   clock_advanced_at_.reset();
-  timing_ = TimingModel(options_, emulated_time_);
-  timing_.set_worker_count(workers_.size());
+  timing_.reset_attempt_times(emulated_time_);
   for (auto& [worker_id, worker] : workers_) {
     worker.recent_compute_times = {};
     update_queues(worker);

@@ -146,6 +146,7 @@ class Scheduler {
   // worker_choice.cc: which workers take which units.
   bool is_eligible(const WorkerState& worker) const;
   bool is_available(const WorkerState& worker) const;
+  bool has_late_read(const WorkerState& worker) const;
   bool is_preferred(const WorkerState& worker) const;
   void update_queues(WorkerState& worker);
   void defer_worker(WorkerQueue& queue, WorkerState& worker);
@@ -193,7 +194,7 @@ class Scheduler {
 
   // held_units.cc: what workers report to hold.
   void update_held_units(WorkerState& worker, const pb::HeldUnits& input);
-  void update_reads(WorkerState& worker);
+  void update_reads(WorkerState& worker, const pb::HeldUnits& input);
   void adopt_units(WorkerState& worker, UnitRange units);
 
   // lengths.cc: the limits, and how many units a run or an assignment covers.
@@ -215,6 +216,8 @@ class Scheduler {
   void check_running_attempt(AttemptState& attempt, const Prediction& prediction);
   bool is_overtaken(UnitRange units) const;
   bool is_delaying_grants(const WorkerState& worker) const;
+  bool allows_repeated_read(const WorkerState& worker, UnitRange units,
+                            const Prediction& prediction);
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
   bool has_idle_worker() const;
@@ -274,7 +277,9 @@ class Scheduler {
   size_t read_count_ = 0;
   bool has_overdue_units_ = false;  // As of the last tick.
   // The store was responsive at this time: a read that started then has finished.
-  base::TimePoint store_verified_at_;
+  base::TimePoint store_verified_at_ = base::TimePoint::min();
+  // The last time that a read was repeated to find out whether the store or its reader is slow.
+  base::TimePoint store_probed_at_ = base::TimePoint::min();
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
 

@@ -181,10 +181,30 @@ bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
   return run && !count_busy_slots(worker) && !find_constraint(*run);
 }
 
+// When many reads are slow, the store probably is, and repeating them would add to its load. So a
+// late read moves if a read that started during its delay has finished, or as the probe that tests
+// this. Other moves use credit.
+bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
+                                     const Prediction& prediction) {
+  if (prediction.remaining_time == Prediction::kInfinite) return true;
+  if (prediction.misses_deadline) {
+    const base::TimePoint due_at = now_ - prediction.overrun;
+    if (store_verified_at_ > due_at) return true;
+    if (store_probed_at_ < due_at || read_count_ == worker.reads.size() ||
+        units.contains(get_oldest_index())) {
+      store_probed_at_ = now_;
+      return true;
+    }
+  }
+  if (prediction.is_uncertain || move_credit_ < 1) return false;
+  --move_credit_;
+  return true;
+}
+
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
 // Assignments run ahead of the window, so any delay may block it.
 void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
-  if (!options_.enable_moves || trainer_count_ == 1 || is_loading()) return;
+  if (!options_.enable_moves || trainer_count_ == 1) return;
   const uint32_t move_count = open_units_.get_ranges(worker.id).find(units.begin)->value.move_count;
   const ReadState* read = worker.find_read(units);
   Prediction prediction;
@@ -193,7 +213,7 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   const base::Duration backlog = is_in_window && is_delaying_grants(worker)
                                      ? estimate_backlog(worker, units.end)
                                      : base::Duration{0};
-  const bool is_read_slow = prediction.remaining_time > backlog;
+  const bool is_read_slow = prediction.misses_deadline || prediction.remaining_time > backlog;
   prediction.remaining_time = std::max(prediction.remaining_time, backlog);
 
   constexpr uint32_t kMaxDoublingCount = 10;
@@ -201,15 +221,17 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   // A move within a listed split repeats its whole read, which a short delay does not justify.
   const base::Duration min_read_time =
       find_split_end(units.begin) ? rpc::kWorkerHeartbeatInterval : base::Duration{0};
+  const base::Duration read_time = std::max(timing_.get_read_time(part_length), min_read_time);
   const base::Duration move_time =
-      std::max(timing_.get_read_time(part_length), min_read_time) +
+      read_time +
       timing_.get_attempt_time((part_length + worker.pipeline_depth - 1) / worker.pipeline_depth);
   const int backoff_factor = 1 << std::min(move_count, kMaxDoublingCount);
   const bool is_about_to_block =
-      is_read_slow && is_overtaken(units) &&
+      is_read_slow && !is_loading() && is_overtaken(units) &&
       now_ - read->started_at >
           (timing_.get_read_time(read->units.size()) + kSuspicionTimeout) * backoff_factor;
-  if (!is_about_to_block &&
+  const bool is_read_late = prediction.misses_deadline && prediction.remaining_time > read_time;
+  if (!is_about_to_block && !is_read_late &&
       !needs_backup(prediction, base::Duration{0}, move_time * backoff_factor)) {
     return;
   }
@@ -221,18 +243,7 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   }
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
-  // When many reads are slow, the store is, and repeating them would add to its load. A delay is
-  // isolated if a read that started during it has finished, or if no other worker is reading.
-  const bool is_delay_isolated =
-      read != nullptr &&
-      (store_verified_at_ > now_ - prediction.overrun || read_count_ == worker.reads.size());
-  const bool is_required =
-      prediction.remaining_time == Prediction::kInfinite ||
-      (prediction.misses_deadline && (is_delay_isolated || units.contains(get_oldest_index())));
-  if (is_read_slow && !is_required) {
-    if (move_credit_ < 1) return;
-    --move_credit_;
-  }
+  if (is_read_slow && !allows_repeated_read(worker, units, prediction)) return;
   unassign_units(worker, units, cause);
   if (prediction.misses_deadline) count_reassignment(worker);
 }

@@ -55,6 +55,13 @@ base::Duration RecentDurations::get_spread() const {
 
 TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulated_time)
     : options_(options), sample_span_(kMinSampleSpan) {
+  reset_attempt_times(emulated_time);
+}
+
+void TimingModel::reset_attempt_times(base::Duration emulated_time) {
+  mean_speed_ = 0;
+  mean_run_length_ = 1;
+  push_times_ = compute_times_ = inactive_times_ = server_waits_ = {};
   if (emulated_time == kZero) return;
   compute_times_.add_sample(emulated_time, sample_span_);
   inactive_times_.add_sample(emulated_time, sample_span_);
@@ -190,18 +197,20 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
             .delayed_since = now - inactive_time,
             .misses_deadline = true};
   }
-  // A read that advances may take any time until another has finished. After a failover the others
-  // may all have finished already, so an untimed read has the deadline.
-  if (read_times_.is_empty() &&
-      (read.is_timed || elapsed_time <= get_max_overrun({}, move_count))) {
-    return {.is_uncertain = true};
-  }
-  const base::Duration planned_time = get_read_time(read.units.size()) - elapsed_time;
+  // Until a read has finished, the deadline applies to the wait for the next ready run.
+  const bool is_uncertain = read_times_.is_empty();
+  const base::Duration planned_time =
+      is_uncertain ? read.waiting_since - now : get_read_time(read.units.size()) - elapsed_time;
   const base::Duration overrun = std::max(kZero, -planned_time);
+  // The spread includes the reads of faulty workers, so it extends the timeout only by half.
+  const bool misses_deadline = overrun > std::min(get_max_overrun(read_times_, move_count),
+                                                  get_max_overrun({}, move_count) * 3 / 2);
+  if (is_uncertain && !misses_deadline) return {.is_uncertain = true};
   return {.remaining_time = std::max(kZero, planned_time) + kOverrunRatio * overrun,
           .overrun = overrun,
           .delayed_since = now,
-          .misses_deadline = overrun > get_max_overrun(read_times_, move_count)};
+          .misses_deadline = misses_deadline,
+          .is_uncertain = is_uncertain};
 }
 
 std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerState& worker,

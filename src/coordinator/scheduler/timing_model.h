@@ -46,6 +46,8 @@ class TimingModel {
   // emulated_time is the idle time that the job adds to each unit, possibly zero.
   TimingModel(const SchedulerOptions& options, base::Duration emulated_time);
 
+  // Discards all samples but those of reads.
+  void reset_attempt_times(base::Duration emulated_time);
   // Sets how many samples the estimates span.
   void set_worker_count(size_t worker_count);
   // Call when the attempt has finished computing.

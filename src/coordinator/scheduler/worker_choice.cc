@@ -25,10 +25,16 @@ bool Scheduler::is_available(const WorkerState& worker) const {
          !worker.has_aborted_attempt && now_ >= worker.suspended_until;
 }
 
+bool Scheduler::has_late_read(const WorkerState& worker) const {
+  return std::ranges::any_of(worker.reads, [&](const ReadState& read) {
+    return timing_.predict_finish(worker, read, /*move_count=*/0, now_).misses_deadline;
+  });
+}
+
 // Returns whether the worker is fit for units that need another read or attempt.
 bool Scheduler::is_preferred(const WorkerState& worker) const {
   return worker.fault_count == 0 && !worker.failures && !worker.has_lost_units &&
-         !timing_.is_slow(worker) && !has_late_attempt(worker);
+         !timing_.is_slow(worker) && !has_late_attempt(worker) && !has_late_read(worker);
 }
 
 void Scheduler::update_queues(WorkerState& worker) {

@@ -56,8 +56,10 @@ struct AttemptState {
 struct ReadState {
   protocol::UnitRange units;
   base::TimePoint assigned_at;
-  base::TimePoint started_at = assigned_at;  // Or the end of its last wait for memory.
-  bool is_timed = true;                      // Its duration will be a sample of the read time.
+  base::TimePoint started_at = assigned_at;    // Or the end of its last wait for memory.
+  bool is_timed = true;                        // Its duration will be a sample of the read time.
+  base::TimePoint waiting_since = started_at;  // Or its last ready run.
+  bool is_fetched = false;
 };
 
 struct WorkerState {

@@ -23,9 +23,9 @@ class HeldInputTest : public ::testing::Test {
     return input_.handle_update(update, {});
   }
 
-  pb::HeldUnits make_report() {
+  pb::HeldUnits make_report(int64_t milliseconds = 0) {
     pb::WorkerReport report;
-    input_.fill_report(report, {});
+    input_.fill_report(report, base::TimePoint(std::chrono::milliseconds(milliseconds)));
     return report.input();
   }
 
@@ -46,8 +46,19 @@ TEST_F(HeldInputTest, ReleasesAllOfARunThatIsPartlyRevoked) {
   input_.release_units({3, 5});
   input_.add_ready_run({4, 8}, prepared);
   EXPECT_EQ(prepared.use_count(), 1);
-  EXPECT_THAT(make_report().unprepared_bounds(), ElementsAre(8, 10));
+  ASSERT_EQ(make_report().unprepared_ranges_size(), 1);
+  EXPECT_EQ(make_report().unprepared_ranges(0).begin(), 8);
+  EXPECT_EQ(make_report().unprepared_ranges(0).end(), 10);
   EXPECT_THAT(make_report().prepared_bounds(), IsEmpty());
+}
+
+TEST_F(HeldInputTest, WaitingTimeOutlivesASessionAndRestartsWithAReadyRun) {
+  input_.reset_sequence();
+  EXPECT_EQ(make_report(4000).unprepared_ranges(0).waiting_ms(), 4000);
+  input_.add_ready_run({4, 6}, nullptr);
+  make_report(5000);
+  EXPECT_THAT(make_report(5500).unprepared_ranges(),
+              testing::Each(testing::Property(&pb::HeldUnits::UnpreparedRange::waiting_ms, 500)));
 }
 
 TEST_F(HeldInputTest, RunServesOneAttemptAtATimeAndOnlyItsOwnUnits) {

@@ -172,18 +172,20 @@ TEST_F(SchedulerTest, RunsThatAreAssignedDuringAWarmStartFollowTheEmulatedTime) 
   EXPECT_EQ(update.assignments(0).run_length(), SchedulerOptions().run_time / 30ms);
 }
 
-TEST_F(SchedulerTest, FailoverDoesNotRestartTheTimeoutOfAHungRead) {
+TEST_F(SchedulerTest, FailoverDoesNotRestartTheTimeoutOfAHungOrSlowRead) {
   pb::JobSpec spec = make_spec(1, 0);
   spec.mutable_scheduling()->set_prepares_runs(true);
   spec.mutable_scheduling()->add_split_unit_counts(10);
-  for (const auto& [inactive_ms, expected_count] : {std::pair(1000, 0), {7000, 1}}) {
+  for (const auto& [waiting_ms, inactive_ms, expected_count] :
+       {std::tuple(1000, 1000, 0), {7000, 7000, 1}, {7000, 0, 1}}) {
     start_job(spec);
     add_worker(1, 1);
     add_worker(2, 1);
     pb::WorkerReport report;
     report.mutable_input()->set_read_depth(1);
     scheduler_->handle_report(2, report, now_);
-    for (const int64_t bound : {0, 10}) report.mutable_input()->add_unprepared_bounds(bound);
+    report.mutable_input()->add_unprepared_ranges()->set_end(10);
+    report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(waiting_ms);
     report.mutable_input()->set_inactive_ms(inactive_ms);
     scheduler_->handle_report(1, report, now_);
     now_ += SchedulerOptions().tick_interval;
@@ -202,16 +204,62 @@ TEST_F(SchedulerTest, SlowReadMovesAfterAFailoverAlthoughNoOtherReadFinishes) {
   pb::WorkerReport idle_report;
   idle_report.mutable_input()->set_read_depth(1);
   pb::WorkerReport reading_report = idle_report;
-  for (const int64_t bound : {0, 10}) reading_report.mutable_input()->add_unprepared_bounds(bound);
+  reading_report.mutable_input()->add_unprepared_ranges()->set_end(10);
   const base::TimePoint start_time = now_;
   do {
     now_ += SchedulerOptions().tick_interval;
+    reading_report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(
+        (now_ - start_time) / 1ms);
     scheduler_->handle_report(1, reading_report, now_);
     scheduler_->handle_report(2, idle_report, now_);
     scheduler_->tick(now_);
     ASSERT_LT(now_ - start_time, 5s);
   } while (scheduler_->take_effects(now_).updates[2].assignments().empty());
   EXPECT_GT(now_ - start_time, 3s);
+}
+
+TEST_F(SchedulerTest, SuccessorAssignsTheRestOfAPartlyCommittedSplitFirst) {
+  pb::JobSpec spec = make_spec(40, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->mutable_split_unit_counts()->Resize(40, 10);
+  for (const bool is_held : {false, true}) {
+    start_job(spec);
+    log_commit({0, 30}, protocol::make_first_attempt_id(1, 0));
+    start_term();
+    add_worker(1, 1);
+    // The worker has no capacity for another read.
+    pb::WorkerReport report;
+    pb::HeldUnits& input = *report.mutable_input();
+    input.set_read_depth(1);
+    input.add_unprepared_ranges()->set_end(10);
+    for (const int64_t bound : {31, is_held ? 40 : 31}) input.add_prepared_bounds(bound);
+    scheduler_->handle_report(1, report, now_);
+    scheduler_->tick(now_);
+    const pb::WorkerUpdate update = scheduler_->take_effects(now_).updates[1];
+    ASSERT_EQ(update.assignments_size(), is_held ? 0 : 1);
+    if (is_held) continue;
+    EXPECT_EQ(update.assignments(0).begin(), 31);
+    EXPECT_EQ(update.assignments(0).end(), 40);
+  }
+}
+
+TEST_F(SchedulerTest, HungReadMovesDuringAWarmStart) {
+  pb::JobSpec spec = make_spec(1, 0);
+  spec.set_load_unit_count(1);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(10);
+  start_job(spec);
+  add_worker(1, 1);
+  add_worker(2, 1);
+  pb::WorkerReport report;
+  report.mutable_input()->set_read_depth(1);
+  scheduler_->handle_report(2, report, now_);
+  report.mutable_input()->add_unprepared_ranges()->set_end(10);
+  report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(4000);
+  report.mutable_input()->set_inactive_ms(4000);
+  scheduler_->handle_report(1, report, now_);
+  scheduler_->tick(now_);
+  EXPECT_EQ(scheduler_->take_effects(now_).updates[2].assignments_size(), 1);
 }
 
 TEST_F(SchedulerTest, BlockedPushGetsABackupAlthoughItsWorkerIsFirstInTheReadySet) {

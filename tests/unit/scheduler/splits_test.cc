@@ -131,6 +131,26 @@ TEST(SplitsTest, LateReadMovesWithoutMoveCredit) {
   EXPECT_LT(read_seconds[1] - read_seconds[0], 7);
 }
 
+TEST(SplitsTest, SlowReadsMoveAlthoughAllReadsAreSlowAndNoneHasFinished) {
+  // A split computes for 20 s, which a move neither adds nor saves.
+  FleetOptions options = make_split_options(5, 10);
+  options.uses_cpu = false;
+  options.compute_time_ms = 500;
+  options.get_unit_time = [](protocol::UnitId) { return 500ms; };
+  FleetSimulation fleet(options);
+  for (size_t index = 0; index < 5; ++index) fleet.get_worker(index).fetch_speed = 0.001;
+  std::set<int64_t> slow_splits;
+  std::set<int64_t> healthy_splits;
+  fleet.on_read = [&](Worker& worker, UnitRange units) {
+    (worker.fetch_speed < 1 ? slow_splits : healthy_splits).insert(units.begin / kSplitLength);
+  };
+  fleet.run_for(1s);
+  for (int count = 0; count < 5; ++count) fleet.add_worker();
+  fleet.run_for(6s);
+  EXPECT_GT(slow_splits.size(), 2);
+  EXPECT_THAT(slow_splits, testing::IsSubsetOf(healthy_splits));
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
