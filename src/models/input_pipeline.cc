@@ -243,7 +243,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
       if (stream->is_busy) continue;
-      const size_t task_count = std::ranges::count(tasks_, !stream->source, &Task::is_opening);
+      // An opening can take seconds, so one of later units does not delay this stream.
+      const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
+        return stream->source ? !task.is_opening()
+                              : task.is_opening() && task.units.begin <= stream->units.begin;
+      });
       // The scan of a shuffled split has threads of its own.
       const bool starts_scan = !stream->source && stream->traits.has_parallel_scans();
       if (task_count >= (starts_scan ? 1 : options_.thread_count)) continue;

@@ -97,11 +97,10 @@ bool Scheduler::is_urgent(UnitRange units) const {
 }
 
 // Returns whether the unassigned units cannot wait for an idle reader: their attempt was aborted,
-// their read missed its deadline, or half of kReassignmentDeadline has passed since their fault.
+// their read was interrupted, or half of kReassignmentDeadline has passed since their fault.
 bool Scheduler::is_overdue(UnitRange units, const RetryState& retry) const {
-  return units.begin < retry.aborted_end ||
-         (retry.interrupted_at &&
-          (retry.move_count > 0 || now_ - *retry.interrupted_at > rpc::kReassignmentDeadline / 2));
+  return units.begin < retry.aborted_end || retry.has_interrupted_read ||
+         (retry.interrupted_at && now_ - *retry.interrupted_at > rpc::kReassignmentDeadline / 2);
 }
 
 void Scheduler::update_overdue_units() {
@@ -217,7 +216,9 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
     units.end = is_suspect ? std::min(units.end, *split_end)
                            : find_read_end(worker, units, is_retried_singly);
     const int64_t part_count = units.size() / choose_part_length(worker, units.begin);
-    if (part_count > 1) units.end = units.begin + units.size() / part_count;
+    const UnitIndex part_end = units.begin + units.size() / std::max<int64_t>(part_count, 1);
+    // Overdue parts would all be read at once, and delay each other.
+    if (!is_overdue({part_end, units.end}, first_retry)) units.end = part_end;
   } else {
     units = numbering_.get_first_run(units, is_suspect ? 1 : units.size());
   }
@@ -282,7 +283,11 @@ pb::WorkerUpdate& Scheduler::start_input_update(WorkerState& worker) {
 // The worker keeps what it holds, and is still granted the runs that it has ready first.
 void Scheduler::unassign_units(WorkerState& worker, UnitRange units, RetryState cause) {
   cause.is_retry = true;
-  worker.has_lost_units |= open_units_.move_units(units, worker.id, kNoWorker, cause);
+  for (const UnitRange part : open_units_.get_ranges(worker.id).list_overlaps(units)) {
+    cause.has_interrupted_read = worker.find_read(part) != nullptr;
+    open_units_.move_units(part, worker.id, kNoWorker, cause);
+    worker.has_lost_units = true;
+  }
 }
 
 }  // namespace spotps::coordinator

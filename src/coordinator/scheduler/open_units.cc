@@ -5,6 +5,7 @@ namespace spotps::coordinator {
 void RetryState::merge(const RetryState& other) {
   is_retry |= other.is_retry;
   if (!interrupted_at) interrupted_at = other.interrupted_at;
+  has_interrupted_read |= other.has_interrupted_read;
   for (const WorkerId worker_id : other.avoided_worker_ids) {
     if (!avoids_worker(worker_id)) avoided_worker_ids.push_back(worker_id);
   }
@@ -22,6 +23,7 @@ const OpenUnits::Ranges& OpenUnits::get_ranges(WorkerId assignee) const {
 
 void OpenUnits::insert_units(protocol::UnitRange units, WorkerId assignee, RetryState retry) {
   if (units.empty()) return;
+  if (assignee != kNoWorker) retry.has_interrupted_read = false;
   assignees_.insert(units, assignee);
   ranges_by_assignee_[assignee].insert(units, std::move(retry));
 }
@@ -36,15 +38,13 @@ RetryState OpenUnits::erase_units(protocol::UnitRange units) {
   return retry;
 }
 
-bool OpenUnits::move_units(protocol::UnitRange units, WorkerId source, WorkerId destination,
+void OpenUnits::move_units(protocol::UnitRange units, WorkerId source, WorkerId destination,
                            const RetryState& cause) {
-  const std::vector<protocol::UnitRange> parts = get_ranges(source).list_overlaps(units);
-  for (const protocol::UnitRange part : parts) {
+  for (const protocol::UnitRange part : get_ranges(source).list_overlaps(units)) {
     RetryState retry = erase_units(part);
     retry.merge(cause);
     insert_units(part, destination, std::move(retry));
   }
-  return !parts.empty();
 }
 
 }  // namespace spotps::coordinator

@@ -14,6 +14,7 @@ struct RetryState {
   bool is_retry = false;
   // When the fault began from which the next read or attempt recovers.
   std::optional<base::TimePoint> interrupted_at;
+  bool has_interrupted_read = false;  // Until they are assigned again.
   // The units have failed on these workers, or were moved from them.
   std::vector<WorkerId> avoided_worker_ids;
   // A run has failed or is suspect, so its units are retried one by one to find the cause.
@@ -47,9 +48,8 @@ class OpenUnits {
   // Returns the merged state of those that were open.
   RetryState erase_units(protocol::UnitRange units);
 
-  // Moves the units of source within units, and merges cause into their state. Returns whether
-  // there were any.
-  bool move_units(protocol::UnitRange units, WorkerId source, WorkerId destination,
+  // Moves the units of source within units, and merges cause into their state.
+  void move_units(protocol::UnitRange units, WorkerId source, WorkerId destination,
                   const RetryState& cause);
 
  private:

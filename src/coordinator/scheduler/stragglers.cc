@@ -236,7 +236,10 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
     return;
   }
   if (!is_read_slow && units.size() >= 2 * part_length) {
-    // The split was assigned before the compute time or the fleet's size was known.
+    // The split was assigned before the compute time or the fleet's size was known. A read that
+    // has no ready run may be hung, and then moves whole.
+    if (read != nullptr && !worker.ready_runs.overlaps(units) && !worker.is_waiting_for_memory)
+      return;
     const UnitRange excess{units.begin + part_length, units.end};
     open_units_.move_units(excess, worker.id, kNoWorker, {});
     return send_revocation(worker, excess);
