@@ -1,78 +1,21 @@
 """Times `spotps train` on the same synthetic rows from local text and from a slow object store.
 
-The store is the tests' S3 mock. It delays each response by 30 to 100 ms, answers 1% of the requests
-with 503, and stalls 0.2% for 5 s. Further options go to `train`.
+slow_store.py describes the store. Further options go to `train`.
 """
 
-import gzip
-import importlib
 import itertools
 import json
 import os
-import random
-import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY, make_parser, run_command
+from benchmarks.slow_store import STORE_LOCATION, SlowStore, encode_objects
 
 FORMATS = ["text", "gzip", "zstd", "parquet"]
 ORDERS = ["time", "shuffle", "sorted"]  # The last is shuffled input that is sorted by label.
-ROWS_PER_OBJECT = {"gzip": 2000, "zstd": 350_000, "parquet": 1_000_000}
-PARQUET_SCRIPT = """
-import sys, pyarrow as pa, pyarrow.csv as csv, pyarrow.parquet as pq
-types = {"label": pa.int64(), **{f"I{number}": pa.int64() for number in range(1, 14)},
-         **{f"C{number}": pa.string() for number in range(1, 27)}}
-table = csv.read_csv(sys.stdin.buffer, csv.ReadOptions(column_names=list(types)),
-                     csv.ParseOptions(delimiter="\\t"), csv.ConvertOptions(column_types=types))
-pq.write_table(table, output := pa.BufferOutputStream(), len(table), compression="zstd")
-sys.stdout.buffer.write(output.getvalue())
-"""
-
-
-class SlowStore:
-    def __init__(self) -> None:
-        sys.path.append(str(BUILD_DIRECTORY.parent / "tests" / "cluster"))
-        module: Any = importlib.import_module("storage_server")
-        module.KEYS_PER_PAGE = 1000
-        self.server = module.StorageServer()
-        self.server.select_request_fault = self.delay_request
-        self.requests: list[tuple[float, int]] = []  # The time and size of each.
-        os.environ.update(module.make_environment(self.server.url))
-
-    def delay_request(self, request: Any) -> str | None:
-        first, last = request.headers.get("Range", "0-0").removeprefix("bytes=").split("-")
-        self.requests.append((time.time(), int(last) - int(first) + 1))
-        time.sleep(5 if random.random() < 0.002 else random.uniform(0.03, 0.1))
-        return "unavailable" if random.random() < 0.01 else None
-
-    def replace_objects(self, objects: list[bytes]) -> None:
-        self.server.objects.clear()
-        for index, contents in enumerate(objects):
-            self.server.put_object(f"/bucket/clicks/{index:05}", memoryview(contents))
-
-
-def encode_objects(text: bytes, input_format: str, row_count: int) -> list[bytes]:
-    if input_format == "text":
-        return [text]
-    count = max(round(row_count / ROWS_PER_OBJECT[input_format]), 1)
-    offsets = [text.rfind(b"\n", 0, len(text) * index // count) + 1 for index in range(count + 1)]
-    command = ["zstd"]
-    if input_format == "parquet":
-        prefix = run_command(BUILD_DIRECTORY.parent / "tools/conda-environment", "find", "pyarrow")
-        command = [f"{prefix.decode().strip()}/bin/python", "-I", "-c", PARQUET_SCRIPT]
-
-    def encode_part(bounds: tuple[int, int]) -> bytes:
-        part = text[bounds[0]:bounds[1]]
-        if input_format == "gzip":
-            return gzip.compress(part, 1)
-        return subprocess.run(command, input=part, stdout=subprocess.PIPE, check=True).stdout
-    with ThreadPoolExecutor(4) as executor:
-        return list(executor.map(encode_part, itertools.pairwise(offsets)))
 
 
 def time_training(location: object, directory: Path, row_count: int,
@@ -115,7 +58,7 @@ def main() -> None:
             for _ in range(arguments.repeats):
                 local_seconds, _, _ = time_training(path, path.parent, arguments.rows, options)
                 store.requests.clear()
-                seconds, begin_time, end_time = time_training("s3://bucket/clicks/", path.parent,
+                seconds, begin_time, end_time = time_training(STORE_LOCATION, path.parent,
                                                               arguments.rows, options)
                 total_size = sum(size for _, size in store.requests)
                 training_size = sum(size for request_time, size in store.requests

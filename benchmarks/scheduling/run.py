@@ -17,6 +17,7 @@ from pathlib import Path
 
 from benchmarks.common import BUILD_DIRECTORY
 from benchmarks.scheduling.comparison_plot import plot_comparison
+from benchmarks.scheduling.remote_parquet import RemoteParquet
 from benchmarks.scheduling.resource_monitor import monitor_resources, print_resource_table
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
@@ -26,10 +27,11 @@ KEY_COUNT = 1_000_000
 
 @dataclass(frozen=True)
 class Experiment:
-    """clock_count makes the job outlast its scenario."""
+    """clock_count, or else file_count of remote Parquet, makes the job outlast its scenario."""
 
     scenario: str
-    clock_count: int
+    clock_count: int = 0
+    file_count: int = 0
     policy: str = "reassign"
     staleness_bound: int = 3
     worker_count: int = 800
@@ -52,6 +54,10 @@ EXPERIMENTS = {
     "bound-0": Experiment("no-faults", 70, staleness_bound=0),
     "heavy-tail": Experiment("heavy-tail", 55),
     "soak": Experiment("soak", 480, worker_count=970),
+    "remote-night": Experiment("night", file_count=50, worker_count=200, server_count=4,
+                               compute_time_ms=500),
+    "remote-revocations": Experiment("remote-revocations", file_count=22, worker_count=200,
+                                     server_count=4),
 }
 COMPARED_EXPERIMENTS = ["night", "night-fixed-partitions", "night-barrier"]
 EXPERIMENT_GROUPS: dict[str, list[str]] = {"compare": COMPARED_EXPERIMENTS, "plot": []}
@@ -67,6 +73,10 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
     results_directory.mkdir(parents=True, exist_ok=True)
     job_options = [f"--partitions={2 * worker_count}", f"--clocks={experiment.clock_count}",
                    f"--keys={KEY_COUNT}", f"--keys-per-unit={experiment.keys_per_unit}"]
+    remote_input = None
+    if experiment.file_count > 0:
+        remote_input = RemoteParquet(binary, experiment.file_count, scratch_directory)
+        job_options = remote_input.job_options
     command = [
         sys.executable, "-m", "spotps.faults", f"--records={records_directory}",
         BENCHMARK_DIRECTORY / "scenarios" / f"{experiment.scenario}.toml", "--",
@@ -89,6 +99,10 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
         shutil.copy(path, results_directory)
     print_counters(results_directory)
     print_resource_table(samples)
+    if remote_input:
+        remote_input.print_reads()
+        remote_input.check_counts(output_directory)
+        return
     subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools" / "check_integer_sums.py",
                     output_directory, f"--binary={binary}", *job_options], check=True)
 

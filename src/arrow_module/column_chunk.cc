@@ -1,25 +1,39 @@
 #include "arrow_module/column_chunk.h"
 
+#include <parquet/encoding.h>
+
 #include <algorithm>
 #include <array>
 
+#include "arrow_module/level_decoder.h"
 #include "arrow_module/seekable_pages.h"
+#include "arrow_module/thrift_reader.h"
 #include "arrow_module/value_converter.h"
 
 namespace spotps::arrow_module {
 namespace {
 
-constexpr size_t kMaxBatchSize = 1024;
-
+// Arrow decodes the values. Its column reader takes several times as long for levels and dictionary
+// indexes, and cannot seek; see journal/parquet.md.
 template <typename Type>
 class TypedChunk final : public data::ColumnChunk {
  public:
-  TypedChunk(const parquet::ColumnDescriptor& column, std::unique_ptr<SeekablePages> pages)
+  TypedChunk(const parquet::ColumnDescriptor& column, SeekablePages pages)
       : column_(column),
         converter_(column),
-        pages_(*pages),
-        reader_(std::static_pointer_cast<Reader>(
-            parquet::ColumnReader::Make(&column, std::move(pages), get_memory_pool()))) {}
+        pages_(std::move(pages)),
+        repetition_levels_(column.max_repetition_level()),
+        definition_levels_(column.max_definition_level()) {}
+
+  data::PageStart find_page(uint64_t row) const override { return pages_.find_page(row); }
+
+  Status add_page(const data::PageStart& page) override {
+    return catch_exceptions([&] {
+             pages_.add_page(page);
+             return true;
+           })
+        .status();
+  }
 
   std::vector<data::ByteRange> list_byte_ranges(uint64_t begin_row,
                                                 uint64_t end_row) const override {
@@ -28,26 +42,26 @@ class TypedChunk final : public data::ColumnChunk {
 
   Result<std::optional<uint64_t>> seek_row(uint64_t current_row, uint64_t target_row) override {
     return catch_exceptions([&]() -> std::optional<uint64_t> {
-      const bool changes_page = pages_.seek_page(current_row, target_row);
+      const bool is_list = column_.max_repetition_level() > 0;
+      const bool is_in_later_page = is_list ? pages_.find_page(target_row).first_row > current_row
+                                            : target_row >= current_row + remaining_count_;
+      const bool changes_page = target_row < current_row || is_in_later_page;
       if (changes_page) {
-        skip_entries(remaining_count_);
-        if (!load_page()) throw parquet::ParquetException("a column chunk lacks row ", target_row);
-        current_row = pages_.get_first_row();
+        current_row = pages_.seek_page(target_row);
+        remaining_count_ = 0;
       }
-      if (column_.max_repetition_level() > 0) {
-        return changes_page ? std::optional(current_row) : std::nullopt;
+      if (is_list) return changes_page ? std::optional(current_row) : std::nullopt;
+      while (current_row < target_row) {
+        const size_t count = decode_entries(target_row - current_row).entry_count;
+        if (count == 0) throw parquet::ParquetException("a column chunk lacks row ", target_row);
+        current_row += count;
       }
-      skip_entries(target_row - current_row);
       return target_row;
     });
   }
 
   Result<data::EntryBatch> read_entries(size_t max_count) override {
-    return catch_exceptions([&] {
-      if (remaining_count_ == 0 && !load_page()) return data::EntryBatch();
-      return decode_entries(
-          std::min<int64_t>(std::min(max_count, kMaxBatchSize), remaining_count_));
-    });
+    return catch_exceptions([&] { return decode_entries(max_count); });
   }
 
   data::Cell get_value(size_t index, [[maybe_unused]] uint32_t reading_version) override {
@@ -58,11 +72,12 @@ class TypedChunk final : public data::ColumnChunk {
     }
   }
 
-  bool get_texts([[maybe_unused]] std::span<std::string_view> texts) override {
+  bool get_texts([[maybe_unused]] size_t first_index,
+                 [[maybe_unused]] std::span<std::string_view> texts) override {
     if constexpr (std::is_same_v<Value, parquet::ByteArray>) {
       if (column_.logical_type()->is_string() || column_.logical_type()->is_none()) {
-        for (size_t index = 0; index < texts.size(); ++index)
-          texts[index] = std::string_view(values_[index]);
+        const Value* value = values_ + first_index;
+        for (std::string_view& text : texts) text = std::string_view(*value++);
         return true;
       }
     }
@@ -70,73 +85,93 @@ class TypedChunk final : public data::ColumnChunk {
   }
 
  private:
-  using Reader = parquet::TypedColumnReader<Type>;
   using Value = typename Type::c_type;
+  using Decoder = std::unique_ptr<parquet::TypedDecoder<Type>>;
+
+  Decoder make_decoder(parquet::Encoding::type encoding, const Page& page) const {
+    Decoder decoder = parquet::MakeTypedDecoder<Type>(encoding, &column_, get_memory_pool());
+    decoder->SetData(page.header.entry_count, page.bytes.data(), page.bytes.size());
+    return decoder;
+  }
+
+  static void decode_values(const Decoder& decoder, Value* values, int count) {
+    if (decoder->Decode(values, count) != count) throw TruncationError();
+  }
 
   bool load_page() {
-    if (!reader_->HasNext()) return false;
-    remaining_count_ = pages_.get_entry_count();
+    const std::optional<Page> page = pages_.read_data_page();
+    if (!page) return false;
+    page_ = *page;
+    remaining_count_ = page_.header.entry_count;
+    repetition_levels_.start_page(page_.header.repetition_levels, remaining_count_, page_.bytes);
+    definition_levels_.start_page(page_.header.definition_levels, remaining_count_, page_.bytes);
+    index_decoder_.reset();
+    value_decoder_.reset();
     return true;
   }
 
-  // Skipping the rest of a page decodes nothing.
-  void skip_entries(int64_t count) {
-    if (count < 0 || count > remaining_count_ || (count > 0 && reader_->Skip(count) != count)) {
-      throw parquet::ParquetException("a page has fewer values than its index says");
-    }
-    remaining_count_ -= count;
+  void load_dictionary() {
+    const Page page = pages_.read_dictionary_page();
+    dictionary_size_ = page.header.entry_count;
+    if (dictionary_size_ > page.bytes.size() + 1) throw TruncationError();
+    dictionary_ = std::make_unique_for_overwrite<Value[]>(dictionary_size_);
+    decode_values(make_decoder(parquet::Encoding::PLAIN, page), dictionary_.get(),
+                  dictionary_size_);
   }
 
-  data::EntryBatch decode_entries(int64_t count) {
-    data::EntryBatch batch;
-    int64_t value_count = 0;
-    if (pages_.has_dictionary_indexes()) {
-      int32_t dictionary_size = 0;
-      batch.entry_count = reader_->ReadBatchWithDictionary(
-          count, definition_levels_.data(), repetition_levels_.data(), indexes_.data(),
-          &value_count, &values_, &dictionary_size);
-      check_indexes(value_count, dictionary_size);
+  data::EntryBatch decode_entries(size_t max_count) {
+    if (remaining_count_ == 0 && !load_page()) return {};
+    data::EntryBatch batch = {std::min({max_count, data::kMaxEntryCount, remaining_count_})};
+    remaining_count_ -= batch.entry_count;
+    repetition_levels_.decode_levels(batch.entry_count);
+    batch.value_count = definition_levels_.decode_levels(batch.entry_count);
+    batch.repetition_levels = repetition_levels_.get_levels();
+    if (batch.value_count < batch.entry_count)
+      batch.definition_levels = definition_levels_.get_levels();
+    if (batch.value_count == 0) return batch;
+    if (is_dictionary_encoding(page_.header.encoding)) {
+      decode_indexes(batch.value_count);
       batch.dictionary_indexes = indexes_.data();
-      batch.dictionary_size = dictionary_size;
+      batch.dictionary_size = dictionary_size_;
+      values_ = dictionary_.get();
     } else {
-      batch.entry_count =
-          reader_->ReadBatch(count, definition_levels_.data(), repetition_levels_.data(),
-                             plain_values_.data(), &value_count);
+      if (!value_decoder_) value_decoder_ = make_decoder(page_.header.encoding, page_);
+      decode_values(value_decoder_, plain_values_.data(), batch.value_count);
       values_ = plain_values_.data();
     }
-    int64_t expected_value_count = count;
-    if (const int16_t max_level = column_.max_definition_level(); max_level > 0) {
-      batch.definition_levels = definition_levels_.data();
-      expected_value_count =
-          std::count(batch.definition_levels, batch.definition_levels + count, max_level);
-    }
-    if (column_.max_repetition_level() > 0) batch.repetition_levels = repetition_levels_.data();
-    if (std::cmp_not_equal(batch.entry_count, count) || value_count != expected_value_count) {
-      throw parquet::ParquetException("a page has fewer values than its header says");
-    }
-    remaining_count_ -= count;
-    batch.value_count = value_count;
     return batch;
   }
 
-  void check_indexes(int64_t count, uint32_t dictionary_size) const {
+  void decode_indexes(size_t count) {
+    if (!dictionary_) load_dictionary();
+    if (!index_decoder_) {
+      const uint8_t bit_width = take_bytes(page_.bytes, 1)[0];
+      index_decoder_.emplace(page_.bytes, bit_width);
+    }
+    index_decoder_->decode_values(indexes_.data(), count);
     uint32_t invalid_count = 0;
     for (const uint32_t index : std::span(indexes_).first(count))
-      invalid_count += index >= dictionary_size;
+      invalid_count += index >= dictionary_size_;
     if (invalid_count > 0) throw parquet::ParquetException("an index is outside its dictionary");
   }
 
   const parquet::ColumnDescriptor& column_;
   ValueConverter converter_;
-  SeekablePages& pages_;  // Owned by reader_.
-  std::shared_ptr<Reader> reader_;
-  int64_t remaining_count_ = 0;  // Of entries in the current page.
+  SeekablePages pages_;
+  std::unique_ptr<Value[]> dictionary_;  // Null until a page needs it.
+  uint32_t dictionary_size_ = 0;
 
-  std::array<int16_t, kMaxBatchSize> definition_levels_{};
-  std::array<int16_t, kMaxBatchSize> repetition_levels_{};
-  std::array<int32_t, kMaxBatchSize> indexes_{};
-  std::array<Value, kMaxBatchSize> plain_values_{};
-  const Value* values_ = nullptr;  // The dictionary or plain_values_.
+  Page page_;                   // Without the bytes of its levels.
+  size_t remaining_count_ = 0;  // Of entries in page_.
+  LevelDecoder repetition_levels_;
+  LevelDecoder definition_levels_;
+  // One of these is set at the page's first value. A page of nulls may have no bytes for them.
+  std::optional<HybridDecoder> index_decoder_;
+  Decoder value_decoder_;
+
+  std::array<uint32_t, data::kMaxEntryCount + HybridDecoder::kOutputPadding> indexes_{};
+  std::array<Value, data::kMaxEntryCount> plain_values_{};
+  const Value* values_ = nullptr;  // dictionary_ or plain_values_.
 };
 
 }  // namespace
@@ -148,8 +183,7 @@ std::unique_ptr<data::ColumnChunk> make_column_chunk(SourceFile& file,
   const parquet::ColumnDescriptor& column = *metadata.schema()->Column(column_index);
   const auto make_chunk = [&]<typename Type>(Type) -> std::unique_ptr<data::ColumnChunk> {
     return std::make_unique<TypedChunk<Type>>(
-        column,
-        std::make_unique<SeekablePages>(file, metadata, group_index, column_index, page_index));
+        column, SeekablePages(file, metadata, group_index, column_index, page_index));
   };
   switch (column.physical_type()) {
     case parquet::Type::BOOLEAN:

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "arrow_module/file_streams.h"
+#include "arrow_module/source_file.h"
 
 namespace spotps::arrow_module {
 

@@ -44,14 +44,17 @@ data::StoredKind get_stored_kind(const parquet::ColumnDescriptor& descriptor) {
   return is_double ? data::StoredKind::kDouble : data::StoredKind::kScalar;
 }
 
-data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor) {
-  data::ParquetColumn column = {.is_list = descriptor.max_repetition_level() > 0,
-                                .max_definition_level = descriptor.max_definition_level(),
-                                .kind = get_stored_kind(descriptor)};
+data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor,
+                                    const Footer& footer) {
+  data::ParquetColumn column = {
+      .is_list = descriptor.max_repetition_level() > 0,
+      .max_definition_level = static_cast<uint32_t>(descriptor.max_definition_level()),
+      .kind = get_stored_kind(descriptor)};
   for (const Node* node = descriptor.schema_node().get(); node->parent() != nullptr;
        node = node->parent()) {
-    if (node->logical_type()->is_map()) {
-      column.is_map = true;
+    const auto new_type = footer.new_type_names.find(node);
+    if (node->logical_type()->is_map() || new_type != footer.new_type_names.end()) {
+      column.unsupported_type = node->logical_type()->is_map() ? "map" : new_type->second;
       column.name = column.version_1_name = "";
     }
     const bool is_wrapper = is_list_wrapper(*node);
@@ -104,7 +107,8 @@ std::set<std::string> find_unnamed_indexes(const std::string& pandas_metadata) {
 
 }  // namespace
 
-std::vector<data::ParquetColumn> describe_columns(const parquet::FileMetaData& metadata) {
+std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
+  const parquet::FileMetaData& metadata = *footer.metadata;
   const auto& entries = metadata.key_value_metadata();
   const int entry_index = entries ? entries->FindKey("pandas") : -1;
   const std::set<std::string> index_names =
@@ -112,7 +116,7 @@ std::vector<data::ParquetColumn> describe_columns(const parquet::FileMetaData& m
   std::vector<data::ParquetColumn> columns(metadata.num_columns());
   for (int index = 0; index < metadata.num_columns(); ++index) {
     data::ParquetColumn& column = columns[index] =
-        describe_column(*metadata.schema()->Column(index));
+        describe_column(*metadata.schema()->Column(index), footer);
     column.is_unnamed_index = index_names.contains(column.name);
     column.has_only_nulls = has_only_nulls(metadata, index);
   }

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <parquet/metadata.h>
-
 #include <vector>
 
-#include "data/parquet/module_interface.h"
+#include "arrow_module/footer.h"
 
 namespace spotps::arrow_module {
 
 // Describes each leaf column. Throws on corrupt metadata.
-std::vector<data::ParquetColumn> describe_columns(const parquet::FileMetaData& metadata);
+std::vector<data::ParquetColumn> describe_columns(const Footer& footer);
 
 }  // namespace spotps::arrow_module

@@ -15,10 +15,12 @@ constexpr int64_t kMaxRowCount = int64_t{1} << 40;
 class ArrowFile final : public data::ParquetFile {
  public:
   ArrowFile(uint64_t byte_count, data::ReadFunction read_at)
-      : source_(std::make_shared<SourceFile>(byte_count, std::move(read_at))),
-        reader_(parquet::ParquetFileReader::Open(source_)),
-        metadata_(reader_->metadata()),
-        columns_(describe_columns(*metadata_)) {
+      : source_(std::make_shared<SourceFile>(byte_count, std::move(read_at))) {
+    const Footer footer = read_footer(*source_);
+    metadata_ = footer.metadata;
+    reader_ =
+        parquet::ParquetFileReader::Open(source_, parquet::default_reader_properties(), metadata_);
+    columns_ = describe_columns(footer);
     int64_t row_count = 0;
     for (int index = 0; index < metadata_->num_row_groups(); ++index) {
       const int64_t size = metadata_->RowGroup(index)->num_rows();
@@ -78,6 +80,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_3 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_4 = {open_file};
 
 }  // namespace spotps::arrow_module

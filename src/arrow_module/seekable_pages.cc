@@ -1,9 +1,10 @@
 #include "arrow_module/seekable_pages.h"
 
-#include <parquet/column_page.h>
+#include <arrow/util/crc32.h>
 
 #include <algorithm>
-#include <limits>
+
+#include "arrow_module/thrift_reader.h"
 
 namespace spotps::arrow_module {
 
@@ -23,101 +24,145 @@ data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64
 SeekablePages::SeekablePages(SourceFile& file, const parquet::FileMetaData& metadata,
                              int group_index, int column_index,
                              const parquet::OffsetIndex* page_index)
-    : is_list_(metadata.schema()->Column(column_index)->max_repetition_level() > 0),
-      has_page_index_(page_index != nullptr && !page_index->page_locations().empty()) {
+    : file_(file),
+      is_list_(metadata.schema()->Column(column_index)->max_repetition_level() > 0),
+      has_page_index_(page_index != nullptr && !page_index->page_locations().empty()),
+      is_always_compressed_(metadata.writer_version().VersionLt(
+          parquet::ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION())) {
   const auto group = metadata.RowGroup(group_index);
   const auto chunk = group->ColumnChunk(column_index);
   row_count_ = group->num_rows();
+  bytes_ = get_chunk_bytes(*chunk, *file.GetSize());
+  codec_ = parquet::GetCodec(chunk->compression());
+  data_offset_ = std::clamp<uint64_t>(chunk->data_page_offset(), bytes_.begin, bytes_.end);
+  for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
+    if (pages.page_type == parquet::PageType::DICTIONARY_PAGE || pages.count < 0) continue;
+    page_count_ += pages.count;
+    if (is_dictionary_encoding(pages.encoding)) dictionary_encoded_page_count_ += pages.count;
+  }
   compressed_fraction_ = std::clamp(
       chunk->total_compressed_size() / std::max<double>(chunk->total_uncompressed_size(), 1), 0.0,
       1.0);
-  bytes_ = get_chunk_bytes(*chunk, *file.GetSize());
-  for (size_t index = 0; has_page_index_ && index < page_index->page_locations().size(); ++index) {
-    const parquet::PageLocation& location = page_index->page_locations()[index];
-    const PageStart page = {static_cast<uint64_t>(location.first_row_index),
-                            static_cast<uint64_t>(location.offset)};
-    const bool is_ordered = index == 0 ? page.first_row == 0 && page.offset >= bytes_.begin
-                                       : page.first_row >= pages_.back().first_row &&
-                                             page.offset > pages_.back().offset;
-    if (!is_ordered || page.offset >= bytes_.end) {
-      throw parquet::ParquetException("the page index has an invalid page at byte ", page.offset);
-    }
-    pages_.push_back(page);
+  next_.offset = bytes_.begin;
+  pages_.push_back(next_);
+  if (!has_page_index_) return;
+  uint64_t page_number = 0;
+  for (const parquet::PageLocation& location : page_index->page_locations()) {
+    add_page({static_cast<uint64_t>(location.first_row_index),
+              static_cast<uint64_t>(location.offset), page_number++});
   }
-  stream_ = std::make_shared<PageStream>(file, bytes_.begin, bytes_.end);
-  parquet::ReaderProperties properties(get_memory_pool());
-  properties.set_page_checksum_verification(true);
-  const bool is_always_compressed = metadata.writer_version().VersionLt(
-      parquet::ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
-  // Pages may be read repeatedly, so the stream's end, not a number of values, ends the chunk.
-  reader_ = parquet::PageReader::Open(stream_, std::numeric_limits<int64_t>::max(),
-                                      chunk->compression(), properties, is_always_compressed);
-  reader_->set_data_page_filter(
-      [this](const parquet::DataPageStats& page) { return should_skip_page(page.num_values); });
+  data_offset_ = page_index->page_locations().front().offset;
 }
 
-std::shared_ptr<parquet::Page> SeekablePages::NextPage() {
-  std::shared_ptr<parquet::Page> page = reader_->NextPage();
-  if (page && page->type() != parquet::PageType::DICTIONARY_PAGE) {
-    const auto& data_page = static_cast<const parquet::DataPage&>(*page);
-    entry_count_ = data_page.num_values();
-    has_dictionary_indexes_ = data_page.encoding() == parquet::Encoding::RLE_DICTIONARY ||
-                              data_page.encoding() == parquet::Encoding::PLAIN_DICTIONARY;
+void SeekablePages::add_page(const data::PageStart& page) {
+  const auto next = std::ranges::upper_bound(pages_, page.offset, {}, &data::PageStart::offset);
+  const bool is_known = next != pages_.begin() && next[-1].offset == page.offset;
+  if (is_known && next[-1].first_row == page.first_row) return;
+  if (is_known || next == pages_.begin() || page.offset >= bytes_.end ||
+      page.first_row < next[-1].first_row ||
+      page.first_row > (next == pages_.end() ? row_count_ : next->first_row)) {
+    throw parquet::ParquetException("a page at byte ", page.offset, " cannot start with row ",
+                                    page.first_row, " of its row group");
   }
-  return page;
-}
-
-bool SeekablePages::seek_page(uint64_t current_row, uint64_t target_row) {
-  const size_t page_count = count_pages_through(target_row);
-  const bool is_in_later_page =
-      is_list_ ? page_count > next_page_index_ : target_row >= page_end_row_;
-  if (target_row >= current_row && !is_in_later_page) return false;
-  target_row_ = target_row;
-  if (page_count > 0) {
-    next_page_index_ = page_count - 1;
-    stream_->schedule_jump(pages_.front().offset, pages_[next_page_index_].offset);
-  }
-  return true;
+  pages_.insert(next, page);
 }
 
 std::vector<data::ByteRange> SeekablePages::list_byte_ranges(uint64_t begin_row,
                                                              uint64_t end_row) const {
-  const size_t begin_count = count_pages_through(begin_row);
-  const size_t end_count = count_pages_through(end_row - 1);
-  data::ByteRange range = {begin_count == 0 ? bytes_.begin : pages_[begin_count - 1].offset,
-                           end_count == pages_.size() ? bytes_.end : pages_[end_count].offset};
-  if (!has_page_index_ && end_count == pages_.size()) {
-    // Writers limit the dictionary and each page to about this size.
-    const uint64_t margin = 2.25 * parquet::kDefaultDataPageSize * compressed_fraction_;
-    const uint64_t size = static_cast<double>(bytes_.end - bytes_.begin) * end_row / row_count_;
-    range.end = std::clamp(bytes_.begin + size + margin, range.begin, bytes_.end);
-  }
-  // Arrow peeks this far beyond the start of a page.
-  const auto extend_range = [&](data::ByteRange page_range) {
-    if (page_range.begin == page_range.end) return page_range;
-    return data::ByteRange{page_range.begin,
-                           std::min(page_range.end + parquet::kDefaultPageHeaderSize, bytes_.end)};
-  };
-  if (pages_.empty()) return {extend_range(range)};
-  return {extend_range({bytes_.begin, pages_.front().offset}), extend_range(range)};
+  const data::PageStart first_page = find_page(begin_row);
+  const data::ByteRange range = {
+      first_page.offset, std::min(estimate_end_offset(end_row) + kMinHeaderReadSize, bytes_.end)};
+  // Writers stop using a dictionary once it is full.
+  if (page_count_ > 0 && first_page.page_number >= dictionary_encoded_page_count_) return {range};
+  return {{bytes_.begin, std::min(data_offset_ + kMinHeaderReadSize, bytes_.end)}, range};
 }
 
-// Called with the header of each data page.
-bool SeekablePages::should_skip_page(int64_t entry_count) {
-  const size_t index = next_page_index_++;
-  if (!has_page_index_ && index == pages_.size() && (index == 0 || !is_list_)) {
-    pages_.push_back({known_row_count_, static_cast<uint64_t>(stream_->get_header_offset())});
-    known_row_count_ += entry_count;
+uint64_t SeekablePages::seek_page(uint64_t row) {
+  next_ = find_page(row);
+  while (!is_list_ && next_.first_row < row) {
+    const PageHeader header = read_next_header();
+    if (header.is_data_page() && row - next_.first_row < header.entry_count) break;
+    skip_page(header);
   }
-  if (!is_list_) page_end_row_ = pages_.at(index).first_row + entry_count;
-  // Arrow would take an empty page for the end of the chunk.
-  const bool is_skipped = entry_count == 0 || (!is_list_ && page_end_row_ <= target_row_);
-  if (is_skipped) stream_->skip_next_read();
-  return is_skipped;
+  return next_.first_row;
 }
 
-size_t SeekablePages::count_pages_through(uint64_t row) const {
-  return std::ranges::upper_bound(pages_, row, {}, &PageStart::first_row) - pages_.begin();
+std::optional<Page> SeekablePages::read_data_page() {
+  while (next_.offset < bytes_.end) {
+    const uint64_t offset = next_.offset;
+    const PageHeader header = read_next_header();
+    skip_page(header);
+    if (header.is_data_page() && header.entry_count > 0)
+      return read_page(offset, header, data_buffer_);
+  }
+  return std::nullopt;
+}
+
+Page SeekablePages::read_dictionary_page() {
+  const PageHeader header = read_page_header(file_, bytes_);
+  if (header.type != parquet::PageType::DICTIONARY_PAGE ||
+      (header.encoding != parquet::Encoding::PLAIN && !is_dictionary_encoding(header.encoding))) {
+    throw parquet::ParquetException("the column at byte ", bytes_.begin, " lacks its dictionary");
+  }
+  return read_page(bytes_.begin, header, dictionary_buffer_);
+}
+
+std::vector<data::PageStart>::const_iterator SeekablePages::find_page_after(uint64_t row) const {
+  return std::ranges::upper_bound(pages_, row, {}, &data::PageStart::first_row);
+}
+
+// Returns the end of the page of the row before end_row.
+uint64_t SeekablePages::estimate_end_offset(uint64_t end_row) const {
+  constexpr double kMaxRowSizeRatio = 1.03;  // Of some rows to all rows.
+  const auto next = find_page_after(end_row - 1);
+  const uint64_t max_offset = next == pages_.end() ? bytes_.end : next->offset;
+  if (has_page_index_) return max_offset;
+  const data::PageStart& page = next[-1];
+  const uint64_t offset = std::max(page.offset, data_offset_);
+  const double row_size = kMaxRowSizeRatio * (bytes_.end - offset) / (row_count_ - page.first_row);
+  // The last page of each encoding may be short. Writers limit the others, and the dictionary, to
+  // about kDefaultDataPageSize.
+  const double page_size = page_count_ > 0
+                               ? row_size * row_count_ / std::max(page_count_ - 2.0, 1.0)
+                               : 2.25 * parquet::kDefaultDataPageSize * compressed_fraction_;
+  return std::min<double>(offset + row_size * (end_row - page.first_row) + page_size, max_offset);
+}
+
+void SeekablePages::skip_page(const PageHeader& header) {
+  next_.offset += header.get_stored_size();
+  if (is_list_) return;
+  if (header.is_data_page()) {
+    next_.first_row += header.entry_count;
+    ++next_.page_number;
+  }
+  if (next_.offset < bytes_.end) add_page(next_);
+}
+
+Page SeekablePages::read_page(uint64_t offset, const PageHeader& header, PaddedBuffer& buffer) {
+  Bytes stored = file_.read_bytes(offset + header.header_size, header.compressed_size);
+  if (header.checksum &&
+      header.checksum != arrow::internal::crc32(0, stored.data(), stored.size())) {
+    throw parquet::ParquetException("the page at byte ", offset, " has a wrong checksum");
+  }
+  const bool is_compressed = codec_ && (header.is_compressed || is_always_compressed_);
+  const std::span<uint8_t> bytes =
+      buffer.resize(is_compressed ? header.uncompressed_size : stored.size());
+  // Version 2 does not compress the levels.
+  const uint64_t level_size = uint64_t{header.repetition_levels.size.value_or(0)} +
+                              header.definition_levels.size.value_or(0);
+  uint64_t size = is_compressed ? level_size : stored.size();
+  if (size <= bytes.size()) std::ranges::copy(take_bytes(stored, size), bytes.begin());
+  if (size < bytes.size()) {
+    PARQUET_ASSIGN_OR_THROW(
+        const int64_t value_size,
+        codec_->Decompress(stored.size(), stored.data(), bytes.size() - size, &bytes[size]));
+    size += value_size;
+  }
+  if (size != bytes.size()) {
+    throw parquet::ParquetException("the page at byte ", offset, " has ", size, " bytes; expected ",
+                                    bytes.size());
+  }
+  return {header, bytes};
 }
 
 }  // namespace spotps::arrow_module

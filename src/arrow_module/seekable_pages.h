@@ -1,6 +1,6 @@
 #pragma once
 
-#include <parquet/column_reader.h>
+#include <arrow/util/compression.h>
 #include <parquet/metadata.h>
 #include <parquet/page_index.h>
 
@@ -8,61 +8,68 @@
 #include <optional>
 #include <vector>
 
-#include "arrow_module/file_streams.h"
+#include "arrow_module/page_header.h"
 
 namespace spotps::arrow_module {
 
 // Throws unless the chunk is within the file and not encrypted.
 data::ByteRange get_chunk_bytes(const parquet::ColumnChunkMetaData& chunk, int64_t file_size);
 
+struct Page {
+  PageHeader header;
+  Bytes bytes;  // Decompressed, in a PaddedBuffer.
+};
+
 // The pages of a column chunk, with random access by row. Pages are located by the file's page
 // index or, without one, by the headers seen so far, which give no rows for a list. Throws on
 // corrupt input.
-class SeekablePages final : public parquet::PageReader {
+class SeekablePages {
  public:
   SeekablePages(SourceFile& file, const parquet::FileMetaData& metadata, int group_index,
                 int column_index, const parquet::OffsetIndex* page_index);
 
-  std::shared_ptr<parquet::Page> NextPage() override;
-  void set_max_page_header_size(uint32_t size) override { reader_->set_max_page_header_size(size); }
-
-  // Makes the next page the last one that is known to start at or before target_row. Returns false,
-  // without any effect, if reading on from current_row is no longer than that.
-  bool seek_page(uint64_t current_row, uint64_t target_row);
-
-  // These describe the latest data page.
-  uint64_t get_first_row() const { return pages_.at(next_page_index_ - 1).first_row; }
-  int64_t get_entry_count() const { return entry_count_; }
-  bool has_dictionary_indexes() const { return has_dictionary_indexes_; }
-
-  // Requires that no page has been read.
+  // These implement the functions of data::ColumnChunk.
+  data::PageStart find_page(uint64_t row) const { return find_page_after(row)[-1]; }
+  void add_page(const data::PageStart& page);
   std::vector<data::ByteRange> list_byte_ranges(uint64_t begin_row, uint64_t end_row) const;
 
+  // Makes the next page that of row or, for a list, find_page(row). Returns its first row.
+  uint64_t seek_page(uint64_t row);
+
+  // Returns the next page that has entries, which is valid until the next call.
+  std::optional<Page> read_data_page();
+  Page read_dictionary_page();
+
  private:
-  struct PageStart {
-    uint64_t first_row;
-    uint64_t offset;
-  };
+  std::vector<data::PageStart>::const_iterator find_page_after(uint64_t row) const;
+  uint64_t estimate_end_offset(uint64_t end_row) const;
+  PageHeader read_next_header() { return read_page_header(file_, {next_.offset, bytes_.end}); }
+  void skip_page(const PageHeader& header);
+  Page read_page(uint64_t offset, const PageHeader& header, PaddedBuffer& buffer);
 
-  bool should_skip_page(int64_t entry_count);
-  // Returns the number of known pages that start at or before row.
-  size_t count_pages_through(uint64_t row) const;
-
+  SourceFile& file_;
   bool is_list_;
   bool has_page_index_;
+  bool is_always_compressed_;
   uint64_t row_count_;
   data::ByteRange bytes_;
-  double compressed_fraction_;
-  std::shared_ptr<PageStream> stream_;
-  std::unique_ptr<parquet::PageReader> reader_;
+  std::unique_ptr<arrow::util::Codec> codec_;  // Null without compression.
 
-  std::vector<PageStart> pages_;
-  uint64_t known_row_count_ = 0;  // Without a page index, the rows of pages_.
-  size_t next_page_index_ = 0;
-  uint64_t page_end_row_ = 0;
-  uint64_t target_row_ = 0;
-  int64_t entry_count_ = 0;
-  bool has_dictionary_indexes_ = false;
+  // From the footer, only for list_byte_ranges.
+  uint64_t data_offset_;
+  uint64_t page_count_ = 0;  // 0 if unknown.
+  uint64_t dictionary_encoded_page_count_ = 0;
+  double compressed_fraction_;
+
+  std::vector<data::PageStart> pages_;  // Those that are known, ascending from bytes_.begin.
+  data::PageStart next_;
+  PaddedBuffer data_buffer_;
+  PaddedBuffer dictionary_buffer_;
 };
+
+inline bool is_dictionary_encoding(parquet::Encoding::type encoding) {
+  return encoding == parquet::Encoding::RLE_DICTIONARY ||
+         encoding == parquet::Encoding::PLAIN_DICTIONARY;
+}
 
 }  // namespace spotps::arrow_module

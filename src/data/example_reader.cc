@@ -46,6 +46,14 @@ class MultiFileReader final : public ExampleReader {
     if (!announced_files_.empty()) file_reader_.reset();
   }
 
+  SeekHint get_seek_hint(uint64_t position) const override {
+    if (!file_reader_) return {};
+    const auto [begin, end] = get_file_range(manifest_, file_index_);
+    return file_reader_->get_seek_hint(std::clamp(position, begin, end) - begin);
+  }
+
+  void set_seek_hint(const SeekHint& hint) override { seek_hint_ = hint; }
+
  private:
   using Source = Result<std::unique_ptr<object_store::ByteSource>>;
 
@@ -120,6 +128,7 @@ class MultiFileReader final : public ExampleReader {
     RETURN_IF_ERROR(source.status());
     ASSIGN_OR_RETURN(auto reader,
                      open_file_reader(manifest_, file_index, *std::move(source), options_));
+    reader->set_seek_hint(seek_hint_);
     if (!ranges.empty()) RETURN_IF_ERROR(reader->prefetch_ranges(ranges));
     return reader;
   }
@@ -127,6 +136,7 @@ class MultiFileReader final : public ExampleReader {
   const pb::Manifest& manifest_;
   const ReaderOptions options_;
   const std::shared_ptr<object_store::ReadBuffer> buffer_;
+  SeekHint seek_hint_;
   int file_index_ = 0;
   std::unique_ptr<FileReader> file_reader_;
   std::map<int, AnnouncedFile> announced_files_;  // By file index.
@@ -152,6 +162,12 @@ class NegativeWeightingReader final : public ExampleReader {
   void prefetch_ranges(std::span<const PositionRange> ranges) override {
     reader_->prefetch_ranges(ranges);
   }
+
+  SeekHint get_seek_hint(uint64_t position) const override {
+    return reader_->get_seek_hint(position);
+  }
+
+  void set_seek_hint(const SeekHint& hint) override { reader_->set_seek_hint(hint); }
 
  private:
   std::unique_ptr<ExampleReader> reader_;

@@ -6,6 +6,7 @@
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
 #include "data/position_range.h"
+#include "data/seek_hint.h"
 #include "object_store/read_buffer.h"
 
 namespace spotps::data {
@@ -30,6 +31,11 @@ class ExampleReader {
   // Announces the ranges that will be read next, sorted by their starts, so that their remote bytes
   // are fetched with large concurrent requests.
   virtual void prefetch_ranges(std::span<const PositionRange> /*ranges*/) {}
+
+  // Returns a hint for the rows from position, which is the end of the last range that was read.
+  virtual SeekHint get_seek_hint(uint64_t /*position*/) const { return {}; }
+  // Must precede prefetch_ranges.
+  virtual void set_seek_hint(const SeekHint& /*hint*/) {}
 };
 
 // Performs no I/O. manifest must outlive the reader. Remote bytes go through buffer or, if

@@ -6,6 +6,7 @@
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
 #include "data/position_range.h"
+#include "data/seek_hint.h"
 #include "object_store/byte_source.h"
 
 namespace spotps::data {
@@ -36,6 +37,10 @@ class FileReader {
 
   // Announces ascending, disjoint ranges of a remote file that will be read next.
   virtual Status prefetch_ranges(std::span<const PositionRange> ranges) = 0;
+
+  // As those of ExampleReader.
+  virtual SeekHint get_seek_hint(uint64_t /*position*/) const { return {}; }
+  virtual void set_seek_hint(const SeekHint& /*hint*/) {}
 };
 
 // Starts to fetch the bytes that open_file_reader will read.

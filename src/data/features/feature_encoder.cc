@@ -3,8 +3,10 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <cstring>
 #include <limits>
 
+#include "base/vectorize.h"
 #include "data/features/text_key.h"
 #include "data/features/time_text.h"
 #include "data/features/value_changes.h"
@@ -70,23 +72,32 @@ Cell narrow_widened_float(const Cell& cell) {
   return static_cast<float>(*number);
 }
 
-constexpr uint8_t kInvalidDigit = 16;
-constexpr auto kHexadecimalDigits = [] {
-  std::array<uint8_t, 256> values{};
-  values.fill(kInvalidDigit);
-  for (uint8_t value = 0; value < 16; ++value) values["0123456789abcdef"[value]] = value;
-  return values;
-}();
+// Returns 0 unless cell has 8 characters.
+uint64_t load_characters(std::string_view cell) {
+  uint64_t characters = 0;
+  if (cell.size() == sizeof(characters)) std::memcpy(&characters, cell.data(), sizeof(characters));
+  return characters;
+}
+
+// Returns kUnknownKey unless all characters are lowercase hexadecimal digits.
+[[gnu::always_inline]] inline uint64_t make_hexadecimal_key(uint64_t field, uint64_t characters) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  uint64_t digits = ((characters & 15 * kOnes) + 9 * (characters >> 6 & kOnes)) & 15 * kOnes;
+  const uint64_t letter_flags = (digits + 6 * kOnes) >> 4 & kOnes;
+  const bool is_valid = digits + '0' * kOnes + ('a' - '0' - 10) * letter_flags == characters;
+  digits = (digits << 4 | digits >> 8) & 0x00ff00ff00ff00ff;
+  digits = (digits << 8 | digits >> 16) & 0x0000ffff0000ffff;
+  digits = (digits << 16 | digits >> 32) & 0x00000000ffffffff;
+  return is_valid ? make_field_key(field, 0) | digits : kUnknownKey;
+}
+
+SPOTPS_VECTORIZED void convert_to_hexadecimal_keys(uint64_t field, std::span<uint64_t> cells) {
+  for (uint64_t& cell : cells) cell = make_hexadecimal_key(field, cell);
+}
 
 uint64_t make_criteo_categorical_key(uint64_t field, std::string_view cell) {
-  if (cell.size() != 8) return make_text_key(field, cell);
-  uint32_t value = 0;
-  uint8_t all_digits = 0;
-  for (const unsigned char character : cell) {
-    value = value << 4 | kHexadecimalDigits[character];
-    all_digits |= kHexadecimalDigits[character];
-  }
-  return all_digits < kInvalidDigit ? make_field_key(field, value) : make_text_key(field, cell);
+  const uint64_t key = make_hexadecimal_key(field, load_characters(cell));
+  return key == kUnknownKey ? make_text_key(field, cell) : key;
 }
 
 std::string_view respell_boolean(std::string_view text, const BooleanSpelling& target) {
@@ -289,18 +300,15 @@ bool FeatureEncoder::has_single_keys(size_t column_index) const {
                                                          std::span<const std::string_view> texts,
                                                          uint64_t* keys) const {
   const Column& column = columns_[column_index];
+  if (column.type == ColumnType::kCriteoCategorical) {
+    std::ranges::transform(texts, keys, load_characters);
+    return convert_to_hexadecimal_keys(column.seed, {keys, texts.size()});
+  }
   const uint64_t plain_seed = plain_seeds_[column_index];
-  const uint64_t field = column.type == ColumnType::kCriteoCategorical ? column.seed : 0;
   for (const std::string_view text : texts) {
-    if (field != 0) {
-      *keys++ = text.size() == 8 && trim_blanks(text).size() == 8
-                    ? make_criteo_categorical_key(field, text)
-                    : 0;
-    } else {
-      *keys++ = plain_seed != 0 && !text.empty() && is_normal_category(text)
-                    ? make_text_key(plain_seed, text)
-                    : 0;
-    }
+    *keys++ = plain_seed != 0 && !text.empty() && is_normal_category(text)
+                  ? make_text_key(plain_seed, text)
+                  : kUnknownKey;
   }
 }
 

@@ -17,6 +17,9 @@ namespace spotps::data {
 // Returns the text of cell; empty for null.
 std::string format_cell(const Cell& cell);
 
+// Keys have 48 bits, so the bitwise OR of some keys shows whether this is among them.
+inline constexpr uint64_t kUnknownKey = UINT64_MAX;
+
 // For the label and weight columns, only value is used.
 struct Feature {
   uint64_t key;
@@ -80,7 +83,7 @@ class FeatureEncoder {
   bool has_single_keys(size_t column_index) const;
 
   // A shorter path than encode_cell for a column with single keys. Stores the key of each text that
-  // needs no normalization or check, and 0 for the others.
+  // needs no normalization or check, and kUnknownKey for the others.
   void encode_plain_texts(size_t column_index, std::span<const std::string_view> texts,
                           uint64_t* keys) const;
 

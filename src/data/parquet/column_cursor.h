@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 
 #include "base/errors.h"
@@ -16,7 +15,8 @@ class ColumnCursor {
         max_definition_level_(column.max_definition_level),
         chunk_(std::move(chunk)) {}
 
-  ColumnChunk& get_chunk() { return *chunk_; }
+  ColumnChunk& get_chunk() const { return *chunk_; }
+  uint32_t get_max_definition_level() const { return max_definition_level_; }
 
   // During visit_value: the dictionary's size, or 0 if the value is not from the dictionary.
   size_t get_dictionary_size() const { return batch_.dictionary_size; }
@@ -39,8 +39,7 @@ class ColumnCursor {
     // A list ends only where the next row starts.
     for (bool is_finished = row_count == 0; !is_finished;) {
       if (entry_index_ == batch_.entry_count) {
-        const size_t count =
-            is_list_ ? kBatchSize : std::min(kBatchSize, row_count - started_count);
+        const size_t count = is_list_ ? kMaxEntryCount : row_count - started_count;
         ASSIGN_OR_RETURN(batch_, chunk_->read_entries(count));
         entry_index_ = value_index_ = 0;
         if (batch_.entry_count == 0) break;
@@ -62,14 +61,7 @@ class ColumnCursor {
     return batch_;
   }
 
-  // Whether an entry of the last batch is a value.
-  bool has_value(size_t entry) const {
-    return !batch_.definition_levels || batch_.definition_levels[entry] == max_definition_level_;
-  }
-
  private:
-  static constexpr size_t kBatchSize = 1024;
-
   Status make_end_error() const {
     return make_error(ErrorCode::kDataLoss, "a column ends after {} rows of its row group", row_);
   }
@@ -97,7 +89,7 @@ class ColumnCursor {
   }
 
   bool is_list_;
-  int16_t max_definition_level_;
+  uint32_t max_definition_level_;
   std::unique_ptr<ColumnChunk> chunk_;
   uint64_t row_ = 0;
   EntryBatch batch_;

@@ -28,7 +28,7 @@ class ColumnFeatures {
   size_t get_column_index() const { return column_index_; }
 
   // Must be called when the cursor moves to another row group.
-  void clear_dictionary() { dictionary_.clear(); }
+  void clear_dictionary() { dictionary_keys_.clear(); }
 
   Status read_rows(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
 
@@ -41,24 +41,22 @@ class ColumnFeatures {
   }
 
  private:
-  uint64_t find_key(const ColumnCursor& cursor, size_t index) const {
-    return cursor.get_dictionary_size() > 0 && index < dictionary_.size() ? dictionary_[index]
-                                                                          : kNoKey;
-  }
-
   Status read_keys(ColumnCursor& cursor, size_t row_count, RowErrors& errors);
   bool find_plain_keys(ColumnChunk& chunk, const EntryBatch& batch, std::span<uint64_t> keys);
   void encode_plain_texts(ColumnChunk& chunk, std::span<uint64_t> keys);
-  void encode_value(ColumnCursor& cursor, size_t row, size_t index, RowErrors& errors);
+  void encode_unknown_keys(ColumnCursor& cursor, const EntryBatch& batch, size_t first_row,
+                           std::span<uint64_t> keys, RowErrors& errors);
+  Status append_features(ColumnCursor& cursor, size_t index);
 
   const FeatureEncoder& encoder_;
   size_t column_index_;
   bool has_elements_;
   bool has_single_keys_;
-  // The key of each value that was found to have one feature of value 1, else kNoKey.
-  std::vector<uint64_t> dictionary_;
+  // The feature of each value that was found to have exactly one, else kUnknownKey. With single
+  // keys, kNoKey stands for none, and dictionary_values_ is unused.
+  std::vector<uint64_t> dictionary_keys_;
+  std::vector<float> dictionary_values_;
   std::vector<uint64_t> keys_;
-  std::vector<std::string_view> texts_;
   std::vector<Feature> features_;
   std::vector<size_t> offsets_;
 };

@@ -18,8 +18,8 @@ namespace spotps::data {
 struct ParquetColumn {
   std::string name;  // A field of a struct is "parent.field".
   bool is_list = false;
-  bool is_map = false;
-  int16_t max_definition_level = 0;
+  std::string unsupported_type = {};  // Such as "map". Empty if the column can be read.
+  uint32_t max_definition_level = 0;
   StoredKind kind = StoredKind::kScalar;
   bool has_only_nulls = false;    // According to the footer.
   bool is_unnamed_index = false;  // According to pandas' metadata.
@@ -32,15 +32,23 @@ struct ByteRange {
   uint64_t end = 0;
 };
 
+struct PageStart {
+  uint64_t first_row = 0;
+  uint64_t offset = 0;
+  uint64_t page_number = 0;  // The number of earlier data pages in its column chunk.
+};
+
+inline constexpr size_t kMaxEntryCount = 1024;
+
 // Consecutive entries of a column. An entry is a value, a null or an empty list.
 struct EntryBatch {
-  size_t entry_count = 0;
+  size_t entry_count = 0;  // At most kMaxEntryCount.
   // An entry has a value if its level is the column's maximum. Null if every entry has one.
-  const int16_t* definition_levels = nullptr;
+  const uint32_t* definition_levels = nullptr;
   // Level 0 starts a row. Null if every entry is a row.
-  const int16_t* repetition_levels = nullptr;
+  const uint32_t* repetition_levels = nullptr;
   // For each value, its index in the dictionary. Null if the page has no dictionary.
-  const int32_t* dictionary_indexes = nullptr;
+  const uint32_t* dictionary_indexes = nullptr;
   size_t dictionary_size = 0;
   size_t value_count = 0;
 };
@@ -50,8 +58,13 @@ class ColumnChunk {
  public:
   virtual ~ColumnChunk() = default;
 
+  // Returns the last page that is known to start at or before row.
+  virtual PageStart find_page(uint64_t row) const = 0;
+  // Takes a result of find_page for the same chunk, so that the pages before it need not be read.
+  virtual Status add_page(const PageStart& page) = 0;
+
   // Returns the bytes that seeking to begin_row and reading to end_row needs. They are an estimate
-  // unless the file has a page index. Must precede every other call.
+  // unless the file has a page index.
   virtual std::vector<ByteRange> list_byte_ranges(uint64_t begin_row, uint64_t end_row) const = 0;
 
   // Moves from current_row to target_row or, for a list, to an earlier row that starts a page.
@@ -65,9 +78,9 @@ class ColumnChunk {
   // until the next call.
   virtual Cell get_value(size_t index, uint32_t reading_version) = 0;
 
-  // Stores what get_value returns for the first texts.size() indexes, valid as long as the batch.
-  // Returns false, without any effect, unless the column stores text.
-  virtual bool get_texts(std::span<std::string_view> texts) = 0;
+  // Stores what get_value returns for texts.size() indexes from first_index, valid as long as the
+  // batch. Returns false, without any effect, unless the column stores text.
+  virtual bool get_texts(size_t first_index, std::span<std::string_view> texts) = 0;
 };
 
 class ParquetFile {
@@ -90,6 +103,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_3";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_4";
 
 }  // namespace spotps::data

@@ -93,9 +93,9 @@ Result<ParquetHeader> read_parquet_header(const pb::InputFile& file,
   const NameSet named_columns = get_named_columns(schema);
   for (const ParquetColumn& column : table->get_columns()) {
     const std::string name = choose_column_name(column, named_columns);
-    // A map has several leaf columns.
+    // A map or a variant has several leaf columns.
     const bool is_new = names.insert(name);
-    layout.add_column_names(column.is_map && !is_new ? "" : name);
+    layout.add_column_names(!column.unsupported_type.empty() && !is_new ? "" : name);
     header.column_kinds.push_back(column.has_only_nulls ? std::nullopt
                                                         : std::optional(column.kind));
   }
@@ -131,7 +131,7 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
     if (index >= std::ssize(columns)) {
       std::string value = find_partition_value(file.location(), name);
       if (!value.empty()) column_sample.cells.push_back(std::move(value));
-    } else if (!columns[index].is_map) {
+    } else if (columns[index].unsupported_type.empty()) {
       column_sample.file_kind = columns[index].kind;
       indexes.push_back(index);
       samples.push_back(&column_sample);

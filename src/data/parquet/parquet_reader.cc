@@ -31,11 +31,13 @@ class ParquetReader final : public FileReader {
         continue;
       }
       const ParquetColumn& stored = stored_columns[index];
-      if (stored.is_map || (stored.is_list && !column.is_feature())) {
+      if (!stored.unsupported_type.empty() || (stored.is_list && !column.is_feature())) {
         return make_error(ErrorCode::kInvalidArgument, "{}: column {} is a {}",
                           file_.get_redacted_location(), quote_text(column.name),
-                          stored.is_map ? "map, which is not supported; name it in --ignore-columns"
-                                        : "list; expected one number in each row");
+                          stored.unsupported_type.empty()
+                              ? "list; expected one number in each row"
+                              : stored.unsupported_type +
+                                    ", which is not supported; name it in --ignore-columns");
       }
       indexes.push_back(index);
       columns_.emplace_back(encoder_, index, stored.is_list);
@@ -60,6 +62,12 @@ class ParquetReader final : public FileReader {
     for (const auto [begin, end] : ranges) rows.push_back({get_row(begin), get_row(end)});
     return table_->explain_error(table_->prefetch_rows(rows));
   }
+
+  SeekHint get_seek_hint(uint64_t position) const override {
+    return table_->get_seek_hint(get_row(position));
+  }
+
+  void set_seek_hint(const SeekHint& hint) override { table_->set_seek_hint(hint); }
 
  private:
   struct PartitionColumn {
@@ -108,7 +116,10 @@ class ParquetReader final : public FileReader {
       RETURN_IF_ERROR(columns_[index].read_rows(table_->get_cursors()[index], row_count, errors_));
       single_keys_.push_back(columns_[index].get_single_keys());
     }
-    single_keys_.push_back(nullptr);
+    single_key_ends_.assign(columns_.size() + 1, columns_.size());
+    for (size_t index = columns_.size(); index-- > 0;) {
+      single_key_ends_[index] = single_keys_[index] ? single_key_ends_[index + 1] : index;
+    }
     return {};
   }
 
@@ -157,14 +168,15 @@ class ParquetReader final : public FileReader {
   // Adds the consecutive columns with single keys from first_index, and returns the next index.
   size_t add_single_keys(size_t first_index, size_t row) {
     uint64_t* next_key = builder_.reserve_keys(columns_.size());
-    const uint64_t* const* column = &single_keys_[first_index];
-    for (; *column != nullptr; ++column) {
+    const size_t end_index = single_key_ends_[first_index];
+#pragma GCC unroll 8
+    for (const uint64_t* keys : std::span(single_keys_).first(end_index).subspan(first_index)) {
       // Without a branch, because nulls are unpredictable.
-      const uint64_t key = *next_key = (*column)[row];
+      const uint64_t key = *next_key = keys[row];
       next_key += key != ColumnFeatures::kNoKey;
     }
     builder_.commit_keys_through(next_key);
-    return column - single_keys_.data();
+    return end_index;
   }
 
   const OpenFile file_;
@@ -177,7 +189,8 @@ class ParquetReader final : public FileReader {
   // The rows that columns_ hold.
   PositionRange step_;
   RowErrors errors_;
-  std::vector<const uint64_t*> single_keys_;  // Of each column, then null.
+  std::vector<const uint64_t*> single_keys_;  // Of each column.
+  std::vector<size_t> single_key_ends_;       // From each column, the first without single keys.
 };
 
 }  // namespace

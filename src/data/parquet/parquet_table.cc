@@ -1,9 +1,9 @@
 #include "data/parquet/parquet_table.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
+#include "base/hash.h"
 #include "data/parquet/module_loader.h"
 
 namespace spotps::data {
@@ -15,6 +15,7 @@ constexpr uint64_t kMinGapDivisor = 4;
 constexpr uint64_t kMinPagedRowCount = 20'000;
 // Small row groups share requests.
 constexpr uint64_t kMinPrefetchSize = 8 << 20;
+constexpr size_t kHintWordsPerColumn = 3;
 
 }  // namespace
 
@@ -27,12 +28,8 @@ Result<std::unique_ptr<ParquetTable>> ParquetTable::open(const pb::InputFile& fi
   }
 
   std::unique_ptr<ParquetTable> table(new ParquetTable(file, source));
-  const auto read_at = [self = table.get()](uint64_t offset, std::span<char> bytes) {
-    if (self->io_status_.ok()) self->io_status_ = self->source_.read_at(offset, bytes);
-    return self->io_status_;
-  };
-  Result<std::unique_ptr<ParquetFile>> parquet_file =
-      (*module)->open_file(file.byte_count(), read_at);
+  Result<std::unique_ptr<ParquetFile>> parquet_file = (*module)->open_file(
+      file.byte_count(), std::bind_front(&ParquetTable::read_bytes, table.get()));
   if (!parquet_file.ok()) return table->explain_error(parquet_file.status());
   table->parquet_file_ = *std::move(parquet_file);
   table->columns_ = table->parquet_file_->list_columns();
@@ -66,12 +63,57 @@ Status ParquetTable::explain_error(const Status& status) const {
                     object_store::redact_location(file_.location()), status.message());
 }
 
+SeekHint ParquetTable::get_seek_hint(uint64_t row) const {
+  if (group_index_ < 0 || row <= group_offsets_[group_index_] ||
+      row >= group_offsets_[group_index_ + 1]) {
+    return {};
+  }
+  SeekHint hint = {hash_row_group(group_index_)};
+  for (const ColumnCursor& cursor : cursors_) {
+    const PageStart page = cursor.get_chunk().find_page(row - group_offsets_[group_index_]);
+    hint.insert(hint.end(), {page.first_row, page.offset, page.page_number});
+  }
+  return hint;
+}
+
+// The end of a partial range may be an estimate, so the range doubles when a read passes it.
+Status ParquetTable::read_bytes(uint64_t offset, std::span<char> bytes) {
+  for (auto entry = partial_ranges_.lower_bound(offset);
+       entry != partial_ranges_.end() && entry->first < offset + bytes.size();
+       entry = partial_ranges_.erase(entry)) {
+    const auto& [end, range] = *entry;
+    const uint64_t new_end = std::min(end + (end - range.begin), range.chunk_end);
+    source_.prefetch_ranges({{end, new_end}});
+    if (new_end < range.chunk_end) partial_ranges_.emplace(new_end, range);
+  }
+  if (io_status_.ok()) io_status_ = source_.read_at(offset, bytes);
+  return io_status_;
+}
+
+uint64_t ParquetTable::hash_row_group(int group_index) const {
+  uint64_t hash = base::hash_bytes(file_.location() + file_.version(), group_index);
+  for (const int index : selected_indexes_) hash = base::mix64(hash + index);
+  return hash;
+}
+
+Result<std::unique_ptr<ColumnChunk>> ParquetTable::open_chunk(int group_index,
+                                                              size_t selection_index) {
+  ASSIGN_OR_RETURN(auto chunk,
+                   parquet_file_->open_chunk(group_index, selected_indexes_[selection_index]));
+  if (seek_hint_.size() == 1 + kHintWordsPerColumn * selected_indexes_.size() &&
+      seek_hint_[0] == hash_row_group(group_index)) {
+    const uint64_t* const words = &seek_hint_[1 + kHintWordsPerColumn * selection_index];
+    RETURN_IF_ERROR(chunk->add_page({words[0], words[1], words[2]}));
+  }
+  return chunk;
+}
+
 Status ParquetTable::open_row_group(int group_index) {
   if (group_index == group_index_) return {};
   cursors_.clear();
-  for (const int index : selected_indexes_) {
-    ASSIGN_OR_RETURN(auto chunk, parquet_file_->open_chunk(group_index, index));
-    cursors_.emplace_back(columns_[index], std::move(chunk));
+  for (size_t index = 0; index < selected_indexes_.size(); ++index) {
+    ASSIGN_OR_RETURN(auto chunk, open_chunk(group_index, index));
+    cursors_.emplace_back(columns_[selected_indexes_[index]], std::move(chunk));
   }
   group_index_ = group_index;
   return {};
@@ -110,18 +152,21 @@ Status ParquetTable::prefetch_rows(std::span<const PositionRange> ranges) {
 Status ParquetTable::append_byte_ranges(int group_index, std::span<const PositionRange> rows,
                                         std::vector<object_store::ByteRange>& ranges) {
   const uint64_t size = group_offsets_[group_index + 1] - group_offsets_[group_index];
-  for (const int index : selected_indexes_) {
+  for (size_t index = 0; index < selected_indexes_.size(); ++index) {
+    ASSIGN_OR_RETURN(const ByteRange chunk_bytes,
+                     parquet_file_->get_chunk_bytes(group_index, selected_indexes_[index]));
     if (rows[0].get_length() == size) {
-      ASSIGN_OR_RETURN(const ByteRange range, parquet_file_->get_chunk_bytes(group_index, index));
-      ranges.push_back({range.begin, range.end});
+      ranges.push_back({chunk_bytes.begin, chunk_bytes.end});
       continue;
     }
-    ASSIGN_OR_RETURN(const auto chunk, parquet_file_->open_chunk(group_index, index));
+    ASSIGN_OR_RETURN(const auto chunk, open_chunk(group_index, index));
     for (const auto [begin_row, end_row] : rows) {
       for (const ByteRange& range : chunk->list_byte_ranges(begin_row, end_row)) {
         ranges.push_back({range.begin, range.end});
       }
     }
+    if (ranges.back().end < chunk_bytes.end)
+      partial_ranges_[ranges.back().end] = {ranges.back().begin, chunk_bytes.end};
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "data/input_files.h"
 #include "data/parquet/column_cursor.h"
 #include "data/position_range.h"
+#include "data/seek_hint.h"
 
 namespace spotps::data {
 
@@ -37,6 +39,10 @@ class ParquetTable {
   // without such rows, seek_rows fetches all pages.
   Status prefetch_rows(std::span<const PositionRange> ranges);
 
+  // A hint has the start of a page in each selected column. Setting it must precede prefetch_rows.
+  SeekHint get_seek_hint(uint64_t row) const;
+  void set_seek_hint(const SeekHint& hint) { seek_hint_ = hint; }
+
   // One for each selected column.
   std::span<ColumnCursor> get_cursors() { return cursors_; }
   int get_group_index() const { return group_index_; }
@@ -46,9 +52,18 @@ class ParquetTable {
   Status explain_error(const Status& status) const;
 
  private:
+  // A prefetched range that ends within its column chunk.
+  struct PartialRange {
+    uint64_t begin;
+    uint64_t chunk_end;
+  };
+
   ParquetTable(const pb::InputFile& file, object_store::ByteSource& source)
       : file_(file), source_(source) {}
 
+  Status read_bytes(uint64_t offset, std::span<char> bytes);
+  uint64_t hash_row_group(int group_index) const;
+  Result<std::unique_ptr<ColumnChunk>> open_chunk(int group_index, size_t selection_index);
   Status open_row_group(int group_index);
   Status append_byte_ranges(int group_index, std::span<const PositionRange> rows,
                             std::vector<object_store::ByteRange>& ranges);
@@ -60,7 +75,9 @@ class ParquetTable {
   std::vector<ParquetColumn> columns_;
   std::vector<uint64_t> group_offsets_ = {0};
   std::vector<int> selected_indexes_;
-  std::vector<bool> is_prefetched_;  // By row group.
+  std::vector<bool> is_prefetched_;                  // By row group.
+  std::map<uint64_t, PartialRange> partial_ranges_;  // By their ends.
+  SeekHint seek_hint_;
 
   int group_index_ = -1;
   std::vector<ColumnCursor> cursors_;

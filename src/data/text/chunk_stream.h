@@ -35,7 +35,6 @@ class ChunkStream {
   // Returns a chunk without text at the end of the file.
   Result<TextChunk> read_chunk();
 
-  uint64_t get_line_count() const { return line_number_ - 1; }
   uint64_t get_stored_offset() const { return stream_->get_stored_offset(); }
 
  private:
