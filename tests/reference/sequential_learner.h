@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/lanes.h"
+#include "base/vectorize.h"
 #include "reference/key_dictionary.h"
 
 namespace spotps::reference {
@@ -29,68 +31,79 @@ struct Examples {
   std::vector<float> values;
 };
 
-// Logistic regression if factor_count is 0, else a factorization machine.
+// Logistic regression, or a factorization machine with kFactorCount factors.
 class SequentialLearner {
  public:
-  SequentialLearner(const Hyperparameters& settings, size_t factor_count, bool has_squared_loss,
+  SequentialLearner(const Hyperparameters& settings, bool has_factors, bool has_squared_loss,
                     double mean_label, size_t max_key_count)
       : settings_(settings),
-        factor_count_(factor_count),
-        row_width_(factor_count == 0 ? size_t{kFactorAccumulator} : kFactors + factor_count),
+        has_factors_(has_factors),
+        row_width_(has_factors ? kFactors + kFactorCount : size_t{kFactorAccumulator}),
         has_squared_loss_(has_squared_loss),
-        rows_(max_key_count * row_width_),
-        sums_(factor_count),
-        gradients_(factor_count) {
+        rows_(max_key_count * row_width_) {
     const double rate = std::clamp(mean_label, 1e-4, 1 - 1e-4);
     intercept_[kWeight] = has_squared_loss ? mean_label : std::log(rate / (1 - rate));
   }
 
-  void train(const Examples& examples) {
+  SPOTPS_VECTORIZED [[gnu::flatten]] void train(const Examples& examples) {
     for (size_t example = 0; example < examples.labels.size(); ++example) {
       const size_t begin = examples.offsets[example];
       const size_t end = examples.offsets[example + 1];
       for (size_t feature = begin; feature < end; ++feature) {
         prefetch_row(examples, feature + kPrefetchDistance);
-        if (factor_count_ > 0)
-          initialize_factors(examples.keys[feature], get_row(examples, feature));
+        if (has_factors_) initialize_factors(examples.keys[feature], get_row(examples, feature));
       }
+      FactorSums sums = {};
       const float residual =
-          examples.weights[example] * (predict(examples, example) - examples.labels[example]);
+          examples.weights[example] * (predict(examples, example, sums) - examples.labels[example]);
       update_weight(residual, intercept_);
       for (size_t feature = begin; feature < end; ++feature) {
         float* const row = get_row(examples, feature);
         update_weight(residual * examples.values[feature], row);
-        if (factor_count_ > 0) update_factors(residual, examples.values[feature], row);
+        if (has_factors_) update_factors(residual, examples.values[feature], sums, row);
       }
     }
   }
 
-  // Also leaves the example's factor sums in sums_.
-  float predict(const Examples& examples, size_t example) {
-    float score = intercept_[kWeight];
-    std::ranges::fill(sums_, 0);
-    std::vector<float>& squares = gradients_;
-    std::ranges::fill(squares, 0);
-    for (size_t feature = examples.offsets[example]; feature < examples.offsets[example + 1];
-         ++feature) {
-      const float* const row = get_row(examples, feature);
-      const float value = examples.values[feature];
-      score += row[kWeight] * value;
-      for (size_t index = 0; index < factor_count_; ++index) {
-        const float term = row[kFactors + index] * value;
-        sums_[index] += term;
-        squares[index] += term * term;
-      }
-    }
-    for (size_t index = 0; index < factor_count_; ++index) {
-      score += (sums_[index] * sums_[index] - squares[index]) / 2;
-    }
-    return has_squared_loss_ ? score : 1 / (1 + std::exp(-score));
+  float predict(const Examples& examples, size_t example) const {
+    FactorSums sums = {};
+    return predict(examples, example, sums);
   }
 
  private:
   enum Column { kWeight, kAccumulator, kFactorAccumulator, kFactors };
+  static constexpr size_t kFactorCount = 16;
+  static constexpr size_t kVectorCount = kFactorCount / base::kLaneCount;
   static constexpr size_t kPrefetchDistance = 64;
+
+  using FactorSums = base::Lanes[kVectorCount];
+
+  static base::Lanes& get_factors(float* row, size_t vector) {
+    return base::view_lanes(row[kFactors + vector * base::kLaneCount]);
+  }
+
+  // Also adds the example's factors to sums, which must be 0.
+  float predict(const Examples& examples, size_t example, FactorSums& sums) const {
+    float score = intercept_[kWeight];
+    base::Lanes pair_terms = {};
+    for (size_t feature = examples.offsets[example]; feature < examples.offsets[example + 1];
+         ++feature) {
+      float* const row = get_row(examples, feature);
+      const float value = examples.values[feature];
+      score += row[kWeight] * value;
+      if (!has_factors_) continue;
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        const base::Lanes terms = get_factors(row, vector) * value;
+        sums[vector] += terms;
+        pair_terms -= terms * terms;
+      }
+    }
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      pair_terms += sums[vector] * sums[vector];
+    }
+    score += base::sum_lanes(pair_terms) / 2;
+    return has_squared_loss_ ? score : 1 / (1 + std::exp(-score));
+  }
 
   float* get_row(const Examples& examples, size_t feature) const {
     return &rows_[examples.row_numbers[feature] * row_width_];
@@ -105,7 +118,7 @@ class SequentialLearner {
   void initialize_factors(uint64_t key, float* row) const {
     if (row[kFactorAccumulator] != 0) return;
     row[kFactorAccumulator] = settings_.factor_initial_accumulator;
-    for (size_t index = 0; index < factor_count_; ++index) {
+    for (size_t index = 0; index < kFactorCount; ++index) {
       const float uniform = (base::mix64(base::mix64(key) + index) >> 40) * 0x1p-24F;
       row[kFactors + index] = (uniform - 0.5F) * std::sqrt(12.0F) * settings_.factor_initial_stddev;
     }
@@ -117,30 +130,28 @@ class SequentialLearner {
                     std::sqrt(settings_.initial_accumulator + row[kAccumulator]);
   }
 
-  void update_factors(float residual, float value, float* row) {
-    float* const factors = row + kFactors;
-    float square_sum = 0;
-    for (size_t index = 0; index < factor_count_; ++index) {
-      const float gradient = residual * value * (sums_[index] - value * factors[index]) +
-                             settings_.factor_decay * factors[index];
-      gradients_[index] = gradient;
-      square_sum += gradient * gradient;
+  void update_factors(float residual, float value, const FactorSums& sums, float* row) const {
+    FactorSums gradients;
+    base::Lanes squares = {};
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      const base::Lanes factors = get_factors(row, vector);
+      gradients[vector] =
+          residual * value * (sums[vector] - value * factors) + settings_.factor_decay * factors;
+      squares += gradients[vector] * gradients[vector];
     }
-    row[kFactorAccumulator] += square_sum / factor_count_;
+    row[kFactorAccumulator] += base::sum_lanes(squares) / kFactorCount;
     const float step_size = settings_.factor_learning_rate / std::sqrt(row[kFactorAccumulator]);
-    for (size_t index = 0; index < factor_count_; ++index) {
-      factors[index] -= step_size * gradients_[index];
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      get_factors(row, vector) -= step_size * gradients[vector];
     }
   }
 
   Hyperparameters settings_;
-  size_t factor_count_;
+  bool has_factors_;
   size_t row_width_;
   bool has_squared_loss_;
   LazyArray<float> rows_;
   float intercept_[2] = {};
-  std::vector<float> sums_;
-  std::vector<float> gradients_;
 };
 
 }  // namespace spotps::reference

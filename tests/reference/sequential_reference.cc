@@ -21,7 +21,6 @@ struct Options {
   std::string validation;
   std::string model = "lr";
   std::vector<std::string> settings = {"0.07,1", "0.1,4"};
-  size_t factor_count = 16;
   int epoch_count = 1;
   size_t max_key_count = 40'000'000;
   int reader_count = 4;
@@ -65,7 +64,8 @@ class Experiment {
                                    {"base_loss", base_loss_},
                                    {"mean_prediction", mean_predictions_[best]},
                                    {"setting", options_.settings[best]},
-                                   {"losses", losses}};
+                                   {"losses", losses},
+                                   {"mean_predictions", mean_predictions_}};
     fmt::print("{}\n", result.dump());
     return {};
   }
@@ -79,11 +79,10 @@ class Experiment {
   }
 
   Status create_learners(double mean_label) {
-    const size_t factor_count = options_.model == "lr" ? 0 : options_.factor_count;
+    const bool has_factors = options_.model != "lr";
     for (const std::string& text : options_.settings) {
-      ASSIGN_OR_RETURN(const Hyperparameters settings,
-                       parse_setting(text, factor_count == 0 ? 2 : 6));
-      learners_.emplace_back(settings, factor_count, has_squared_loss_, mean_label,
+      ASSIGN_OR_RETURN(const Hyperparameters settings, parse_setting(text, has_factors ? 6 : 2));
+      learners_.emplace_back(settings, has_factors, has_squared_loss_, mean_label,
                              options_.max_key_count);
     }
     return {};
@@ -188,7 +187,6 @@ int main(int argc, char** argv) {
   app.add_option("--model", options.model)->check(CLI::IsMember({"lr", "fm", "mf"}));
   app.add_option("--setting", options.settings,
                  "RATE,ACCUMULATOR and for fm and mf ,FACTOR_RATE,ACCUMULATOR,STDDEV,DECAY");
-  app.add_option("--factors", options.factor_count);
   app.add_option("--epochs", options.epoch_count, "The best epoch of each setting counts");
   app.add_option("--max-keys", options.max_key_count, "Upper bound on the distinct keys");
   app.add_option("--readers", options.reader_count, "Threads that read the input");
