@@ -142,7 +142,7 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   const bool is_retaining =
       is_worth_retaining(reads) && !std::exchange(attempt.has_retaining_pull, true);
   pull_router_.start_pull(
-      attempt.grant.unit.clock, last_commit_index_, is_retaining ? attempt_id : 0, std::move(reads),
+      attempt.grant.unit.clock, min_pull_log_index_, is_retaining ? attempt_id : 0, std::move(reads),
       [this, attempt_id, callback = std::move(callback)](Result<PulledValues> result) mutable {
         handle_pull_result(attempt_id, result);
         post_result(executor_, std::move(callback), std::move(result));
@@ -335,7 +335,7 @@ void WorkerSession::handle_pull_result(protocol::AttemptId attempt_id,
 void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
                                         const Result<PushOutcome>& outcome,
                                         protocol::LogIndex log_index) {
-  last_commit_index_ = std::max(last_commit_index_, log_index);
+  min_pull_log_index_ = std::max(min_pull_log_index_, log_index);
   post_result(executor_, std::exchange(attempts_.at(attempt_id).push_callback, nullptr), outcome);
   if (outcome.ok()) return remove_attempt(attempt_id, convert_to_event(*outcome));
   fail_attempt(attempt_id, outcome.status().message(), classify_failure(outcome.status()));
@@ -361,6 +361,10 @@ void WorkerSession::accept_grants(const pb::WorkerUpdate& update) {
                      .unit_count = 1 + grant.further_unit_count(),
                      .in_flight_unit_count = grant.in_flight_unit_count(),
                      .committed_unit_count = grant.committed_unit_count()};
+    // A run that is alone in flight is not amplified, so it must not miss an earlier commit.
+    if (attempt.grant.in_flight_unit_count == attempt.grant.unit_count) {
+      min_pull_log_index_ = std::max(min_pull_log_index_, update.log_index());
+    }
     notify_event(attempt, AttemptEvent::kGranted);
     // An older ID may duplicate an attempt that has ended, and an attempt must run only once.
     if (attempt_id <= previous_attempt_id || is_draining_ || linger_deadline_) {

@@ -174,7 +174,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   bool can_load_ = false;
   std::map<protocol::AttemptId, Attempt> attempts_;
   protocol::AttemptId highest_attempt_id_ = 0;
-  protocol::LogIndex last_commit_index_ = 0;
+  protocol::LogIndex min_pull_log_index_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;

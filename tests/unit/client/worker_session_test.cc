@@ -184,6 +184,19 @@ TEST_F(WorkerSessionTest, PullRequiresTheLastAcknowledgedCommit) {
   EXPECT_EQ(take_message(Message::kPullRequest).message.pull_request().min_log_index(), 40);
 }
 
+TEST_F(WorkerSessionTest, PullOfTheOnlyRunInFlightRequiresEveryDurableCommit) {
+  const auto get_min_log_index = [&](protocol::AttemptId attempt_id, int in_flight_unit_count) {
+    send_update(fmt::format(
+        "log_index: 70 grants {{ attempt_id: {} further_unit_count: 2 in_flight_unit_count: {} }}",
+        attempt_id, in_flight_unit_count));
+    EXPECT_TRUE(session_.start_next_attempt());
+    start_pull(attempt_id);
+    return take_message(Message::kPullRequest).message.pull_request().min_log_index();
+  };
+  EXPECT_EQ(get_min_log_index(1, 4), 0);
+  EXPECT_EQ(get_min_log_index(2, 3), 70);
+}
+
 TEST_F(WorkerSessionTest, CommitsOnlyAfterEveryServerOfTheCurrentMapHasAcknowledged) {
   start_attempt(1);
   start_push(1);
