@@ -226,6 +226,65 @@ def test_errors_name_the_file_the_row_and_the_value(write_files, tmp_path):
     assert run_convert(tmp_path / "map", tmp_path, "--ignore-columns", "attributes").returncode == 0
 
 
+def test_an_error_after_nulls_names_its_row(write_files, tmp_path):
+    columns = {"label": [0, 1] * 3, "a": [None, "1", None, "x", "2", "x"]}
+    write_files((tmp_path / "table", columns, {}))
+    arguments = [tmp_path / "table", tmp_path, "--numeric-columns", "a"]
+    assert 'row 4: column "a" is "x"' in run_convert(*arguments).stderr
+    assert 'row 6: column "a" is "x"' in run_convert(*arguments, "--max-bad-rows", 1).stderr
+
+
+def read_keys(path, **options):
+    return [key for examples in spotps.read_examples(path, **options)
+            for key in examples.keys.tolist()]
+
+
+@pytest.mark.parametrize("page_version", ["1.0", "2.0"])
+def test_runs_of_levels_and_indexes_have_the_keys_of_csv(write_files, tmp_path, page_version):
+    generator = random.Random(1)
+    row_count = 20_000
+    columns = {"label": [row % 2 for row in range(row_count)]}
+    for bit_width in range(14):
+        cells = [f"v{index}" for index in range(1 << bit_width)]
+        while len(cells) < row_count:
+            cell = f"v{generator.randrange(1 << bit_width)}" if generator.randrange(4) else None
+            cells += [cell] * generator.choice([1] * 200 + [7, 8, 9, 33] * 5 + [1100])
+        columns[f"c{bit_width}"] = cells[:row_count]
+    write_files((tmp_path / "table", columns, {"data_page_size": 700, "write_batch_size": 501,
+                                               "data_page_version": page_version}))
+    write_csv(tmp_path / "table.csv", columns)
+    assert read_keys(tmp_path / "table") == read_keys(tmp_path / "table.csv")
+
+
+def test_a_compressed_page_of_nulls_may_have_no_value_bytes(write_files, tmp_path):
+    path = tmp_path / "table"
+    write_files((path, {"ratio": [None], "label": [1], "site": ["news"]},
+                 {"data_page_version": "2.0", "use_dictionary": False, "write_statistics": False}))
+    expected_keys = read_keys(path)
+    # Sets is_compressed, which follows repetition_levels_byte_length, as Spark does.
+    assert b"\x15\x00\x12" in path.read_bytes()[:40]
+    path.write_bytes(path.read_bytes().replace(b"\x15\x00\x12", b"\x15\x00\x11", 1))
+    assert read_keys(path) == expected_keys != []
+
+
+@pytest.mark.parametrize("cell, stored_type, new_type, type_name", [
+    (uuid.UUID(int=1), b"\xec", b"\x0c\x22", "geometry"), ([b"x"], b"\x3c", b"\x0c\x20", "variant")])
+def test_a_column_of_a_new_logical_type_can_be_ignored(write_files, tmp_path, cell, stored_type,
+                                                       new_type, type_name):
+    path = tmp_path / "table"
+    name = "request" if type_name == "geometry" else "payload"
+    write_files((path, {"label": [1], name: [cell], "site": ["news"]}, {"store_schema": False}))
+    expected_keys = read_keys(path, ignore_columns=name)
+    # Replaces the field of the LogicalType union, which lengthens the footer by one byte.
+    contents = path.read_bytes()
+    footer_size = int.from_bytes(contents[-8:-4], "little")
+    offset = contents.index(stored_type + b"\0\0\0", -8 - footer_size)
+    path.write_bytes(contents[:offset] + new_type + contents[offset + 1:-8]
+                     + (footer_size + 1).to_bytes(4, "little") + b"PAR1")
+    assert f'column "{name}" is a {type_name}, which' in run_convert(path, tmp_path).stderr
+    assert read_keys(path, ignore_columns=name) == expected_keys != []
+
+
 def test_a_damaged_file_is_refused_or_keeps_every_row(write_files, tmp_path):
     path = tmp_path / "table"
     write_files((path, make_typed_columns(200), {**SMALL_PAGES, "compression": "none",

@@ -43,6 +43,34 @@ TEST_P(ParquetPagesTest, EveryRangeHasItsRowsInEitherDirection) {
   }
 }
 
+TEST_P(ParquetPagesTest, ASeekHintDoesNotChangeTheRows) {
+  const pb::Manifest manifest = get_manifest({path_});
+  const auto read_rows = [&](uint64_t begin_row, uint64_t end_row, SeekHint& hint) {
+    const uint64_t end = manifest.position_count() * end_row / 48;
+    const auto reader = make_example_reader(manifest);
+    reader->set_seek_hint(hint);
+    Contents contents;
+    const auto add_batch = [&](const ExampleBatch& batch) {
+      contents.add_batch(batch);
+      return Status();
+    };
+    EXPECT_EQ(
+        reader->read_range(manifest.position_count() * begin_row / 48, end, add_batch).message(),
+        "");
+    hint = reader->get_seek_hint(end);
+    return contents;
+  };
+  for (const uint64_t hint_row : {9, 10, 25, 41}) {
+    for (uint64_t row = 0; row < 48; ++row) {
+      SeekHint hint;
+      read_rows(0, hint_row, hint);
+      ASSERT_FALSE(hint.empty());
+      SeekHint empty_hint;
+      EXPECT_EQ(read_rows(row, 48, hint), read_rows(row, 48, empty_hint)) << hint_row << " " << row;
+    }
+  }
+}
+
 TEST_P(ParquetPagesTest, ADamagedFileIsRefusedOrKeepsEveryRow) {
   const std::string contents = (std::ostringstream() << std::ifstream(path_).rdbuf()).str();
   options_.max_bad_row_count = UINT32_MAX;
