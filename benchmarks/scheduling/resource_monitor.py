@@ -10,11 +10,20 @@ from pathlib import Path
 from typing import Any
 
 SAMPLE_INTERVAL_SECONDS = 5
-ROW_COUNT = 6
+INTERVAL_COUNT = 6
 MEGABYTE = 1e6
 
 # Maps "<role> <quantity>" to the largest value among the processes of that role.
 Sample = dict[str, float]
+
+
+def measure_disk_use(directory: str) -> float:
+    block_count = 0
+    for parent, _, file_names in os.walk(directory):
+        for file_name in file_names:
+            with contextlib.suppress(FileNotFoundError):
+                block_count += Path(parent, file_name).stat().st_blocks
+    return block_count * 512 / MEGABYTE
 
 
 def measure_process(entry: dict[str, Any]) -> dict[str, float]:
@@ -26,14 +35,15 @@ def measure_process(entry: dict[str, Any]) -> dict[str, float]:
     resident_size, shared_size = (int(page_count) * os.sysconf("SC_PAGE_SIZE") / MEGABYTE
                                   for page_count in (directory / "statm").read_text().split()[1:3])
     values = {"RSS MB": resident_size,
-              "CPU s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")}
+              "CPU s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+              "descriptors": len(os.listdir(directory / "fd"))}
+    if "data_directory" in entry:
+        values["disk MB"] = measure_disk_use(entry["data_directory"])
     if entry["role"] == "etcd":
         database_path = next(Path(entry["data_directory"]).rglob("snap/db"), None)
         values["database MB"] = database_path.stat().st_size / MEGABYTE if database_path else 0
     elif entry["role"] == "worker":
         values["private MB"] = resident_size - shared_size
-    else:
-        values["descriptors"] = len(os.listdir(directory / "fd"))
     return values
 
 
@@ -49,21 +59,29 @@ def take_sample(cluster_path: Path) -> Sample:
 
 def monitor_resources(process: subprocess.Popen[bytes],
                       output_directory: Path) -> list[tuple[float, Sample]]:
-    """Returns (seconds, sample) pairs, once process has exited."""
+    """Returns (monotonic time, sample) pairs, once process has exited."""
     samples = []
-    start_time = time.monotonic()
     while process.poll() is None:
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(SAMPLE_INTERVAL_SECONDS)
         if (output_directory / "cluster.json").exists():
             sample = take_sample(output_directory / "cluster.json")
             if "worker RSS MB" in sample:
-                samples.append((time.monotonic() - start_time, sample))
+                samples.append((time.monotonic(), sample))
     return samples
 
 
-def print_resource_table(samples: list[tuple[float, Sample]]) -> None:
-    samples = samples[::-max(1, len(samples) // ROW_COUNT)][::-1]
-    print(f"{'largest process at second':26}" + "".join(f"{time:9.0f}" for time, _ in samples))
-    for key in sorted({key for _, sample in samples for key in sample}):
-        print(f"{key:26}" + "".join(f"{sample[key]:9.1f}" for _, sample in samples), flush=True)
+def print_resource_table(samples: list[tuple[float, Sample]], start_time: float,
+                         end_time: float) -> None:
+    """Prints the peaks of equal intervals, since single samples hide growth under a sawtooth."""
+    interval_seconds = (end_time - start_time) / INTERVAL_COUNT
+    peaks: dict[int, Sample] = {}
+    for sample_time, sample in samples:
+        if start_time <= sample_time < end_time:
+            peak = peaks.setdefault(int((sample_time - start_time) / interval_seconds), {})
+            peak.update({key: max(value, peak.get(key, 0)) for key, value in sample.items()})
+    print(f"{'largest process until second':30}" +
+          "".join(f"{(index + 1) * interval_seconds:9.0f}" for index in peaks))
+    for key in sorted({key for peak in peaks.values() for key in peak}):
+        print(f"{key:30}" + "".join(f"{peak.get(key, 0):9.1f}" for peak in peaks.values()),
+              flush=True)

@@ -6,6 +6,7 @@ policies and plots them.
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -40,6 +41,7 @@ class Experiment:
 
 EXPERIMENTS = {
     "night": Experiment("night", 1210),
+    "long-night": Experiment("long-night", 3600, worker_count=970),
     "night-fixed-partitions": Experiment("night", 70, policy="fixed-partitions"),
     "night-barrier": Experiment("night", 70, policy="barrier"),
     "silent-revocations": Experiment("silent-revocations", 380),
@@ -58,14 +60,18 @@ EXPERIMENT_GROUPS: dict[str, list[str]] = {"compare": COMPARED_EXPERIMENTS, "plo
 
 
 def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: Path) -> None:
-    """Leaves summary.json, faults.json, report.json and train.log in RESULTS/name."""
+    """Leaves train.log and {summary,faults,report,resources}.json in RESULTS/name."""
     experiment = EXPERIMENTS[name]
     worker_count = arguments.workers or experiment.worker_count
+    compute_time_ms = arguments.compute_time_ms or experiment.compute_time_ms
+    clock_count = experiment.clock_count
+    if experiment.compute_time_ms > 0:
+        clock_count = math.ceil(clock_count * experiment.compute_time_ms / compute_time_ms)
     binary = arguments.build / "spotps"
     output_directory, records_directory = scratch_directory / "out", scratch_directory / "records"
     results_directory = arguments.results / name
     results_directory.mkdir(parents=True, exist_ok=True)
-    job_options = [f"--partitions={2 * worker_count}", f"--clocks={experiment.clock_count}",
+    job_options = [f"--partitions={2 * worker_count}", f"--clocks={clock_count}",
                    f"--keys={KEY_COUNT}", f"--keys-per-unit={experiment.keys_per_unit}"]
     command = [
         sys.executable, "-m", "spotps.faults", f"--records={records_directory}",
@@ -73,7 +79,7 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
         binary, "train", "--model=integer", *job_options, f"--workers={worker_count}",
         f"--servers={arguments.servers or experiment.server_count}",
         f"--staleness={experiment.staleness_bound}", f"--policy={experiment.policy}",
-        f"--compute-time-ms={experiment.compute_time_ms}", f"--output={output_directory}"]
+        f"--compute-time-ms={compute_time_ms}", f"--output={output_directory}"]
     print(f"== {name}", flush=True)
     with (results_directory / "train.log").open("w") as log_file:
         process = subprocess.Popen(command, stderr=log_file,
@@ -87,8 +93,10 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
         sys.exit(f"error: {name} exited with {process.returncode}; see {log_file.name}")
     for path in [output_directory / "report.json", *records_directory.glob("*.json")]:
         shutil.copy(path, results_directory)
+    (results_directory / "resources.json").write_text(json.dumps(samples) + "\n")
     print_counters(results_directory)
-    print_resource_table(samples)
+    run = json.loads((results_directory / "faults.json").read_text())
+    print_resource_table(samples, run["start_time"], run["end_time"])
     subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools" / "check_integer_sums.py",
                     output_directory, f"--binary={binary}", *job_options], check=True)
 
@@ -111,6 +119,8 @@ def main() -> None:
                         metavar="EXPERIMENT", help=", ".join([*EXPERIMENTS, *EXPERIMENT_GROUPS]))
     parser.add_argument("--workers", type=int, help="override the experiment's worker count")
     parser.add_argument("--servers", type=int, help="override the experiment's server count")
+    parser.add_argument("--compute-time-ms", type=int,
+                        help="override the duration of a unit; longer units need fewer cores")
     parser.add_argument("--build", type=Path, default=BUILD_DIRECTORY)
     parser.add_argument("--results", type=Path,
                         default=BUILD_DIRECTORY / "scheduling-results")
