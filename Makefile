@@ -28,11 +28,12 @@ test-sanitized:
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --label-regex gtest
 
-# A server with all its threads, under ThreadSanitizer.
+# A server with all its threads, under ThreadSanitizer. With __SANITIZE_THREAD__, Protobuf's headers
+# would not match its uninstrumented library.
 test-threads:
 	@tools/install-packages test
 	cmake -S . -B build-threads -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
-	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan"
+	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan -U__SANITIZE_THREAD__"
 	cmake --build build-threads -j $(CORE_COUNT) --target threaded_server_test
 	build-threads/threaded_server_test
 
