@@ -86,7 +86,7 @@ Status run_parallel_tasks(uint64_t task_count, int thread_count,
   return run_ordered_tasks(task_count, thread_count,
                            [&](uint64_t index, int) -> Result<Completion> {
                              RETURN_IF_ERROR(run_task(index));
-                             return Completion([] { return Status(); });
+                             return Completion(+[] { return Status(); });
                            });
 }
 

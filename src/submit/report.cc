@@ -39,6 +39,19 @@ std::string format_validation(const protocol::Json& report) {
   return text + '\n';
 }
 
+std::string format_training(const protocol::Json& report) {
+  const std::string wall_time = base::format_seconds(get_number(report, "wall_seconds"));
+  const protocol::Json& example_count = report.at("example_count");
+  if (example_count == 0) {
+    return fmt::format("Committed {} units in {}", report.at("unit_count").dump(), wall_time);
+  }
+  if (example_count == report.at("resumed_example_count")) {
+    return fmt::format("Trained on {} examples before this command", example_count.dump());
+  }
+  return fmt::format("Trained on {} examples in {} ({} examples/s)", example_count.dump(),
+                     wall_time, base::format_count(get_number(report, "examples_per_second")));
+}
+
 }  // namespace
 
 protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
@@ -113,13 +126,7 @@ void log_input_order(const pb::Workload& workload) {
 }
 
 std::string format_report_summary(const protocol::Json& report) {
-  const std::string wall_time = base::format_seconds(get_number(report, "wall_seconds"));
-  std::string text =
-      report.at("example_count") == 0
-          ? fmt::format("Committed {} units in {}", report.at("unit_count").dump(), wall_time)
-          : fmt::format("Trained on {} examples in {} ({} examples/s)",
-                        report.at("example_count").dump(), wall_time,
-                        base::format_count(get_number(report, "examples_per_second")));
+  std::string text = format_training(report);
   text += fmt::format("; {} parameters\n", report.at("parameter_count").dump());
   if (report.at("bad_row_count") != 0) {
     text += fmt::format("Skipped {} malformed rows\n", report.at("bad_row_count").dump());

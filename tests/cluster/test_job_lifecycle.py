@@ -185,7 +185,8 @@ def test_sealed_job_is_exported_from_its_stored_manifest(cluster, tmp_path, crit
         assert refusal.returncode == 6 and "spotps cancel" in refusal.stderr
     else:
         shutil.rmtree(tmp_path / "input")
-    cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
+    result = cluster.run_command("submit", *arguments, "--output", tmp_path / "out")
+    assert "examples before this command" in result.stderr
     assert read_counts(tmp_path / "out") == expected_counts
 
 

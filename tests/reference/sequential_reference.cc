@@ -3,6 +3,8 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <deque>
 #include <future>
@@ -180,6 +182,7 @@ class Experiment {
 }  // namespace spotps::reference
 
 int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("sequential_reference"));
   spotps::reference::Options options;
   CLI::App app("Sequential AdaGrad, the reference for model quality.", "sequential_reference");
   app.option_defaults()->always_capture_default();

@@ -18,8 +18,6 @@ class ModelScorer {
   // Builds the index. Requires check_predictive.
   explicit ModelScorer(const StoredModel& model);
 
-  pb::ModelKind get_kind() const { return settings_.kind(); }
-
   // A RowLookup.
   void operator()(std::span<const uint64_t> keys, std::span<float> values) const {
     index_.read_values(keys, values);
