@@ -24,7 +24,10 @@ Result<FileHeader> inspect_parquet_file(const pb::InputFile& file, ByteSource& s
                    read_parquet_header(file, source, schema, options.selecting_partitions));
   header.row_count = header.parquet.row_count;
   header.text.is_empty = header.row_count == 0;
-  if (header.text.is_empty) return header;
+  if (header.text.is_empty) {
+    header.parquet.column_kinds.clear();  // They are parallel to the layout.
+    return header;
+  }
   header.text.layout = std::move(header.parquet.layout);
   header.text.location = object_store::redact_location(file.location());
   const Status status = resolve_table_format(header.text.layout.column_names(), schema);

@@ -256,6 +256,12 @@ def test_runs_of_levels_and_indexes_have_the_keys_of_csv(write_files, tmp_path, 
     assert read_keys(tmp_path / "table") == read_keys(tmp_path / "table.csv")
 
 
+def test_a_file_without_rows_may_have_typed_columns(write_files, tmp_path):
+    write_files((tmp_path / "0", {"label": [], "small": []}, {}),
+                (tmp_path / "1", {"label": [1], "small": [1]}, {}))
+    assert "wrote 1 row" in run_convert(tmp_path, tmp_path).stderr
+
+
 def test_a_compressed_page_of_nulls_may_have_no_value_bytes(write_files, tmp_path):
     path = tmp_path / "table"
     write_files((path, {"ratio": [None], "label": [1], "site": ["news"]},
