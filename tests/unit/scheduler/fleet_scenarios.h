@@ -53,6 +53,43 @@ inline FleetOptions make_night_options(uint32_t worker_count, uint32_t thread_co
   return options;
 }
 
+// Fits options to the fleet of docs/benchmarks.md, whose network takes 9 ns of CPU time for each
+// byte, and whose 15 file servers send 350 to 550 MB/s. The limits are those of the planner.
+inline void use_measured_fleet(FleetOptions& options) {
+  using std::chrono::nanoseconds;
+  constexpr int kUnitRowCount = 4096;
+  constexpr int kHostCount = 15;
+  const int64_t unit_count = options.partition_count * options.clock_count;
+  options.clock_count = 12;
+  options.partition_count = unit_count / options.clock_count;
+  options.get_unit_time = [](protocol::UnitId) { return nanoseconds(200 * kUnitRowCount); };
+  options.get_server_time = [get_time = options.get_server_time](uint32_t run_length) {
+    return get_time(run_length) * 5 / 6;
+  };
+  options.server_delay = std::chrono::milliseconds(40);
+  options.prepare_time = nanoseconds(800 * kUnitRowCount);
+  options.fetch_cpu_time = nanoseconds(530 * kUnitRowCount);
+  options.exchange_cpu_time = nanoseconds(400 * kUnitRowCount);
+  options.store_units_per_second = kHostCount * 450e6 / (59 * kUnitRowCount);
+  options.store_host_shares.clear();
+  for (int index = 0; index < kHostCount; ++index) {
+    options.store_host_shares.push_back((350 + 200.0 * index / (kHostCount - 1)) / 450 /
+                                        kHostCount);
+  }
+  options.scheduling.set_max_run_length(110);
+  options.scheduling.set_taper_fraction(0.25);
+  options.scheduling.set_min_units_in_flight(options.scheduling.max_units_in_flight() / 32);
+  draw_splits(/*sigma=*/0, options);
+}
+
+// Multiplies the speeds of the first worker_count workers by factors between 0.6 and 1.3.
+inline void vary_speeds(FleetSimulation& fleet, size_t worker_count) {
+  for (size_t index = 0; index < worker_count; ++index) {
+    fleet.get_worker(index).speed *=
+        std::uniform_real_distribution(0.6, 1.3)(fleet.get_generator());
+  }
+}
+
 // Revokes a random worker every interval and starts its replacement after boot_time. A share of
 // silent_fraction goes silent; the others are warned.
 inline void schedule_revocations(FleetSimulation& fleet, base::Duration interval,

@@ -16,6 +16,7 @@ constexpr base::Duration kStageTime = 10ms;
 constexpr base::Duration kAppendTime = 5ms;
 constexpr base::Duration kRetryInterval = 50ms;
 constexpr base::Duration kHeartbeatInterval = 500ms;
+constexpr double kPullByteFraction = 0.2;
 
 pb::JobSpec make_spec(const FleetOptions& options) {
   pb::JobSpec spec;
@@ -75,6 +76,7 @@ FleetSimulation::FleetSimulation(FleetOptions options)
 FleetSimulation::Worker& FleetSimulation::add_worker() {
   Worker& worker = workers_.emplace_back();
   worker.id = workers_.size();
+  worker.reported_at = now_;
   worker.host_name = fmt::format("host-{}", worker.id - 1);
   if (options_.scheduling.prepares_runs()) start_reader(worker);
   schedule(base::Duration(generator_() % kUnitTime.count()), [this, &worker] {
@@ -83,6 +85,7 @@ FleetSimulation::Worker& FleetSimulation::add_worker() {
       pb::WorkerHello hello;
       hello.set_name(fmt::format("{}:{}", worker.host_name, worker.id));
       hello.set_pipeline_depth(options_.thread_count);
+      hello.set_core_count(options_.thread_count);
       hello.set_max_run_length(UINT32_MAX);
       scheduler_.add_worker(worker.id, hello, get_running_time());
     });
@@ -244,6 +247,12 @@ void FleetSimulation::send_report(Worker& worker) {
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
   worker.input.fill_report(report, now_);
+  const base::Duration elapsed_time = now_ - std::exchange(worker.reported_at, now_);
+  const base::Duration cpu_time =
+      std::min(worker.unreported_cpu_time, options_.thread_count * elapsed_time);
+  worker.unreported_cpu_time -= cpu_time;
+  report.mutable_usage()->set_waiting_seconds(base::to_seconds(elapsed_time));
+  report.mutable_usage()->set_cpu_seconds(base::to_seconds(cpu_time));
   for (const Worker::Attempt& attempt : worker.attempts) {
     const base::Duration phase_time = now_ - attempt.phase_started_at;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
@@ -309,7 +318,8 @@ void FleetSimulation::start_next_attempt(Worker& worker) {
   }
   if (next_attempt == nullptr || busy_count == options_.thread_count) return;
   enter_phase(worker, *next_attempt, pb::ATTEMPT_PULLING,
-              kPullTime + draw_server_delay(next_attempt->unit_count));
+              kPullTime + std::max(draw_server_delay(next_attempt->unit_count),
+                                   queue_exchange(worker, *next_attempt, kPullByteFraction)));
   start_next_attempt(worker);
 }
 
@@ -345,8 +355,10 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
     send_report(worker);
   } else {
     attempt->compute_time = now_ - attempt->phase_started_at;
+    worker.unreported_cpu_time += attempt->compute_time;
     enter_phase(worker, *attempt, pb::ATTEMPT_PUSHING,
-                kStageTime + draw_server_delay(attempt->unit_count));
+                kStageTime + std::max(draw_server_delay(attempt->unit_count),
+                                      queue_exchange(worker, *attempt, 1 - kPullByteFraction)));
   }
   start_next_attempt(worker);
 }
@@ -405,6 +417,17 @@ base::Duration FleetSimulation::draw_server_delay(uint32_t unit_count) {
   if (options_.server_delay == base::Duration{0}) return queue_time;
   return queue_time +
          base::scale_duration(options_.server_delay, std::exponential_distribution()(generator_));
+}
+
+base::Duration FleetSimulation::queue_exchange(Worker& worker, const Worker::Attempt& attempt,
+                                               double fraction) {
+  if (options_.exchange_cpu_time == base::Duration{0}) return {};
+  const base::Duration cpu_time = base::scale_duration(
+      options_.exchange_cpu_time, fraction * attempt.unit_count / worker.speed);
+  worker.unreported_cpu_time += cpu_time;
+  worker.exchanges_end_at =
+      std::max(worker.exchanges_end_at, now_) + cpu_time / options_.thread_count;
+  return worker.exchanges_end_at - now_;
 }
 
 bool FleetSimulation::is_message_lost() {

@@ -30,8 +30,15 @@ struct FleetOptions {
   // With scheduling.prepares_runs.
   base::Duration store_latency{0};
   double store_units_per_second = 1e12;
+  // The store's hosts share that rate in these proportions, and hold the splits in turn.
+  std::vector<double> store_host_shares = {1};
   double connection_units_per_second = 1e12;
   base::Duration prepare_time{0};  // Of a unit, at speed 1.
+  // The CPU time in which the network receives a unit's input, and transfers its pull and push.
+  base::Duration fetch_cpu_time{0};
+  base::Duration exchange_cpu_time{0};
+  // The mean of an exponential delay of a worker's first request to each of the store's hosts.
+  base::Duration first_packet_delay{0};
   // Of grants and reports.
   double loss_probability = 0;
   pb::FailureKind failure_kind = pb::FAILURE_RETRYABLE;
@@ -40,6 +47,7 @@ struct FleetOptions {
 
 struct SimulatedRead {
   uint32_t run_length = 1;
+  std::optional<size_t> host_index;  // Unset for local input.
   base::TimePoint first_byte_at;
   double unfetched_count = 0;
   base::Duration cpu_time{0};  // Spent on its next run.
@@ -82,6 +90,10 @@ class FleetSimulation {
     client::HeldInput input;
     protocol::RangeMap<SimulatedRead> reads;
     uint64_t read_progress = 0;
+    std::set<size_t> contacted_host_indexes;
+    base::TimePoint exchanges_end_at;  // Until then, pulls and pushes occupy all its cores.
+    base::Duration unreported_cpu_time{0};
+    base::TimePoint reported_at;
   };
 
   struct Measurements {
@@ -149,12 +161,15 @@ class FleetSimulation {
 
   // fleet_reads.cc.
   void start_reader(Worker& worker);
+  void start_read(Worker& worker, const client::Assignment& assignment);
   void advance_reads();
-  void advance_reads(Worker& worker, double fetch_rate);
+  void advance_reads(Worker& worker, const std::vector<double>& fetch_rates);
   void finish_prepared_runs(Worker& worker, protocol::UnitRange units);
 
   base::Duration get_run_time(protocol::UnitId first_unit, uint32_t unit_count) const;
   base::Duration draw_server_delay(uint32_t unit_count);
+  // Returns the time until the worker has transferred fraction of the attempt's bytes.
+  base::Duration queue_exchange(Worker& worker, const Worker::Attempt& attempt, double fraction);
   protocol::UnitRange get_units(const Worker::Attempt& attempt) const;
   bool is_message_lost();
 
@@ -170,7 +185,7 @@ class FleetSimulation {
   protocol::JobState state_;
   protocol::UnitNumbering numbering_{state_.get_spec()};
   std::vector<protocol::UnitIndex> split_bounds_ = {0};
-  uint32_t fetch_count_ = 0;  // In progress.
+  std::vector<uint32_t> fetch_counts_;  // In progress, for each of the store's hosts.
   Scheduler scheduler_;
   std::deque<Worker> workers_;  // Worker ID i is at index i - 1.
   std::set<protocol::AttemptId> undecided_attempts_;
