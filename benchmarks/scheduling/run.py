@@ -6,6 +6,7 @@ policies and plots them.
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -17,6 +18,7 @@ from pathlib import Path
 
 from benchmarks.common import BUILD_DIRECTORY
 from benchmarks.scheduling.comparison_plot import plot_comparison
+from benchmarks.scheduling.remote_parquet import RemoteParquet
 from benchmarks.scheduling.resource_monitor import monitor_resources, print_resource_table
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
@@ -26,10 +28,11 @@ KEY_COUNT = 1_000_000
 
 @dataclass(frozen=True)
 class Experiment:
-    """clock_count makes the job outlast its scenario."""
+    """clock_count, or else file_count of remote Parquet, makes the job outlast its scenario."""
 
     scenario: str
-    clock_count: int
+    clock_count: int = 0
+    file_count: int = 0
     policy: str = "reassign"
     staleness_bound: int = 3
     worker_count: int = 800
@@ -40,6 +43,7 @@ class Experiment:
 
 EXPERIMENTS = {
     "night": Experiment("night", 1210),
+    "long-night": Experiment("long-night", 3600, worker_count=970),
     "night-fixed-partitions": Experiment("night", 70, policy="fixed-partitions"),
     "night-barrier": Experiment("night", 70, policy="barrier"),
     "silent-revocations": Experiment("silent-revocations", 380),
@@ -52,28 +56,40 @@ EXPERIMENTS = {
     "bound-0": Experiment("no-faults", 70, staleness_bound=0),
     "heavy-tail": Experiment("heavy-tail", 55),
     "soak": Experiment("soak", 480, worker_count=970),
+    "remote-night": Experiment("night", file_count=50, worker_count=200, server_count=4,
+                               compute_time_ms=500),
+    "remote-revocations": Experiment("remote-revocations", file_count=22, worker_count=200,
+                                     server_count=4),
 }
 COMPARED_EXPERIMENTS = ["night", "night-fixed-partitions", "night-barrier"]
 EXPERIMENT_GROUPS: dict[str, list[str]] = {"compare": COMPARED_EXPERIMENTS, "plot": []}
 
 
 def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: Path) -> None:
-    """Leaves summary.json, faults.json, report.json and train.log in RESULTS/name."""
+    """Leaves train.log and {summary,faults,report,resources}.json in RESULTS/name."""
     experiment = EXPERIMENTS[name]
     worker_count = arguments.workers or experiment.worker_count
+    compute_time_ms = arguments.compute_time_ms or experiment.compute_time_ms
+    clock_count = experiment.clock_count
+    if experiment.compute_time_ms > 0:
+        clock_count = math.ceil(clock_count * experiment.compute_time_ms / compute_time_ms)
     binary = arguments.build / "spotps"
     output_directory, records_directory = scratch_directory / "out", scratch_directory / "records"
     results_directory = arguments.results / name
     results_directory.mkdir(parents=True, exist_ok=True)
-    job_options = [f"--partitions={2 * worker_count}", f"--clocks={experiment.clock_count}",
+    job_options = [f"--partitions={2 * worker_count}", f"--clocks={clock_count}",
                    f"--keys={KEY_COUNT}", f"--keys-per-unit={experiment.keys_per_unit}"]
+    remote_input = None
+    if experiment.file_count > 0:
+        remote_input = RemoteParquet(binary, experiment.file_count, scratch_directory)
+        job_options = remote_input.job_options
     command = [
         sys.executable, "-m", "spotps.faults", f"--records={records_directory}",
         BENCHMARK_DIRECTORY / "scenarios" / f"{experiment.scenario}.toml", "--",
         binary, "train", "--model=integer", *job_options, f"--workers={worker_count}",
         f"--servers={arguments.servers or experiment.server_count}",
         f"--staleness={experiment.staleness_bound}", f"--policy={experiment.policy}",
-        f"--compute-time-ms={experiment.compute_time_ms}", f"--output={output_directory}"]
+        f"--compute-time-ms={compute_time_ms}", f"--output={output_directory}"]
     print(f"== {name}", flush=True)
     with (results_directory / "train.log").open("w") as log_file:
         process = subprocess.Popen(command, stderr=log_file,
@@ -87,8 +103,14 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
         sys.exit(f"error: {name} exited with {process.returncode}; see {log_file.name}")
     for path in [output_directory / "report.json", *records_directory.glob("*.json")]:
         shutil.copy(path, results_directory)
+    (results_directory / "resources.json").write_text(json.dumps(samples) + "\n")
     print_counters(results_directory)
-    print_resource_table(samples)
+    run = json.loads((results_directory / "faults.json").read_text())
+    print_resource_table(samples, run["start_time"], run["end_time"])
+    if remote_input:
+        remote_input.print_reads()
+        remote_input.check_counts(output_directory)
+        return
     subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools" / "check_integer_sums.py",
                     output_directory, f"--binary={binary}", *job_options], check=True)
 
@@ -111,6 +133,8 @@ def main() -> None:
                         metavar="EXPERIMENT", help=", ".join([*EXPERIMENTS, *EXPERIMENT_GROUPS]))
     parser.add_argument("--workers", type=int, help="override the experiment's worker count")
     parser.add_argument("--servers", type=int, help="override the experiment's server count")
+    parser.add_argument("--compute-time-ms", type=int,
+                        help="override the duration of a unit; longer units need fewer cores")
     parser.add_argument("--build", type=Path, default=BUILD_DIRECTORY)
     parser.add_argument("--results", type=Path,
                         default=BUILD_DIRECTORY / "scheduling-results")
