@@ -65,7 +65,7 @@ class InputReader {
     if (range_.end == manifest_.position_count()) return nullptr;
     range_ = {range_.end, std::min(range_.end + data::estimate_position_count(manifest_, row_count),
                                    manifest_.position_count())};
-    builder_.start_run();
+    builder_.start_run(/*expected_entry_count=*/0);
     RETURN_IF_ERROR(
         reader_->read_range(range_.begin, range_.end, [&](const data::ExampleBatch& batch) {
           builder_.append_batch(batch);

@@ -6,14 +6,15 @@
 
 namespace spotps::base {
 
-AlignedBuffer::AlignedBuffer(size_t size) : size_(size) {
-  const size_t alignment = size >= kHugePageBytes ? kHugePageBytes : kPageBytes;
+AlignedBuffer::AlignedBuffer(size_t size, size_t alignment) : size_(size) {
   const size_t capacity = round_up(size, alignment);
   data_.reset(static_cast<std::byte*>(std::aligned_alloc(alignment, capacity)));
   const bool has_enough_memory = data_ != nullptr;
   SPOTPS_CHECK(has_enough_memory);
+  if (size < kHugePageBytes) return;
+  const size_t page_offset = reinterpret_cast<uintptr_t>(data()) % kPageBytes;
   // Without transparent huge pages this fails, and the memory is merely slower.
-  if (alignment == kHugePageBytes) ::madvise(data(), capacity, MADV_HUGEPAGE);
+  ::madvise(data() - page_offset, page_offset + capacity, MADV_HUGEPAGE);
 }
 
 }  // namespace spotps::base

@@ -5,6 +5,8 @@
 #include <memory>
 #include <span>
 
+#include "base/prefetch.h"
+
 namespace spotps::base {
 
 constexpr size_t kPageBytes = 4096;
@@ -18,7 +20,10 @@ constexpr size_t round_up(size_t value, size_t multiple) {
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;
-  explicit AlignedBuffer(size_t size);
+  explicit AlignedBuffer(size_t size)
+      : AlignedBuffer(size, size >= kHugePageBytes ? kHugePageBytes : kPageBytes) {}
+  // With a smaller alignment, the ends may be on small pages.
+  AlignedBuffer(size_t size, size_t alignment);
 
   std::byte* data() const { return data_.get(); }
   size_t size() const { return size_; }
@@ -38,5 +43,8 @@ inline AlignedBuffer allocate_for_random_access(size_t size) {
   constexpr size_t kMaxSmallPageBytes = 512 << 10;
   return AlignedBuffer(size >= kMaxSmallPageBytes ? round_up(size, kHugePageBytes) : size);
 }
+
+// Larger alignments fragment the heap when arrays of many sizes come and go.
+inline AlignedBuffer allocate_scratch_memory(size_t size) { return {size, kCacheLineBytes}; }
 
 }  // namespace spotps::base

@@ -57,7 +57,7 @@ class ScratchArray {
  private:
   void reallocate(size_t capacity) {
     if (empty()) memory_ = {};
-    AlignedBuffer memory = allocate_for_random_access(capacity * sizeof(T));
+    AlignedBuffer memory = allocate_scratch_memory(capacity * sizeof(T));
     std::copy_n(memory_.data(), size_ * sizeof(T), memory.data());
     memory_ = std::move(memory);
   }

@@ -436,7 +436,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   Result<uint64_t> read_rows(Task& task, uint64_t& end_unit) {
     Stream& stream = *task.stream;
     RunBuilder& builder = *task.builder->builder;
-    builder.start_run();
+    builder.start_run(stream.traits.estimate_entry_count(task.units));
     uint64_t entry_count = 0;
     uint64_t unit_entry_count = 0;
     const auto append_batch = [&](const data::ExampleBatch& batch) {

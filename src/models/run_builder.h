@@ -23,7 +23,7 @@ class RunBuilder {
   virtual ~RunBuilder() = default;
 
   // Discards the batches of an unfinished run.
-  virtual void start_run() = 0;
+  virtual void start_run(uint64_t expected_entry_count) = 0;
   virtual void append_batch(const data::ExampleBatch& batch) = 0;
   virtual Result<PreparedRun> finish_run(UnitRange units) = 0;
 };

@@ -1,7 +1,5 @@
 #include "models/unit_reader.h"
 
-#include <mutex>
-
 #include "models/model.h"
 
 namespace spotps::models {
@@ -11,37 +9,14 @@ namespace {
 constexpr size_t kMaxRunValueCount = 40 << 20;
 constexpr size_t kValuesPerKey = 5;  // Without factors.
 
-// Keeps the memory of a finished run for the next one, because the first touch of a page is slow.
-class RunPool : public std::enable_shared_from_this<RunPool> {
- public:
-  std::shared_ptr<EncodedRun> take_run() {
-    std::unique_ptr<EncodedRun> run = exchange_spare_run(nullptr);
-    if (!run) run = std::make_unique<EncodedRun>();
-    return {run.release(), [weak_pool = weak_from_this()](EncodedRun* finished) {
-              std::unique_ptr<EncodedRun> spare_run(finished);
-              if (const auto pool = weak_pool.lock())
-                pool->exchange_spare_run(std::move(spare_run));
-            }};
-  }
-
- private:
-  std::unique_ptr<EncodedRun> exchange_spare_run(std::unique_ptr<EncodedRun> run) {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(spare_run_, std::move(run));
-  }
-
-  std::mutex mutex_;
-  std::unique_ptr<EncodedRun> spare_run_;
-};
-
 class BuiltinRunBuilder final : public RunBuilder {
  public:
   BuiltinRunBuilder(const pb::JobSpec& spec, const pb::Workload& workload)
       : model_(workload.model()), collector_(spec, workload) {}
 
-  void start_run() override {
-    examples_ = pool_->take_run();
-    collector_.start_examples(*examples_);
+  void start_run(uint64_t expected_entry_count) override {
+    examples_ = std::make_shared<EncodedRun>();
+    collector_.start_examples(*examples_, expected_entry_count);
   }
 
   void append_batch(const data::ExampleBatch& batch) override {
@@ -61,7 +36,6 @@ class BuiltinRunBuilder final : public RunBuilder {
  private:
   const pb::ModelSettings& model_;
   RunCollector collector_;
-  const std::shared_ptr<RunPool> pool_ = std::make_shared<RunPool>();
   std::shared_ptr<EncodedRun> examples_;
 };
 
@@ -84,7 +58,7 @@ Status UnitReader::read_units(uint32_t first_partition, uint32_t unit_count, int
   const uint64_t first_unit = clock * partition_count_ + first_partition;
   const UnitRange units = {first_unit, first_unit + unit_count};
   ASSIGN_OR_RETURN(UnitSource source, UnitSource::open(input_, units, {.thread_count = 1}));
-  builder_->start_run();
+  builder_->start_run(input_.get_mean_entry_count() * unit_count);
   for (uint64_t unit = units.begin; unit < units.end; ++unit) {
     RETURN_IF_ERROR(source.read_unit(unit, [&](const data::ExampleBatch& batch) {
       builder_->append_batch(batch);

@@ -48,9 +48,9 @@ RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload
                     make_read_format(spec.tables(kModelTable), protocol::Operation::kReadValues)},
       indexer_(spec.shard_count(), can_step_singletons(spec.tables(kModelTable))) {}
 
-void RunCollector::start_examples(EncodedRun& run) {
+void RunCollector::start_examples(EncodedRun& run, size_t expected_feature_count) {
   run.clear_rows();
-  indexer_.start_run(run);
+  indexer_.start_run(run, expected_feature_count);
 }
 
 void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {

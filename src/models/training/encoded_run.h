@@ -28,7 +28,7 @@ class RunCollector {
   RunCollector(const pb::JobSpec& spec, const pb::Workload& workload);
 
   // Empties run, keeping its memory.
-  void start_examples(EncodedRun& run);
+  void start_examples(EncodedRun& run, size_t expected_feature_count = 0);
   void append_batch(const data::ExampleBatch& batch, EncodedRun& run);
   // Returns kInvalidArgument if a feature has the intercept's key.
   Status finish_examples(EncodedRun& run);

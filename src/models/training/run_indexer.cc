@@ -38,7 +38,7 @@ SPOTPS_VECTORIZED size_t copy_rare_keys(std::span<const uint64_t> keys, const Fr
     std::array<uint8_t, kBlockSize + 8> positions;
     std::array<uint8_t, kBlockSize> ranks;
     for (size_t index = 0; index < size; ++index) {
-      flags[index] = ids[begin + index] / FrequentKeys::kMaxKeyCount;
+      flags[index] = PackedFeatures::is_rare(ids[begin + index]);
     }
     std::fill_n(&flags[size], 8, 0);
     size_t count = 0;
@@ -110,7 +110,9 @@ RunIndexer::RunIndexer(uint32_t shard_count, bool separates_singletons)
       separates_singletons_(separates_singletons),
       partitions_(shard_count) {}
 
-void RunIndexer::start_run(IndexedRun& run) {
+void RunIndexer::start_run(IndexedRun& run, size_t expected_feature_count) {
+  run.packed_features.ids.reset(expected_feature_count);
+  run.packed_features.rare_numbers.reset(rare_fraction_ * expected_feature_count);
   clear_features(run.packed_features);
   pinned_keys_.clear();
 }
@@ -126,9 +128,8 @@ void RunIndexer::clear_features(PackedFeatures& features) {
 void RunIndexer::add_rows(std::span<const uint64_t> keys, std::span<const uint32_t> row_begins,
                           IndexedRun& run) {
   PackedFeatures& features = run.packed_features;
-  const size_t first_offset = features.ids.size();
   FrequentKeys::Id* const ids = features.ids.extend(keys.size());
-  dictionary_.find_ids(keys, first_offset, ids, id_usages_.data());
+  dictionary_.find_ids(keys, ids - features.ids.data(), ids, id_usages_.data());
   rare_keys_.reset(keys.size());
   rare_keys_.resize(copy_rare_keys(keys, ids, row_begins, features.rare_numbers.size(),
                                    rare_keys_.data(),
@@ -153,6 +154,7 @@ void RunIndexer::finish_run(IndexedRun& run) {
   number_features(run);
 
   const size_t feature_count = run.packed_features.ids.size();
+  rare_fraction_ = run.packed_features.rare_numbers.size() / (feature_count + 1.0);
   dictionary_age_ += feature_count;
   if (feature_count > 2 * dictionary_feature_count_ || dictionary_age_ > kMaxDictionaryAge) {
     update_dictionary(run);

@@ -38,7 +38,7 @@ class RunIndexer {
  public:
   RunIndexer(uint32_t shard_count, bool separates_singletons);
 
-  void start_run(IndexedRun& run);
+  void start_run(IndexedRun& run, size_t expected_feature_count);
 
   // Adds the keys of the rows that run.append_rows has just added. Row i begins at
   // keys[row_begins[i]]. Requires fewer than 2^30 features in a run.
@@ -75,6 +75,7 @@ class RunIndexer {
   FrequentKeys dictionary_;
   size_t dictionary_feature_count_ = 0;  // The dictionary was selected from this many features,
   size_t dictionary_age_ = 0;            // and has served this many.
+  double rare_fraction_ = 0;  // Of the previous run's features.
 
   // Has an entry for each rare feature, whose slot index is in rare_numbers until finish_run. That
   // adds extra entries: one or two for each used ID, and then pinned_keys_.

@@ -32,7 +32,7 @@ class SummaryBuilder final : public RunBuilder {
  public:
   explicit SummaryBuilder(uint64_t max_row_count) : max_row_count_(max_row_count) {}
 
-  void start_run() override { summary_ = {}; }
+  void start_run(uint64_t /*expected_entry_count*/) override { summary_ = {}; }
   void append_batch(const data::ExampleBatch& batch) override { summary_.add_batch(batch); }
   Result<PreparedRun> finish_run(UnitRange /*units*/) override {
     return PreparedRun{std::make_shared<RunSummary>(summary_), 320 * summary_.row_count,
