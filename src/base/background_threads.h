@@ -44,4 +44,16 @@ class BackgroundThreads {
   bool is_shut_down_ = false;
 };
 
+// Lets a function divide its work. By default, the caller's thread does all of it.
+struct Parallelism {
+  // As BackgroundThreads::run_in_parallel.
+  void run_tasks(size_t task_count, absl::FunctionRef<void(size_t)> run_task) const {
+    if (thread_count > 1) return threads->run_in_parallel(task_count, thread_count, run_task);
+    for (size_t index = 0; index < task_count; ++index) run_task(index);
+  }
+
+  BackgroundThreads* threads = nullptr;
+  size_t thread_count = 1;
+};
+
 }  // namespace spotps::base

@@ -63,7 +63,7 @@ void KeySlices::decode_replies(std::span<const base::Buffer> replies, RowReader 
     const std::byte* rows = replies[read_index].data();
     for (size_t index = 0; index < list_count_; ++index) {
       const protocol::Block& block = get_blocks(read_index)[index];
-      read_rows({index, offsets[index], block.key_count, rows});
+      read_rows({index, offsets[index], block.key_count, rows, read_index * list_count_ + index});
       offsets[index] += block.key_count;
       rows += size_t{block.key_count} * block.row_bytes;
     }
@@ -71,7 +71,7 @@ void KeySlices::decode_replies(std::span<const base::Buffer> replies, RowReader 
 }
 
 std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> formats,
-                                                   RowWriter write_rows) const {
+                                                   RowWriter write_rows, base::Parallelism parallelism) const {
   std::vector<protocol::BlockHeader> headers(read_blocks_.begin(), read_blocks_.end());
   for (size_t index = 0; index < headers.size();) {
     for (const BlockFormat& format : formats.first(list_count_)) {
@@ -83,27 +83,34 @@ std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> 
   }
   const base::Buffer storage(protocol::compute_slice_size(headers) +
                              (shard_count_ - 1) * protocol::compute_slice_size({}));
-  std::vector<base::Buffer> slices;
-  slices.reserve(shard_count_);
-  ListArray<size_t> offsets(list_count_);
-  size_t byte_count = 0;
-  size_t read_index = 0;
-  for (protocol::ShardId shard = 0; shard < shard_count_; ++shard) {
-    const bool has_keys = read_index < reads_.size() && reads_[read_index].shard == shard;
-    const auto slice_headers =
-        std::span(headers).subspan(read_index * list_count_, has_keys ? list_count_ : 0);
-    const size_t size = protocol::compute_slice_size(slice_headers);
-    protocol::SliceWriter writer(shard, slice_headers, storage.slice(byte_count, size));
-    byte_count += size;
-    for (size_t index = 0; index < slice_headers.size(); ++index) {
-      const size_t count = slice_headers[index].key_count;
-      writer.copy_keys(index, get_blocks(read_index)[index]);
-      write_rows({index, offsets[index], count, writer.get_values(index)});
-      offsets[index] += count;
-    }
-    if (has_keys) ++read_index;
-    slices.push_back(std::move(writer).finish_with_checksum());
+  std::vector<size_t> first_key_indexes(headers.size());
+  for (size_t index = list_count_; index < headers.size(); ++index) {
+    first_key_indexes[index] =
+        first_key_indexes[index - list_count_] + headers[index - list_count_].key_count;
   }
+  const auto get_headers = [&](size_t read_index) {
+    return std::span(headers).subspan(read_index * list_count_, list_count_);
+  };
+  std::vector<base::Buffer> slices(shard_count_);
+  for (size_t shard = 0, read_index = 0, byte_count = 0; shard < shard_count_; ++shard) {
+    const bool has_keys = read_index < reads_.size() && reads_[read_index].shard == shard;
+    const auto slice_headers = has_keys ? get_headers(read_index++) : std::span(headers).first(0);
+    slices[shard] = storage.slice(byte_count, protocol::compute_slice_size(slice_headers));
+    byte_count += slices[shard].size();
+    if (has_keys) continue;
+    slices[shard] = protocol::SliceWriter(shard, {}, slices[shard]).finish_with_checksum();
+  }
+  parallelism.run_tasks(reads_.size(), [&](size_t read_index) {
+    const protocol::ShardId shard = reads_[read_index].shard;
+    protocol::SliceWriter writer(shard, get_headers(read_index), std::move(slices[shard]));
+    for (size_t index = 0; index < list_count_; ++index) {
+      const size_t block = read_index * list_count_ + index;
+      writer.copy_keys(index, read_blocks_[block]);
+      write_rows({index, first_key_indexes[block], headers[block].key_count,
+                  writer.get_values(index), block});
+    }
+    slices[shard] = std::move(writer).finish_with_checksum();
+  });
   return slices;
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/background_threads.h"
 #include "base/scratch_array.h"
 #include "client/shard_read.h"
 #include "protocol/slice.h"
@@ -36,6 +37,7 @@ struct RowRange {
   size_t first_key_index = 0;  // In the list.
   size_t key_count = 0;
   Byte* rows = nullptr;
+  size_t block_index = 0;  // Among those of all shards.
 };
 
 // Lists of keys of one table, encoded once for both a pull and a push. A shard's slice has a block
@@ -62,7 +64,7 @@ class KeySlices {
 
   // Returns a checksummed slice for each shard. List i has formats[i].
   std::vector<base::Buffer> encode_writes(std::span<const BlockFormat> formats,
-                                          RowWriter write_rows) const;
+                                          RowWriter write_rows, base::Parallelism parallelism = {}) const;
 
  private:
   std::span<const protocol::Block> get_blocks(size_t read_index) const {

@@ -12,8 +12,8 @@
 namespace spotps::models {
 namespace {
 
-Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit) {
-  const Result<double> loss_sum = trainer.update_unit(examples, unit);
+Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit, size_t thread_count) {
+  const Result<double> loss_sum = trainer.update_unit(examples, unit, thread_count);
   // The model has diverged, which no retry changes.
   if (loss_sum.status().code() == ErrorCode::kFailedPrecondition) {
     unit.fail(loss_sum.status().message(), /*is_permanent=*/true);
@@ -50,8 +50,10 @@ class AttemptThreads {
     bool is_first_wait = true;
     while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
       const auto examples = std::static_pointer_cast<const EncodedRun>(unit->get_prepared_run());
-      end_failed_attempt(compute_and_push(*trainer, examples ? *examples : no_examples, *unit),
-                         *unit);
+      // The rows in flight are limited, so idle cores can only shorten an attempt.
+      const size_t thread_count = max_thread_count_ / ++attempt_count_;
+      end_failed_attempt(compute_and_push(*trainer, examples ? *examples : no_examples, *unit, thread_count), *unit);
+      --attempt_count_;
     }
     return {};
   }
@@ -81,6 +83,7 @@ class AttemptThreads {
   std::mutex mutex_;
   uint32_t thread_count_ = 1;
   std::atomic<uint32_t> idle_thread_count_ = 1;
+  std::atomic<uint32_t> attempt_count_ = 0;
   base::BackgroundThreads threads_;
 };
 

@@ -27,8 +27,7 @@ void set_amplifications(const LearnerSettings& settings, RowCurvatures curvature
     // Other passes have the key at its past frequency. Any more occurrences are this pass's own, as
     // with a user's adjacent rows.
     const float expected_count = get_history(key) * count_per_history;
-    const float shared_fraction =
-        expected_count < occurrence_counts[key] ? expected_count / occurrence_counts[key] : 1;
+    const float shared_fraction = std::min(1.0F, expected_count / occurrence_counts[key]);
     const auto set_amplification = [&](GroupState& state, float limit) {
       state.amplification = std::clamp(limit * std::sqrt(state.accumulator), 1.0F,
                                        1 + other_pass_count * shared_fraction);

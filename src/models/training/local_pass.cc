@@ -11,6 +11,11 @@
 namespace spotps::models {
 namespace {
 
+// Converting this many pulled bytes takes ten times as long as waking a thread.
+constexpr size_t kMinBytesPerThread = 256 << 10;
+// With more, the sequential pass would still take nearly all of the time.
+constexpr size_t kMaxThreadCount = 4;
+
 LearnerSettings make_learner_settings(const WireRowCodec& codec, const pb::Workload& workload) {
   return {.has_squared_loss = get_model(workload.model().kind()).has_real_labels(),
           .has_accumulators = codec.get_settings().has_accumulators,
@@ -44,8 +49,11 @@ LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
 
 Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
                                             std::span<const base::Buffer> replies,
-                                            uint64_t in_flight_unit_count) {
-  codec_.load_rows(run, replies, model_);
+                                            uint64_t in_flight_unit_count, size_t thread_count) {
+  size_t byte_count = 0;
+  for (const base::Buffer& reply : replies) byte_count += reply.size();
+  const base::Parallelism parallelism = {&threads_, std::min({thread_count, byte_count / kMinBytesPerThread, kMaxThreadCount})};
+  codec_.load_rows(run, replies, model_, parallelism);
   apply_factor_schedule(
       initial_factor_rate_ratio_, codec_.get_settings().factors.initial_accumulator,
       1 - static_cast<float>(run.first_unit_index) / static_cast<float>(job_unit_count_),
@@ -56,7 +64,7 @@ Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
   if (shuffles_rows_) shuffle_rows(run.first_unit_index, rows_);
   const double loss_sum = model_.train(run, rows_, make_schedule(run, in_flight_unit_count));
 
-  std::optional<std::vector<base::Buffer>> slices = codec_.encode_updates(run, replies, model_);
+  std::optional<std::vector<base::Buffer>> slices = codec_.encode_updates(run, replies, model_, parallelism);
   if (!std::isfinite(loss_sum) || !slices) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "training diverged: a unit's loss or gradient overflowed; keep values below "

@@ -24,8 +24,9 @@ class LocalPass {
 
   // Trains on run, which must have rows. replies are those of its key_slices. in_flight_unit_count
   // is that of the grant, and includes the units of run. Returns kFailedPrecondition on overflow.
+  // Up to thread_count threads convert the rows, which does not affect the result.
   Result<RunUpdate> compute_update(const EncodedRun& run, std::span<const base::Buffer> replies,
-                                   uint64_t in_flight_unit_count = 1);
+                                   uint64_t in_flight_unit_count = 1, size_t thread_count = 1);
 
  private:
   PassSchedule make_schedule(const UnitExamples& examples, uint64_t in_flight_unit_count) const;
@@ -35,6 +36,7 @@ class LocalPass {
   double unit_row_count_;
   float initial_factor_rate_ratio_;
   bool shuffles_rows_;
+  base::BackgroundThreads threads_;
   WireRowCodec codec_;
   LocalModel model_;
   std::vector<uint32_t> rows_;

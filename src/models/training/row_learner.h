@@ -235,6 +235,12 @@ class RowLearner {
         lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
   }
 
+  // The same for both groups of a key.
+  static void add_to_states(const base::WideLanes& terms, GroupState* states) {
+    auto& lanes = *reinterpret_cast<base::WideLanes*>(states);
+    lanes += terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7, 11, 11, 11, 11, 15, 15, 15, 15);
+  }
+
   static float get_value(Row row, size_t index) { return kHasValues ? row.values[index] : 1; }
 
   // Calls visit_feature(index, lane) for each feature. Without factors, that includes the intercept and
@@ -242,7 +248,12 @@ class RowLearner {
   template <typename Visitor>
   static void visit_features(Row row, Visitor visit_feature) {
     if constexpr (kHasFactors) {
-      for (size_t index = 0; index < row.length; ++index) visit_feature(index, 0);
+      size_t index = 0;
+      for (; index + 4 <= row.length; index += 4) {
+#pragma GCC unroll 4
+        for (size_t offset = 0; offset < 4; ++offset) visit_feature(index + offset, 0);
+      }
+      for (; index < row.length; ++index) visit_feature(index, 0);
     } else {
       for (size_t index = 0; index <= row.length; index += kLaneCount) {
 #pragma GCC unroll 8
@@ -449,15 +460,28 @@ class RowLearner {
     const Lanes increments = {0, 0, square, 0, 0, step.curvature, square, 0};
     const Lanes factor_increments = {0, 0, factor_square, 0, 0, step.curvature, factor_square, 0};
     const Lanes gradients = {step.residual, 0, 0, 0, step.residual, 0, 0, 0};
+    base::WideLanes wide_increments;
+    base::WideLanes wide_gradients;
+    base::WideLanes wide_factor_increments;
+    base::join_lanes(increments, Lanes{}, wide_increments);
+    base::join_lanes(gradients, Lanes{}, wide_gradients);
+    base::join_lanes(Lanes{}, factor_increments, wide_factor_increments);
     visit_features(row, [&](size_t index, size_t /*lane*/) {
       const size_t key = row.key_offsets[index];
       const float value = get_value(row, index);
       GroupState* const states = get_states(key);
-      add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
+      const float amplification = states[kHasFactors].amplification;
+      if constexpr (std::is_same_v<Vector, base::WideLanes> && !kHasValues) {
+        add_to_states(wide_increments - wide_gradients * step_sizes[index] +
+                          wide_factor_increments * squared_slopes[index],
+                      states);
+      } else {
+        add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
+        if (kHasFactors) add_to_state(factor_increments * squared_slopes[index], states[1]);
+      }
       if constexpr (kHasFactors) {
         const float scale = factor_scales[index] * value;
         const float decay_fraction = decay_fractions[index];
-        const float amplification = states[1].amplification;
         Vector* const factors = get_vectors(model_.factors, key);
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
           const Vector change = scale * (factors[vector] * value - factor_sums[vector]) -
@@ -468,7 +492,6 @@ class RowLearner {
                 amplification * change - change;
           }
         }
-        add_to_state(factor_increments * squared_slopes[index], states[1]);
       }
     });
     if (kHasFactors) add_to_state(increments - gradients * step_sizes[row.length], intercept_);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cmath>
 #include <limits>
 
@@ -31,7 +32,7 @@ static_assert(kMaxFactorCount <= protocol::kMaxCompactFactorCount);
 // Servers add many updates and squared gradients in float32.
 constexpr float kMaxUpdate = 1e36F;
 constexpr float kMaxGradient = 1e18F;
-constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kPrefetchDistance = 40;
 
 // Unlike magnitudes, their bits order NaN above infinity.
 uint32_t get_magnitude_bits(float value) { return std::bit_cast<uint32_t>(value) & INT32_MAX; }
@@ -63,8 +64,8 @@ struct BlockCodec {
 
   // Returns the key index of an element of the repeated list, and prefetches a later key.
   size_t locate_key(size_t list_index) const {
-    if (list_index + 2 * kPrefetchDistance < list_key_indexes.size()) {
-      const size_t later_key = list_key_indexes[list_index + 2 * kPrefetchDistance];
+    if (list_index + kPrefetchDistance < list_key_indexes.size()) {
+      const size_t later_key = list_key_indexes[list_index + kPrefetchDistance];
       base::prefetch_line(model.get_states(later_key));
       if (factor_count > 0) base::prefetch_line(model.get_factors(later_key));
     }
@@ -343,13 +344,20 @@ WireRowCodec::WireRowCodec(const pb::TableSpec& table, const pb::Workload& workl
 }
 
 void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer> replies,
-                             LocalModel& model) const {
+                             LocalModel& model, base::Parallelism parallelism) const {
   model.resize(run.keys.size(), run.get_row_count());
-  for (size_t key = 0; key < run.dictionary_size; ++key) model.clear_key(key, settings_.factor_count);
   const auto load_as = [&](auto formats, auto factor_count) {
     const auto codec =
         make_block_codec(formats, factor_count, settings_, run, model, get_singleton_scale(run));
-    run.key_slices.decode_replies(replies, [&](PulledRange range) { load_block(codec, range); });
+    // One thread loads all singletons, because they share their rows' terms.
+    parallelism.run_tasks(2, [&](size_t list_index) {
+      if (list_index == kRepeatedList) {
+        for (size_t key = 0; key < run.dictionary_size; ++key) model.clear_key(key, factor_count);
+      }
+      run.key_slices.decode_replies(replies, [&](PulledRange range) {
+        if (range.list_index == list_index) load_block(codec, range);
+      });
+    });
   };
   protocol::visit_factor_count(settings_.factor_count, [&](auto factor_count) {
     if (pull_precision_ == Precision::kFloat32)
@@ -359,7 +367,7 @@ void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer
 }
 
 std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
-    const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model) const {
+    const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model, base::Parallelism parallelism) const {
   // Values, row weights and real labels give gradients of any magnitude.
   const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() &&
                                      run.values.empty() && run.singletons.values.empty();
@@ -385,15 +393,15 @@ std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
   std::vector<PulledRange> pulled_ranges;
   run.key_slices.decode_replies(replies,
                                 [&](PulledRange range) { pulled_ranges.push_back(range); });
-  auto pulled_range = pulled_ranges.begin();
-  bool is_in_range = std::isfinite(step.factors.decay);
+  std::atomic<bool> is_in_range = std::isfinite(step.factors.decay);
   const auto encode_as = [&](auto weight_formats, auto factor_count) {
     const auto codec = make_block_codec(weight_formats, factor_count, settings_, run, model, scale);
-    return run.key_slices.encode_writes(formats, [&](client::RowRange<std::byte> range) {
+    const auto write_rows = [&](client::RowRange<std::byte> range) {
       if (range.list_index == kSingletonList)
         FieldWriter(range.rows - sizeof(step)).write_code(step);
-      is_in_range &= write_block(codec, *pulled_range++, range.rows);
-    });
+      if (!write_block(codec, pulled_ranges[range.block_index], range.rows)) is_in_range = false;
+    };
+    return run.key_slices.encode_writes(formats, write_rows, parallelism);
   };
   std::vector<base::Buffer> slices = protocol::visit_formats(precision, [&](auto weight_formats) {
     return protocol::visit_factor_count(

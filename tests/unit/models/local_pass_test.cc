@@ -423,5 +423,30 @@ TEST(LocalPassTest, OverflowIsAnError) {
               testing::HasSubstr("training diverged"));
 }
 
+TEST(LocalPassTest, PushesTheSameBytesWithAnyDictionaryAndThreadCount) {
+  for (const auto& [kind, factor_count] : {std::pair(pb::MODEL_LR, 0), {pb::MODEL_FM, 16}}) {
+    const Problem problem(kind, factor_count, 40000);
+    MapTable table;
+    table.configure(problem.spec);
+    const auto compute_slices = [&](RunCollector& collector, uint64_t seed, size_t thread_count) {
+      std::mt19937_64 random(seed);
+      std::vector<uint64_t> keys(problem.examples.get_feature_count());
+      for (uint64_t& key : keys) key = random() >> (40 + random() % 24);
+      EncodedRun run;
+      collector.start_examples(run);
+      collector.append_batch({problem.examples.labels, problem.examples.row_offsets, keys}, run);
+      EXPECT_TRUE(collector.finish_examples(run).ok());
+      return LocalPass(problem.spec, problem.workload)
+          .compute_update(run, table.answer_pull(run.key_slices), 4, thread_count)
+          ->slices;
+    };
+    RunCollector used_collector(problem.spec, problem.workload);
+    table.apply_push(compute_slices(used_collector, 1, 1), 0);
+    RunCollector new_collector(problem.spec, problem.workload);
+    EXPECT_TRUE(std::ranges::equal(compute_slices(used_collector, 2, 3), compute_slices(new_collector, 2, 1),
+                                   {}, &base::Buffer::view, &base::Buffer::view));
+  }
+}
+
 }  // namespace
 }  // namespace spotps::models
