@@ -471,7 +471,7 @@ class RowLearner {
       const float value = get_value(row, index);
       GroupState* const states = get_states(key);
       const float amplification = states[kHasFactors].amplification;
-      if constexpr (std::is_same_v<Vector, base::WideLanes> && !kHasValues) {
+      if constexpr (std::is_same_v<Shape, WideFactorShape> && !kHasValues) {
         add_to_states(wide_increments - wide_gradients * step_sizes[index] +
                           wide_factor_increments * squared_slopes[index],
                       states);
