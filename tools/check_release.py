@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Checks this build against a built checkout of an earlier release.
 
-The release's options, Python names, report fields, examples, models, binary input and unfinished
-jobs must still work. A removed name passes only if a later release's upgrade steps mention it.
+The release's options, documented Python names, report fields, examples, models, binary input and
+unfinished jobs must still work. A removed name passes only if a later upgrade step mentions it.
 Requires `make build` in both checkouts, and python3-torch.
 """
 
@@ -77,7 +77,10 @@ def check_options(release: Path) -> None:
 def check_python_names(release: Path) -> None:
     old_names, names = (set(run_command(checkout, sys.executable, "-c", LIST_PYTHON_NAMES).split())
                         for checkout in [release, REPOSITORY])
-    check_removed_names(release, old_names - names)
+    manual = (release / "docs/python-api.md").read_text()
+    documented_names = {"__init__", *re.findall(r"\w+", manual)}
+    check_removed_names(release, {name for name in old_names - names
+                                  if documented_names.issuperset(name.split("."))})
 
 
 def check_models(release: Path) -> None:

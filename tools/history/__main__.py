@@ -15,10 +15,11 @@ from pathlib import Path
 from .checker import check_history, summarize_history
 from .job_sequence import JobSequence
 from .recording import Interruption, Recording, RunSpec
-from .split_sequence import SplitSequence
+from .split_sequence import PausedSplitSequence, SplitSequence
 
 # These have no scenario file: they run consecutive jobs on separately started nodes.
-SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": SplitSequence}
+SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": SplitSequence,
+                      "paused_splits": PausedSplitSequence}
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS)

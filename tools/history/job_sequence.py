@@ -115,8 +115,9 @@ class JobSequence:
                 sys.executable, "-m", "history.worker", str(self._history_directory),
                 str(self._finish_path), "0"], {})
 
-    def _start_builtin_workers(self, worker_count: int) -> None:
-        self._cluster.set_workers(worker_count, [str(self._binary), "worker", "--threads=2"],
+    def _start_builtin_workers(self, worker_count: int, *options: str) -> None:
+        self._cluster.set_workers(worker_count,
+                                  [str(self._binary), "worker", "--threads=2", *options],
                                   {"SPOTPS_TRACE_DIRECTORY": str(self._history_directory)})
 
     def _apply_due_faults(self, status: JobStatus) -> None:

@@ -2,6 +2,7 @@
 
 import math
 import threading
+import time
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -17,6 +18,7 @@ ROW_COUNT = 1_000_000
 OBJECT_COUNT = 48
 WORKER_COUNT = 6
 COMPUTE_TIME_MS = 30
+CHANGED_OBJECT_PATH = f"/bucket/input/csv/{OBJECT_COUNT // 4}"
 
 
 class SplitSequence(JobSequence):
@@ -120,3 +122,33 @@ class SplitSequence(JobSequence):
             f"{job.name} job: {len(requests)} requests, slowest of {len(reads)} repeated reads "
             f"{max((delay.seconds for delay in reads), default=0):.1f} s, longest stall of the "
             f"oldest unit {max(delay.seconds for delay in stalls):.1f} s")
+
+
+class PausedSplitSequence(SplitSequence):
+    """Workers have the least input memory, and a changed object pauses the first job."""
+
+    def __init__(self, spec: RunSpec, binary: Path, directory: Path) -> None:
+        super().__init__(spec, binary, directory)
+        self._original_object = self._storage.objects[CHANGED_OBJECT_PATH]
+        self._has_object_changed = False
+
+    def _start_workers(self) -> None:
+        self._start_builtin_workers(WORKER_COUNT, "--input-memory-mib=16")
+
+    def _select_request_fault(self, request: Any) -> str | None:
+        """Changes the object after planning, which precedes the first request of a worker."""
+        if self._reader_faults.requests and not self._has_object_changed:
+            self._has_object_changed = True
+            self._storage.put_object(CHANGED_OBJECT_PATH, self._original_object[0] * 2)
+        return super()._select_request_fault(request)
+
+    def _submit_job(self, name: str) -> Job:
+        job = super()._submit_job(name)
+        if len(self._jobs) == 1:
+            self._wait_until(lambda status: status["phase"] == "paused", "the pause")
+            pause_time = time.monotonic()
+            self._expect_exit_status(4)
+            self._storage.objects[CHANGED_OBJECT_PATH] = self._original_object
+            job.stop_intervals.append((pause_time, time.monotonic()))
+            self._resume_job(job, job.start_time)
+        return job
