@@ -298,7 +298,9 @@ void RunIndexer::restart_with_new_dictionary(IndexedRun& run) {
                        ? protocol::restore_key(partitions_.get_slots()[*slot_index++])
                        : dictionary_.get_keys()[id]);
   }
+  std::vector<uint64_t> pinned_keys = std::exchange(pinned_keys_, {});
   list_keys(run);
+  pinned_keys_ = std::move(pinned_keys);
   update_dictionary(run);
   clear_features(features);
   add_rows(keys, std::span(run.row_offsets).first(run.get_row_count()), run);
