@@ -66,7 +66,7 @@ std::string ReplicaManager::describe_lost_shards() const {
     const auto lacks_copy = [&](const pb::ShardMap::Replica& replica) {
       const ServerHealth& server = servers_.get_servers()[replica.server_id()];
       return server.liveness == Liveness::kLost ||
-             std::ranges::binary_search(server.report.sourceless_shards(),
+             std::ranges::binary_search(server.report.stalled_shards(),
                                         static_cast<protocol::ShardId>(shard));
     };
     if (!std::ranges::all_of(get_map().shards(shard).replicas(), lacks_copy)) continue;
@@ -207,7 +207,7 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
     capacity.max_replica_count = count_fitting_replicas(resources, size, kMaxUtilization);
     capacity.max_balanced_replica_count =
         count_fitting_replicas(resources, size, kMaxBalancedUtilization);
-    const auto& stalled_shards = server.report.sourceless_shards();
+    const auto& stalled_shards = server.report.stalled_shards();
     capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }
   return capacities;
@@ -311,22 +311,19 @@ void ReplicaManager::update_speeds() {
       state.count_under_replicated_shards() == 0;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = loads.size();
-    loads.push_back(
-        {replica_counts[server_id], server.report.resources().busy_seconds(), server.speed});
+    const pb::ServerResources& resources = server.report.resources();
+    loads.push_back({replica_counts[server_id], resources.busy_seconds(),
+                     static_cast<double>(resources.pull_bytes()), server.speed});
     is_steady &=
         replica_counts[server_id] == 0 || (server.report.has_resources() && !server.is_suspected &&
                                            shares_.get_share(server_id) > 0.5);
   }
-  if (!is_steady) return speed_meter_.reset();
-  speed_meter_.add_sample(loads, context_.executor.now());
-  // Workers shift their pulls after a move, which changes the estimates again.
-  const bool has_estimates =
-      std::ranges::any_of(loads, [](const ServerLoad& load) { return load.speed != 1; });
-  const double tolerance = has_estimates ? 2 * kSpeedTolerance : kSpeedTolerance;
+  if (!is_steady) return speed_meter_.interrupt_sample();
+  speed_meter_.add_loads(loads, context_.executor.now());
   // Nothing moves after the seal, so the next job's first map gets the exact speeds for free.
   const std::vector<double> speeds =
-      speed_meter_.estimate_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : tolerance);
-  if (!log_.is_job_running()) speed_meter_.reset();
+      speed_meter_.take_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
+  if (!log_.is_job_running()) speed_meter_ = {};
   if (speeds.empty()) return;
   spdlog::info("the servers' relative speeds are {:.2f}", fmt::join(speeds, ", "));
   servers_.set_speeds(speeds);

@@ -91,10 +91,15 @@ std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) c
   return source;
 }
 
+// The first connection to a holder can take seconds, and would take as long from another server.
 void CatchUp::fill_report(pb::ServerReport& report) const {
+  const bool have_all_replied =
+      std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.has_replied; });
+  const base::Duration timeout =
+      kTransferTimeout + (have_all_replied ? base::Duration() : rpc::kMaxTimeoutExtension);
   for (const auto& [shard, start_time] : sourceless_times_) {
-    if (context_.now() - start_time >= kTransferTimeout) {
-      report.add_sourceless_shards(shard);
+    if (context_.now() - start_time >= timeout) {
+      report.add_stalled_shards(shard);
     }
   }
 }
@@ -152,6 +157,7 @@ void CatchUp::handle_reply(net::ConnectionId connection, const pb::Message& repl
   for (auto& [server_id, peer] : peers_) {
     if (peer.connection != connection) continue;
     peer.last_reply_time = context_.now();
+    peer.has_replied = true;
     if (reply.has_snapshot_reply()) {
       handle_chunk(peer, reply, std::move(payload));
     } else if (reply.has_replica_query_reply()) {

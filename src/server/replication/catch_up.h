@@ -31,6 +31,7 @@ class CatchUp {
   struct Peer {
     net::ConnectionId connection = 0;
     base::TimePoint last_reply_time;
+    bool has_replied = false;
     std::map<protocol::ShardId, protocol::LogIndex> applied_indexes;
   };
 
