@@ -142,11 +142,11 @@ class Layout {
   }
 
   // Swaps read preferences until no chain of swaps narrows the difference between two servers.
-  void balance_read_preferences(const ShardPredicate& may_swap) {
+  void balance_read_preferences() {
     const auto shift_from_any_level = [&] {
       const std::set levels(preferred_counts_.begin(), preferred_counts_.end());
       return std::any_of(levels.rbegin(), levels.rend(),
-                         [&](int level) { return shift_read_preference(level, may_swap); });
+                         [&](int level) { return shift_read_preference(level); });
     };
     while (shift_from_any_level()) {
     }
@@ -176,10 +176,12 @@ class Layout {
 
   // Searches breadth-first for a chain of shards from a server that is preferred `level` times to
   // one that is preferred at least twice less, and swaps them all. Returns whether it found one.
-  bool shift_read_preference(int level, const ShardPredicate& may_swap) {
+  bool shift_read_preference(int level) {
     std::vector<std::vector<protocol::ShardId>> preferred_shards(capacities_.size());
     for (protocol::ShardId shard = 0; shard < get_shard_count(); ++shard) {
-      if (may_swap(shard)) preferred_shards[pairs_[shard][0]].push_back(shard);
+      const auto [first, second] = pairs_[shard];
+      if (is_live(capacities_[first]) && is_live(capacities_[second]))
+        preferred_shards[first].push_back(shard);
     }
     std::vector<protocol::ServerId> queue;
     for (protocol::ServerId server = 0; server < capacities_.size(); ++server) {
@@ -281,9 +283,9 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
     if (!second) return {};
     layout.add_shard({first, *second});
   }
-  const auto accept_any_shard = [](protocol::ShardId) { return true; };
-  move_replicas(servers, UINT32_MAX, accept_any_shard, layout);
-  layout.balance_read_preferences(accept_any_shard);
+  move_replicas(
+      servers, UINT32_MAX, [](protocol::ShardId) { return true; }, layout);
+  layout.balance_read_preferences();
   return layout.make_change();
 }
 
@@ -319,6 +321,8 @@ Replacements plan_replacements(const pb::ShardMap& map,
     const auto target = layout.select_partner(kept);
     if (target && layout.is_below_limit(*target)) layout.set_pair(shard, {kept, *target});
   }
+  if (layout.make_change().placements().empty()) return {};
+  layout.balance_read_preferences();
   return {.change = layout.make_change()};
 }
 
@@ -335,9 +339,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
       list_targets(map, capacities), max_move_count,
       [&](protocol::ShardId shard) { return !layout.is_changed(shard) && is_healthy(shard); },
       layout);
-  pb::ShardMapChanged change = layout.make_change();
-  if (!change.placements().empty()) return change;
-  layout.balance_read_preferences(is_healthy);
+  layout.balance_read_preferences();
   return layout.make_change();
 }
 

@@ -7,7 +7,8 @@
 #include "protocol/log.pb.h"
 
 // Pure functions that decide where replicas go. Each takes one ServerCapacity for each server of
-// the map, and returns a change without placements if there is nothing that it can do.
+// the map, and returns a change without placements if there is nothing that it can do. A change
+// makes all workers repeat their stages, so each also evens out the read preferences.
 
 namespace spotps::coordinator {
 
@@ -50,7 +51,7 @@ Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCa
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their
 // capacity, and from servers with many replicas for their speed to those with few; at most
-// max_move_count to each. With nothing to move, it evens out the read preferences.
+// max_move_count to each.
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count);

@@ -15,6 +15,17 @@ int compute_spread(std::span<const int> counts) {
   return maximum - minimum;
 }
 
+// Returns the number of replicas that change has placed, without swaps of read preferences.
+int apply_and_count_copies(TestMap& test, const pb::ShardMapChanged& change) {
+  test.apply(change);
+  int copy_count = 0;
+  for (const auto& shard : test.map.shards()) {
+    EXPECT_TRUE(shard.replicas(0).synced() || shard.replicas(1).synced());
+    if (!protocol::is_fully_synced(shard)) ++copy_count;
+  }
+  return copy_count;
+}
+
 // Runs rounds of rebalancing to the end, and checks that each keeps one synced replica in place.
 void rebalance(TestMap& test) {
   for (int round = 0; round < 100; ++round) {
@@ -65,7 +76,7 @@ TEST(PlacementTest, AServerOfHalfTheSpeedGetsHalfTheReplicasAndReads) {
       test.apply(plan_first_map(test.map, test.shard_count, test.capacities));
       EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
     } else {
-      EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 6);
+      EXPECT_EQ(apply_and_count_copies(test, plan_rebalancing(test.map, test.capacities, 4)), 6);
       test.sync_all_replicas();
       rebalance(test);
     }
@@ -96,11 +107,12 @@ TEST(PlacementTest, AStalledReplicaReturnsToItsRetiredHolderIfNoServerHasRoom) {
 TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
   TestMap test(24, 1, 384);
   test.capacities[23].availability = Availability::kLost;
-  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 32);
+  EXPECT_EQ(apply_and_count_copies(test, plan_replacements(test.map, test.capacities).change), 32);
   const std::vector<int> counts = test.count_replicas();
   EXPECT_EQ(counts[23], 0);
   EXPECT_LE(compute_spread(std::span(counts).first(23)), 1);
-  for (const auto& shard : test.map.shards()) EXPECT_TRUE(shard.replicas(0).synced());
+  test.sync_all_replicas();
+  EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
 }
 
 TEST(PlacementTest, WithoutAThirdMachineALostServerKeepsItsReplicas) {
@@ -151,7 +163,7 @@ TEST(PlacementTest, LostReplicasMoveOnlyIfAllOfThemFit) {
   EXPECT_EQ(test.apply(replacements.change), 0);
   test.start_server(5, "machine-5");
   test.capacities[5].share = 0;
-  EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 8);
+  EXPECT_EQ(apply_and_count_copies(test, plan_replacements(test.map, test.capacities).change), 8);
   EXPECT_EQ(test.count_replicas(), (std::vector{0, 9, 9, 9, 9, 4}));
 }
 
