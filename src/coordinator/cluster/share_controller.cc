@@ -17,6 +17,8 @@ constexpr double kFirstShare = 0.25;
 constexpr double kToleratedRate = 0.8;
 // The same while replicas are copied, which slows healthy servers.
 constexpr double kToleratedRateWhileCopying = 0.25;
+// A trial must raise the rate by this factor.
+constexpr double kMinTrialGain = 1 + kFirstShare / 2;
 // Of the time for which a server delays workers.
 constexpr double kToleratedStallFraction = 0.01;
 
@@ -150,14 +152,19 @@ void ShareController::add_fault(Server& server, int min_fault_count) const {
 // A queue at a saturated server delays workers too, but leaves no gaps between its heartbeats.
 bool ShareController::detect_intermittent_fault(Server& server,
                                                 const ServerObservation& observation,
-                                                const Interval& interval) {
+                                                const Interval& interval) const {
   const bool is_comparable = interval.is_fully_synced && interval.has_enough_healthy_machines;
   const bool is_delaying = is_comparable && observation.is_delaying;
   server.delay_duration =
       std::max(kZero, server.delay_duration + (is_delaying ? 1 : -1) * interval.duration);
   if (is_comparable && !observation.is_punctual) server.stall_duration += interval.duration;
-  if (server.delay_duration == kZero) server.stall_duration = kZero;
-  return is_delaying &&
+  server.missing_unit_count +=
+      normal_rate_ / kMinTrialGain * base::to_seconds(interval.duration) - interval.unit_count;
+  if (server.delay_duration == kZero) {
+    server.stall_duration = kZero;
+    server.missing_unit_count = 0;
+  }
+  return is_delaying && (rate_before_trial_eviction_ == 0 || server.missing_unit_count > 0) &&
          server.delay_duration >= rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval) &&
          server.stall_duration >=
              base::scale_duration(server.delay_duration, kToleratedStallFraction);
@@ -192,8 +199,7 @@ std::optional<std::string> ShareController::reduce_share(Server& server,
     return "is evicted: it sends heartbeats, but the job waits for it";
   }
   // normal_rate_ may include this fault's cost, and a smaller share would not lower that cost.
-  if (detect_intermittent_fault(server, observation, interval) &&
-      rate_before_trial_eviction_ == 0) {
+  if (detect_intermittent_fault(server, observation, interval)) {
     rate_before_trial_eviction_ = get_unbiased_rate();
     add_fault(server, 2);
     return "is evicted: it stalls intermittently, and workers wait for it";
@@ -261,7 +267,7 @@ void ShareController::update_normal_rate(const Interval& interval) {
   if (normal_rate_ > 0)
     normal_rate_weight_ += (1 - normal_rate_weight_) * seconds / (averaging_seconds + seconds);
   for (double* previous_rate : {&rate_before_trial_, &rate_before_trial_eviction_}) {
-    if (get_unbiased_rate() > *previous_rate * (1 + kFirstShare / 2)) *previous_rate = 0;
+    if (get_unbiased_rate() > *previous_rate * kMinTrialGain) *previous_rate = 0;
   }
 }
 

@@ -31,7 +31,8 @@ struct ServerObservation {
 // grows with each fault, the share doubles in steps. A server that is the bottleneck for long,
 // without any drop in the rate, loses a quarter of its share, and that is repeated only if it
 // raised the rate. If it delays workers and also stalls, which a queue does not explain, it loses
-// its whole share on the same condition. See journal/degraded-servers.md. Performs no I/O.
+// its whole share, on the same condition or if the rate has dropped. See
+// journal/degraded-servers.md. Performs no I/O.
 class ShareController {
  public:
   struct Reduction {
@@ -85,6 +86,7 @@ class ShareController {
     base::Duration bottleneck_duration{};
     base::Duration delay_duration{};  // The time with is_delaying, less the time without.
     base::Duration stall_duration{};  // The time without is_punctual since delay_duration was 0.
+    double missing_unit_count = 0;    // Since then, beyond the gain that justifies a trial.
   };
 
   // What one update knows of the whole job.
@@ -103,8 +105,8 @@ class ShareController {
   void add_fault(Server& server, int min_fault_count) const;
   std::optional<std::string> reduce_share(Server& server, const ServerObservation& observation,
                                           const Interval& interval);
-  static bool detect_intermittent_fault(Server& server, const ServerObservation& observation,
-                                        const Interval& interval);
+  bool detect_intermittent_fault(Server& server, const ServerObservation& observation,
+                                 const Interval& interval) const;
   void restore_share(Server& server, const Interval& interval) const;
   void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
   void update_normal_rate(const Interval& interval);

@@ -150,6 +150,14 @@ TEST_F(ShareControllerAtJobStartTest, ATrialEvictionIsRepeatedOnlyIfItRaisedTheR
   EXPECT_TRUE(controller.is_evicted(3));
 }
 
+TEST_F(ShareControllerAtJobStartTest, AFailedTrialDoesNotExcuseALaterDropInTheRate) {
+  EXPECT_EQ(run_with_packet_loss({2}, 3s), 1);
+  servers[2] = {};
+  run_for(1min);
+  EXPECT_EQ(run_with_packet_loss({3}, 3s, kNormalRate * 3 / 4), 1);
+  EXPECT_TRUE(controller.is_evicted(3));
+}
+
 TEST_F(ShareControllerAtJobStartTest, NoneIsEvictedWhenMostServersHavePacketLoss) {
   EXPECT_EQ(run_with_packet_loss({0, 1, 2, 3}, 1min), 0);
 }
