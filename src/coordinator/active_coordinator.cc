@@ -15,10 +15,11 @@ bool is_from_outdated_server(const protocol::JobState& state, const pb::Message&
 
 }  // namespace
 
-ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log)
+ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log,
+                                     std::set<uint64_t> searching_server_nonces)
     : context_(context),
       log_(log),
-      servers_(context, log),
+      servers_(context, log, std::move(searching_server_nonces)),
       workers_(context, log),
       commits_(context, log, workers_),
       operators_(context, log,

@@ -18,7 +18,8 @@ namespace spotps::coordinator {
 class ActiveCoordinator {
  public:
   // Requires that the term's first batch is durable.
-  ActiveCoordinator(CoordinatorContext& context, LogWriter& log);
+  ActiveCoordinator(CoordinatorContext& context, LogWriter& log,
+                    std::set<uint64_t> searching_server_nonces);
 
   void handle_message(net::ConnectionId connection, const pb::Message& message);
   void handle_close(net::ConnectionId connection);

@@ -120,8 +120,9 @@ void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time
 void CoordinatorNode::Implementation::handle_batch_durable() {
   if (!active_) {
     spdlog::info("active in term {}", cache_.get_state().get_term().term());
-    std::exchange(monitor_, nullptr)->disconnect();
-    active_ = std::make_unique<ActiveCoordinator>(context_, *writer_);
+    monitor_->disconnect();
+    active_ = std::make_unique<ActiveCoordinator>(
+        context_, *writer_, std::exchange(monitor_, nullptr)->list_searching_servers());
   }
   active_->handle_durable_state();
 }

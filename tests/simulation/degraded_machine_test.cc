@@ -267,6 +267,24 @@ TEST_F(LoadedClusterTest, AFailoverNeedsNoNewRoute) {
   expect_no_running_server_lost();
 }
 
+TEST_F(LoadedClusterTest, ANewCoordinatorDoesNotRestartTheTimeoutOfASilentServer) {
+  const size_t index = find_active_index();
+  cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
+  cluster.crash_host(cluster.coordinators[index], /*is_power_loss=*/true);
+  EXPECT_LT(measure_throughput(5s).max_gap_seconds, base::to_seconds(2 * rpc::kNodeTimeout));
+  expect_no_running_server_lost();
+}
+
+// Servers connect to each other only to copy replicas.
+TEST_F(LoadedClusterTest, ADelayedFirstPacketMovesNoReplicaASecondTime) {
+  cluster.network.first_packet_delay = 3s;
+  const uint64_t map_version = cluster.get_job_state().get_shard_map().version();
+  cluster.crash_host(cluster.servers[kPlainServerIndex], /*is_power_loss=*/true);
+  EXPECT_LE(measure_throughput(20s).max_gap_seconds, 1.5);
+  EXPECT_EQ(get_status().under_replicated_shard_count(), 0);
+  EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version + 1);
+}
+
 TEST_F(LoadedClusterTest, ANewCoordinatorKeepsItsTermWhileTheStoreIsSlow) {
   const size_t index = find_active_index();
   cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);

@@ -73,6 +73,18 @@ void LeaderMonitor::record_redirect(const pb::Message& hello) {
   redirect.worker_term = hello.worker_hello().term();
 }
 
+std::set<uint64_t> LeaderMonitor::list_searching_servers() const {
+  std::set<uint64_t> nonces;
+  for (const auto& [nonce, redirect] : redirects_by_nonce_) {
+    if (redirect.is_server &&
+        redirect.last_time - redirect.first_time >= rpc::kLateHeartbeatDelay &&
+        context_.get_time_since(redirect.last_time) < rpc::kNodeTimeout) {
+      nonces.insert(nonce);
+    }
+  }
+  return nonces;
+}
+
 void LeaderMonitor::handle_ping_reply(const pb::CoordinatorPing& reply) {
   has_connection_replied_ = true;
   refusal_time_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coordinator/coordinator_context.h"
 #include "coordinator/log/log_cache.h"
@@ -24,6 +25,9 @@ class LeaderMonitor {
 
   // Records that a server or worker sent hello to this standby.
   void record_redirect(const pb::Message& hello);
+
+  // Returns the process nonces of the servers that keep sending hellos, in search of a new leader.
+  std::set<uint64_t> list_searching_servers() const;
 
   bool is_leader_connection(net::ConnectionId connection) const {
     return connection == connection_;

@@ -7,12 +7,29 @@
 
 namespace spotps::coordinator {
 
-void ServerMonitor::reset(const pb::ShardMap& map) {
+void ServerMonitor::reset() {
   for (Contact& contact : contacts_) close_probe(contact);
-  servers_.assign(map.servers_size(), {});
-  contacts_.assign(map.servers_size(), {make_detector()});
-  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    handle_session_end(server_id, map.servers(server_id).address());
+  servers_.clear();
+  contacts_.clear();
+}
+
+void ServerMonitor::start_monitoring(const protocol::JobState& state,
+                                     const std::set<uint64_t>& searching_nonces) {
+  reset();
+  committed_unit_count_ = state.get_committed_unit_count();
+  const auto& servers = state.get_shard_map().servers();
+  const auto is_searching = [&](const pb::ShardMap::Server& server) {
+    return searching_nonces.contains(server.process_nonce());
+  };
+  const bool are_most_searching = 2 * std::ranges::count_if(servers, is_searching) > servers.size();
+  for (const pb::ShardMap::Server& server : servers) {
+    base::TimePoint contact_time = context_.get_running_time();
+    if (are_most_searching && !is_searching(server)) {
+      contact_time -= rpc::kNodeTimeout - rpc::kLateHeartbeatDelay;
+    }
+    servers_.emplace_back();
+    contacts_.push_back({{rpc::kHeartbeatInterval, contact_time}});
+    handle_session_end(servers_.size() - 1, server.address());
   }
 }
 

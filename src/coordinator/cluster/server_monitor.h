@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "coordinator/coordinator_context.h"
@@ -35,8 +36,14 @@ class ServerMonitor {
  public:
   explicit ServerMonitor(CoordinatorContext& context) : context_(context) {}
 
-  // Forgets all servers, and starts to probe those of map.
-  void reset(const pb::ShardMap& map);
+  // Forgets all servers.
+  void reset();
+
+  // Resets, and starts to probe the servers of state. searching_nonces is the result of
+  // LeaderMonitor::list_searching_servers at the takeover. If it has most servers, the others have
+  // been silent since the previous leader failed, and get only the time to answer a probe.
+  void start_monitoring(const protocol::JobState& state,
+                        const std::set<uint64_t>& searching_nonces);
 
   const std::vector<ServerHealth>& get_servers() const { return servers_; }
 

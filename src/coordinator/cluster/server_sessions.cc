@@ -9,11 +9,15 @@
 
 namespace spotps::coordinator {
 
-ServerSessions::ServerSessions(CoordinatorContext& context, LogWriter& log)
-    : context_(context), log_(log), monitor_(context) {}
+ServerSessions::ServerSessions(CoordinatorContext& context, LogWriter& log,
+                               std::set<uint64_t> searching_nonces)
+    : context_(context),
+      log_(log),
+      monitor_(context),
+      searching_nonces_(std::move(searching_nonces)) {}
 
 void ServerSessions::close_connections() {
-  monitor_.reset({});
+  monitor_.reset();
   for (const auto& [connection, session] : sessions_) context_.transport.close(connection);
 }
 
@@ -84,7 +88,7 @@ void ServerSessions::handle_durable_state() {
     release_servers();
   } else if (state.get_created_index() != created_index_) {
     created_index_ = state.get_created_index();
-    monitor_.reset(state.get_shard_map());
+    monitor_.start_monitoring(state, std::exchange(searching_nonces_, {}));
     // A server that has yet to learn of the last job's end follows the log, and then reconnects.
     for (auto& [connection, session] : sessions_) {
       if (session.job_id != 0) {
@@ -160,7 +164,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
 
 void ServerSessions::release_servers() {
   for (auto& [connection, session] : sessions_) session.server_id.reset();
-  monitor_.reset({});
+  monitor_.reset();
 }
 
 Status ServerSessions::check_log_position(const pb::ServerHello& hello) const {

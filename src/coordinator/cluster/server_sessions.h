@@ -13,7 +13,8 @@ namespace spotps::coordinator {
 // Registers servers, streams the log to them, and takes their reports.
 class ServerSessions {
  public:
-  ServerSessions(CoordinatorContext& context, LogWriter& log);
+  // See ServerMonitor::start_monitoring for searching_nonces.
+  ServerSessions(CoordinatorContext& context, LogWriter& log, std::set<uint64_t> searching_nonces);
 
   // Ends every session. No other call may follow.
   void close_connections();
@@ -65,6 +66,7 @@ class ServerSessions {
   CoordinatorContext& context_;
   LogWriter& log_;
   ServerMonitor monitor_;
+  std::set<uint64_t> searching_nonces_;
   std::map<net::ConnectionId, Session> sessions_;
   protocol::LogIndex created_index_ = 0;
   base::TimePoint arrival_time_;  // When a server of this job last connected for the first time.
