@@ -146,11 +146,6 @@ SPOTPS_VECTORIZED size_t insert_chunk(SlotTable table, std::span<const uint64_t>
   return key_count;
 }
 
-std::span<uint64_t> allocate_words(size_t word_count, base::AlignedBuffer& memory) {
-  memory = base::allocate_for_random_access(word_count * sizeof(uint64_t));
-  return {reinterpret_cast<uint64_t*>(memory.data()), word_count};
-}
-
 }  // namespace
 
 KeyIndexer::KeyIndexer() { resize_slots(4 * kChunkSize); }
@@ -158,6 +153,13 @@ KeyIndexer::KeyIndexer() { resize_slots(4 * kChunkSize); }
 void KeyIndexer::clear() {
   std::ranges::fill(slots_, 0);
   key_count_ = 0;
+}
+
+void KeyIndexer::reserve(size_t key_count) {
+  const size_t slot_count = std::bit_ceil(2 * key_count);
+  if (slot_count * sizeof(uint64_t) <= slot_memory_.size()) return;
+  allocate_slots(slot_count);
+  resize_slots(slots_.size());
 }
 
 void KeyIndexer::insert_keys(std::span<const uint64_t> keys, uint32_t* indexes) {
@@ -169,11 +171,20 @@ void KeyIndexer::insert_keys(std::span<const uint64_t> keys, uint32_t* indexes) 
   }
 }
 
+void KeyIndexer::allocate_slots(size_t slot_count) {
+  slot_memory_ = base::allocate_for_random_access(slot_count * sizeof(uint64_t));
+  key_memory_ = base::allocate_for_random_access(slot_count / 2 * sizeof(uint64_t));
+}
+
 void KeyIndexer::resize_slots(size_t slot_count) {
-  const base::AlignedBuffer old_memory = std::move(key_memory_);
   const std::span<const uint64_t> old_keys = get_distinct_keys();
-  slots_ = allocate_words(slot_count, slot_memory_);
-  keys_ = allocate_words(slot_count / 2, key_memory_);
+  base::AlignedBuffer old_memory;
+  if (slot_count * sizeof(uint64_t) > slot_memory_.size()) {
+    old_memory = std::move(key_memory_);
+    allocate_slots(slot_count);
+  }
+  slots_ = {reinterpret_cast<uint64_t*>(slot_memory_.data()), slot_count};
+  keys_ = {reinterpret_cast<uint64_t*>(key_memory_.data()), slot_count / 2};
   clear();
   const SlotTable table(slots_);
   for (const uint64_t key : old_keys) table.find_or_insert(key, keys_.data(), key_count_);

@@ -15,6 +15,9 @@ class KeyIndexer {
   KeyIndexer();
 
   void clear();
+  // Lets the table grow in place up to key_count keys, so that it touches no page that it later
+  // frees. Requires that it has no keys.
+  void reserve(size_t key_count);
 
   // Stores the index of keys[i] in indexes[i]. Requires fewer than 2^30 distinct keys.
   void insert_keys(std::span<const uint64_t> keys, uint32_t* indexes);
@@ -23,6 +26,7 @@ class KeyIndexer {
   std::span<const uint64_t> get_distinct_keys() const { return keys_.first(key_count_); }
 
  private:
+  void allocate_slots(size_t slot_count);
   void resize_slots(size_t slot_count);
 
   std::span<uint64_t> slots_;  // See SlotTable in key_indexer.cc.

@@ -43,6 +43,7 @@ Status make_intercept_key_error();
 // Builds the UnitExamples of a sample, whose keys are in no particular order. Not thread-safe.
 class ExampleCollector {
  public:
+  void reserve_keys(size_t key_count) { indexer_.reserve(key_count); }
   // Empties examples, keeping its memory.
   void start_examples(UnitExamples& examples);
   void append_batch(const data::ExampleBatch& batch, UnitExamples& examples);

@@ -11,6 +11,7 @@ namespace spotps::submit {
 namespace {
 
 constexpr size_t kProbeCount = 128;
+constexpr size_t kTypicalOccurrenceCount = 4;  // Of a key, at least.
 constexpr double kMinUserFraction = 1.0 / 16;  // Bounds the rows that are read.
 
 void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
@@ -70,8 +71,10 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
   }
   SampledRows sample;
   models::UnitExamples& examples = sample.examples;
-  examples.key_indexes.reset(options.feature_count);
+  const size_t feature_count = options.feature_count * (options.validation ? 3 : 2) / 2;
+  examples.key_indexes.reset(feature_count);
   models::ExampleCollector collector;
+  collector.reserve_keys(feature_count / kTypicalOccurrenceCount);
   collector.start_examples(examples);
   RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
   // A first column with few values gives a sample of quite another size, and a biased one.

@@ -34,6 +34,22 @@ TEST(KeyIndexerTest, NumbersKeysConsecutivelyThroughGrowthAndReuse) {
   }
 }
 
+TEST(KeyIndexerTest, ReservedTableGrowsInPlaceWithTheSameIndexes) {
+  std::vector<uint64_t> keys(100'000);
+  std::ranges::generate(keys, std::mt19937_64(1));
+  std::vector<uint32_t> expected_indexes(keys.size());
+  KeyIndexer().insert_keys(keys, expected_indexes.data());
+  for (const size_t reserved_count : {keys.size() / 4, keys.size()}) {
+    KeyIndexer indexer;
+    indexer.reserve(reserved_count);
+    const uint64_t* const address = indexer.get_distinct_keys().data();
+    std::vector<uint32_t> indexes(keys.size());
+    indexer.insert_keys(keys, indexes.data());
+    EXPECT_EQ(indexes, expected_indexes);
+    EXPECT_TRUE(reserved_count < keys.size() || indexer.get_distinct_keys().data() == address);
+  }
+}
+
 // These keys' hashes differ only in the bits that select a slot, which a slot does not store.
 TEST(KeyIndexerTest, DistinguishesKeysWithEqualTags) {
   std::vector<uint64_t> keys;
