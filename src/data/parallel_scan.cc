@@ -65,6 +65,13 @@ Result<RowCounts> scan_chunks(
   return totals;
 }
 
+Status check_rows(const pb::Manifest& manifest) {
+  if (manifest.files().empty()) return {};
+  return scan_rows<bool>(
+             manifest, [](const ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
+      .status();
+}
+
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                                BatchCallback callback, ReaderOptions options) {
   RowCounts totals;

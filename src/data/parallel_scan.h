@@ -30,6 +30,9 @@ Result<RowCounts> scan_chunks(
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                                BatchCallback callback, ReaderOptions options = {});
 
+// Fails if the input is unreadable, or has more bad rows than the manifest allows.
+Status check_rows(const pb::Manifest& manifest);
+
 // Processes every row in parallel and delivers the results in input order. Each chunk of some
 // thousand rows gets a default-constructed Output. accumulate runs concurrently for different
 // chunks; consume runs for one chunk at a time, in order, on any thread.

@@ -10,6 +10,7 @@
 #include "object_store/file_patterns.h"
 #include "submit/job_command.h"
 #include "submit/job_output.h"
+#include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 #include "submit/warm_start.h"
 

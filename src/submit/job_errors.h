@@ -11,4 +11,9 @@ inline constexpr ErrorCode kJobPaused{101};
 inline constexpr ErrorCode kJobCancelled{102};
 inline constexpr ErrorCode kOtherJobUnfinished{103};
 
+// Prefixes an error's message with the option that caused it.
+inline Status name_option(std::string_view option, const Status& status) {
+  return status.ok() ? status : make_error(status.code(), "{}: {}", option, status.message());
+}
+
 }  // namespace spotps::submit

@@ -6,6 +6,7 @@
 
 #include "data/features/schema_compatibility.h"
 #include "data/parallel_scan.h"
+#include "models/model.h"
 #include "models/store/load_units.h"
 #include "models/store/model_input.h"
 #include "models/workload.h"
@@ -18,14 +19,10 @@
 namespace spotps::submit {
 namespace {
 
-// Reads every row, because a bad one would otherwise be found only after the training.
-Status add_validation(const RunOptions& options, pb::JobSpec& spec) {
+Status add_custom_validation(const RunOptions& options, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(pb::Manifest manifest, make_validation_manifest(options, spec));
-  RETURN_IF_ERROR(
-      data::scan_rows<bool>(
-          manifest, [](const data::ExampleBatch&, bool&) {}, [](bool&) { return Status(); })
-          .status());
-  return spec.model() == "custom" ? add_validation_clocks(std::move(manifest), spec) : Status();
+  RETURN_IF_ERROR(data::check_rows(manifest));
+  return add_validation_clocks(std::move(manifest), spec);
 }
 
 Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
@@ -62,21 +59,18 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
                                      get_validation_scratch_directory(options));
 }
 
-Status name_option(std::string_view option, const Status& status) {
-  return status.ok() ? status : make_error(status.code(), "{}: {}", option, status.message());
-}
-
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
   RETURN_IF_ERROR(validate_quality_limits(options.quality_limits, spec));
-  if (!options.validation_paths.empty()) {
-    RETURN_IF_ERROR(name_option("--validation", add_validation(options, spec)));
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  if (!options.validation_paths.empty() &&
+      !models::get_model(workload.model().kind()).is_predictive()) {
+    RETURN_IF_ERROR(name_option("--validation", add_custom_validation(options, spec)));
   }
   if (!options.init_model_directory.empty()) {
     RETURN_IF_ERROR(name_option("--init-model " + options.init_model_directory,
                                 add_warm_start(options.init_model_directory, spec)));
   }
   *spec.mutable_prices() = options.prices;
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   spec.set_epoch_count(workload.layout().epoch_count());
   return spec;
 }

@@ -11,7 +11,4 @@ std::string get_validation_scratch_directory(const RunOptions& options);
 // Requires options.validation_paths.
 Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec);
 
-// Prefixes an error's message with the option that caused it.
-Status name_option(std::string_view option, const Status& status);
-
 }  // namespace spotps::submit

@@ -9,6 +9,7 @@
 #include "models/model.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
+#include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 #include "submit/validation.h"
 

@@ -52,7 +52,7 @@ struct RunOptions {
   std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
 };
 
-// Checks the validation input and the warm-start model, and returns spec with the warm start and
+// Checks a custom job's validation input and the warm-start model, and returns spec with those and
 // the prices filled in. Needs no cluster. Writes only a converted copy of compressed validation
 // input, in the output directory.
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec);

@@ -6,6 +6,7 @@
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "submit/init_model.h"
+#include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 
 namespace spotps::submit {

@@ -4,9 +4,11 @@
 #include <future>
 #include <set>
 
+#include "data/parallel_scan.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"
+#include "submit/job_errors.h"
 #include "submit/planning/feature_coupling.h"
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_table.h"
@@ -45,25 +47,14 @@ bool shares_files(const pb::Manifest& first, const pb::Manifest& second) {
   });
 }
 
-// Returns nullopt for training rows too, which would make the search choose a model that memorizes.
-Result<std::optional<pb::Manifest>> open_validation_input(const JobOptions& options,
-                                                          const pb::Workload& workload,
-                                                          const std::string& scratch_directory) {
-  if (options.validation_locations.empty() ||
-      options.validation_locations == options.input.locations) {
-    return std::optional<pb::Manifest>();
-  }
-  Result<pb::Manifest> manifest =
-      models::make_model_manifest(models::get_model_schema(workload),
-                                  {.locations = options.validation_locations,
-                                   .label_type = workload.manifest().label_type(),
-                                   .max_bad_row_count = options.input.max_bad_row_count},
-                                  scratch_directory + "/validation");
-  if (!manifest.ok()) {
-    return make_error(manifest.status().code(), "--validation: {}", manifest.status().message());
-  }
-  if (shares_files(*manifest, workload.manifest())) return std::optional<pb::Manifest>();
-  return std::optional(*std::move(manifest));
+Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::Workload& workload,
+                                           const std::string& scratch_directory) {
+  if (options.validation_locations == options.input.locations) return workload.manifest();
+  return models::make_model_manifest(models::get_model_schema(workload),
+                                     {.locations = options.validation_locations,
+                                      .label_type = workload.manifest().label_type(),
+                                      .max_bad_row_count = options.input.max_bad_row_count},
+                                     scratch_directory + "/validation");
 }
 
 }  // namespace
@@ -74,8 +65,18 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
       .feature_count = choose_sample_feature_count(workload),
       .has_intercept = true,
       .keeps_whole_users = workload.manifest().label_type() == pb::LABEL_REAL};
-  ASSIGN_OR_RETURN(sample_options.validation,
-                   open_validation_input(options, workload, scratch_directory));
+  // A malformed validation row would otherwise be found only after the training.
+  std::future<Status> validation_check;
+  if (!options.validation_locations.empty()) {
+    const auto validation = open_validation_input(options, workload, scratch_directory);
+    RETURN_IF_ERROR(name_option("--validation", validation.status()));
+    validation_check = std::async(std::launch::async, data::check_rows, *validation);
+    // Training rows would make the search choose a model that memorizes.
+    if (options.validation_locations != options.input.locations &&
+        !shares_files(*validation, workload.manifest())) {
+      sample_options.validation = *validation;
+    }
+  }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   std::vector<float> key_scales;
@@ -92,6 +93,8 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   workload.mutable_training()->set_in_flight_fraction(
       choose_in_flight_fraction(workload, parameters.second_half_gain));
   ASSIGN_OR_RETURN(*spec.add_tables(), plan_table(options, parameters, workload));
+  if (validation_check.valid())
+    RETURN_IF_ERROR(name_option("--validation", validation_check.get()));
   return plan_units(options, parameters.epoch_count, parameters.order, workload, spec);
 }
 
