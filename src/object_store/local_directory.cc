@@ -7,13 +7,17 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <utility>
 
+#include "base/aligned_buffer.h"
 #include "base/file_system.h"
 #include "base/random.h"
 
 namespace spotps::object_store {
 namespace {
 
+// All but the unaligned header and tail bypass the page cache, whose allocation takes more CPU time
+// than the rest of an export.
 class LocalWriter final : public FileWriter {
  public:
   LocalWriter(std::string path, std::unique_ptr<base::File> file)
@@ -24,14 +28,18 @@ class LocalWriter final : public FileWriter {
   }
 
   Status append_bytes(std::string_view bytes) override {
-    RETURN_IF_ERROR(file_->write_at(size_, std::as_bytes(std::span(bytes))));
-    constexpr uint64_t kWritebackBytes = 2 << 20;
-    if (size_ % kWritebackBytes + bytes.size() >= kWritebackBytes) file_->start_writeback();
-    size_ += bytes.size();
+    while (!bytes.empty()) {
+      if (buffered_size_ == buffer_.size()) RETURN_IF_ERROR(write_full_buffer());
+      const size_t size = bytes.copy(reinterpret_cast<char*>(buffer_.data()) + buffered_size_,
+                                     buffer_.size() - buffered_size_);
+      buffered_size_ += size;
+      bytes.remove_prefix(size);
+    }
     return {};
   }
 
   Status finish_file(std::string_view header) override {
+    RETURN_IF_ERROR(file_->write_at(written_size_, buffer_.span().first(buffered_size_)));
     RETURN_IF_ERROR(file_->write_at(0, std::as_bytes(std::span(header))));
     RETURN_IF_ERROR(file_->sync());
     file_.reset();
@@ -39,9 +47,23 @@ class LocalWriter final : public FileWriter {
   }
 
  private:
+  Status write_full_buffer() {
+    if (!direct_file_) {
+      ASSIGN_OR_RETURN(direct_file_,
+                       base::get_posix_file_system().open_file(path_, base::OpenMode::kUpdate));
+      direct_file_->bypass_page_cache();
+    }
+    RETURN_IF_ERROR(direct_file_->write_at(written_size_, buffer_.span()));
+    written_size_ += std::exchange(buffered_size_, 0);
+    return {};
+  }
+
   const std::string path_;
   std::unique_ptr<base::File> file_;
-  uint64_t size_ = 0;
+  std::unique_ptr<base::File> direct_file_;
+  base::AlignedBuffer buffer_{size_t{1} << 20};
+  size_t buffered_size_ = 0;
+  uint64_t written_size_ = 0;
 };
 
 class LocalDirectory final : public Directory {
