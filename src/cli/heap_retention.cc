@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/free_memory.h"
+#include "base/heap_prefault.h"
 
 namespace spotps::cli {
 namespace {
@@ -38,6 +39,7 @@ void retain_whole_heap() {
   if (block == nullptr) return;
   madvise(block - reinterpret_cast<uintptr_t>(block) % getpagesize(), size, MADV_HUGEPAGE);
   std::free(block);
+  base::enable_heap_prefault();
 }
 
 }  // namespace spotps::cli

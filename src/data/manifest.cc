@@ -7,10 +7,12 @@
 #include <map>
 
 #include "base/hash.h"
+#include "base/heap_prefault.h"
 #include "data/features/columns.h"
 #include "data/features/field_coverage.h"
 #include "data/file_inspection.h"
 #include "data/input_files.h"
+#include "data/input_segments.h"
 #include "data/parallel_scan.h"
 #include "data/sample_windows.h"
 #include "data/synthetic/synthetic_spec.h"
@@ -23,6 +25,8 @@ constexpr uint64_t kSampleCount = 64;
 constexpr uint64_t kFirstSampleRowCount = 64;
 constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
+// The windows' bytes, with their dictionaries and decoders.
+constexpr uint64_t kWindowMemorySize = 3 * kTotalSampleWindowSize;
 
 // Tests whether labels are constant, or differ between consecutive rows by less than half of what
 // independent ones would.
@@ -117,6 +121,7 @@ Result<SampleTotals> read_enough_samples(const pb::Manifest& manifest,
 // The estimated row count is 0 only if the input has no rows.
 Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
   const std::vector<PositionRange> windows = list_sample_windows(manifest);
+  if (windows.size() > 1 && has_remote_files(manifest)) base::prefault_heap(kWindowMemorySize);
   ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, windows));
   manifest.set_is_grouped_by_label(
       totals.weight_sum == 0 ||

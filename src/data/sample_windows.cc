@@ -8,7 +8,6 @@
 namespace spotps::data {
 namespace {
 
-constexpr double kTotalWindowSize = 64 << 20;  // In stored bytes.
 constexpr double kMinWindowCount = 8;
 constexpr double kMaxWindowCount = 128;
 
@@ -18,11 +17,11 @@ std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest) {
   const uint64_t position_count = manifest.position_count();
   const double segment_length = get_mean_segment_length(manifest);
   const double bytes_per_position = get_bytes_per_position(manifest);
-  if (segment_length < 2 || position_count * bytes_per_position <= kTotalWindowSize ||
+  if (segment_length < 2 || position_count * bytes_per_position <= kTotalSampleWindowSize ||
       manifest.is_grouped_by_label()) {
     return {{0, position_count}};
   }
-  const double total_length = kTotalWindowSize / bytes_per_position;
+  const double total_length = kTotalSampleWindowSize / bytes_per_position;
   const uint64_t count = std::bit_floor<uint64_t>(
       std::clamp(total_length / segment_length, kMinWindowCount, kMaxWindowCount));
   std::vector<PositionRange> windows;

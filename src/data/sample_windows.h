@@ -7,6 +7,8 @@
 
 namespace spotps::data {
 
+inline constexpr uint64_t kTotalSampleWindowSize = 64 << 20;  // In stored bytes.
+
 // Returns the ascending, disjoint ranges from which every sample of manifest takes equal shares.
 //
 // That is the whole input, unless it has long segments and is large. A few rows of a segment can

@@ -5,14 +5,22 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "base/heap_prefault.h"
+#include "data/input_segments.h"
 #include "models/input_sample.h"
 
 namespace spotps::submit {
 namespace {
 
 constexpr size_t kProbeCount = 128;
-constexpr size_t kTypicalOccurrenceCount = 4;  // Of a key, at least.
+constexpr size_t kTypicalOccurrenceCount = 8;  // Of a key.
+constexpr size_t kBytesPerFeature = 10;  // Its index, and its share of the keys and the models.
 constexpr double kMinUserFraction = 1.0 / 16;  // Bounds the rows that are read.
+
+size_t count_features(const pb::Manifest& manifest, double max_row_count) {
+  return static_cast<size_t>(std::min<double>(max_row_count, manifest.estimated_row_count()) *
+                             manifest.mean_feature_count());
+}
 
 void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
                           models::ExampleCollector& collector, models::UnitExamples& examples) {
@@ -71,7 +79,13 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
   }
   SampledRows sample;
   models::UnitExamples& examples = sample.examples;
-  const size_t feature_count = options.feature_count * (options.validation ? 3 : 2) / 2;
+  const size_t input_feature_count = count_features(manifest, row_count);
+  const size_t feature_count =
+      input_feature_count +
+      (options.validation ? count_features(*options.validation, row_count / 2) : 0);
+  // All probes of remote files are read at once.
+  base::prefault_heap(feature_count * kBytesPerFeature +
+      (data::has_remote_files(manifest) ? input_feature_count * sizeof(uint64_t) : 0));
   examples.key_indexes.reset(feature_count);
   models::ExampleCollector collector;
   collector.reserve_keys(feature_count / kTypicalOccurrenceCount);
