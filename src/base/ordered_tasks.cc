@@ -25,7 +25,7 @@ class OrderedTaskQueue {
       window_moved_.wait(lock, [&] {
         return !has_tasks() || started_count_ < completed_count_ + results_.size();
       });
-      if (!has_tasks()) return;
+      if (!has_tasks()) return window_moved_.notify_all();
       const uint64_t task_index = started_count_++;
       lock.unlock();
       Result<Completion> result = run_task_(task_index, thread_index);
@@ -52,7 +52,7 @@ class OrderedTaskQueue {
       lock.lock();
       status_ = std::move(status);
       ++completed_count_;
-      window_moved_.notify_all();
+      window_moved_.notify_one();
     }
   }
 

@@ -8,7 +8,7 @@
 namespace spotps::data {
 namespace {
 
-constexpr uint64_t kSampleReaderMemory = 384 << 20;  // For all threads.
+constexpr uint64_t kSampleReaderMemory = 768 << 20;  // For all threads.
 // A remote task starts with a round trip, so each thread gets only one.
 constexpr size_t kLocalTasksPerThread = 8;
 
