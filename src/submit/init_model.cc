@@ -9,8 +9,8 @@
 #include "object_store/byte_source.h"
 #include "object_store/file_patterns.h"
 #include "submit/job_command.h"
-#include "submit/job_output.h"
 #include "submit/job_errors.h"
+#include "submit/job_output.h"
 #include "submit/prepare_job.h"
 #include "submit/warm_start.h"
 

@@ -2,9 +2,9 @@
 
 #include "models/model.h"
 #include "models/store/stored_model.h"
+#include "submit/job_errors.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/model_settings.h"
-#include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 
 namespace spotps::submit {

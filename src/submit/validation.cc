@@ -114,8 +114,8 @@ protocol::Json QualityMetrics::make_calibration_table() const {
 Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
                                       const ModelSubset& model, const ValidationInput& input) {
   QualityMetrics metrics(settings.kind());
-  const auto score_batch = [&](data::ExampleBatch batch, ScoredChunk& chunk) {
-    const std::vector<uint64_t> indexes = input.keys.find_indexes(batch.keys);
+  const auto score_batch = [&](data::ExampleBatch batch, const std::vector<uint64_t>& indexes,
+                               ScoredChunk& chunk) {
     batch.keys = indexes;
     model.predict_batch(settings, batch, chunk.predictions);
     if (input.initial_model)
@@ -134,7 +134,21 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
     }
     return options.check_interrupt();
   };
-  RETURN_IF_ERROR(data::scan_rows<ScoredChunk>(input.manifest, score_batch, add_chunk).status());
+  const auto index_and_score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
+    score_batch(batch, input.keys.find_indexes(batch.keys), chunk);
+  };
+  const auto score_retained_chunk = [&](uint64_t index, int) -> Result<base::Completion> {
+    ScoredChunk chunk;
+    for (const auto& [rows, indexes] : input.chunks[index]) {
+      score_batch(rows.get_batch(), {indexes.begin(), indexes.end()}, chunk);
+    }
+    return base::Completion([&, chunk = std::move(chunk)]() mutable { return add_chunk(chunk); });
+  };
+  RETURN_IF_ERROR(
+      input.chunks.empty()
+          ? data::scan_rows<ScoredChunk>(input.manifest, index_and_score_batch, add_chunk).status()
+          : base::run_ordered_tasks(input.chunks.size(), base::get_cpu_count(),
+                                    score_retained_chunk));
   if (!metrics.has_weight()) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
   return metrics;
 }

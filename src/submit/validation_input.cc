@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/free_memory.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "submit/init_model.h"
@@ -33,6 +34,28 @@ Status collect_keys(const RunOptions& options, const pb::JobSpec& spec, Validati
   RETURN_IF_ERROR(data::scan_rows<bool>(input.manifest, add_batch, check_interrupt).status());
   input.keys = std::move(collector).build_set();
   return {};
+}
+
+// Reading and indexing the rows take most of a validation's time, and need no trained value.
+Status retain_rows(const RunOptions& options, ValidationInput& input) {
+  constexpr uint64_t kFreeMemoryDivisor = 8;
+  const uint64_t max_byte_count = base::measure_free_memory() / kFreeMemoryDivisor;
+  const pb::Manifest& manifest = input.manifest;
+  const double word_count = manifest.mean_feature_count() * (manifest.has_values() ? 2 : 1) + 3;
+  if (manifest.estimated_row_count() * word_count * sizeof(uint32_t) > max_byte_count ||
+      input.keys.get_key_count() > UINT32_MAX) {
+    return {};
+  }
+  using Chunk = std::vector<IndexedBatch>;
+  const auto add_batch = [&](data::ExampleBatch batch, Chunk& chunk) {
+    const std::vector<uint64_t> indexes = input.keys.find_indexes(std::exchange(batch.keys, {}));
+    chunk.push_back({data::StoredBatch(batch), {indexes.begin(), indexes.end()}});
+  };
+  const auto add_chunk = [&](Chunk& chunk) {
+    input.chunks.push_back(std::move(chunk));
+    return options.check_interrupt();
+  };
+  return data::scan_rows<Chunk>(manifest, add_batch, add_chunk).status();
 }
 
 Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
@@ -85,16 +108,19 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
     return;
   }
   needs_initial_rows_ = compares_with_initial_model(options, spec);
-  task_.emplace(options, [this, &spec](const RunOptions& options) {
+  task_.emplace(options, [this, &spec](const RunOptions& options) -> Result<ValidationInput> {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
-    return make_input(options, spec, [&](const ValidationInput& input) {
+    const auto get_initial_values = [&](const ValidationInput& input) {
       Result<ModelSubset> values = fetch_initial_values(options, spec.job_id(), input.keys);
       needs_initial_rows_ = false;
       if (values.ok() || options.stop_token.stop_requested()) return values;
       spdlog::info("reading {} for the validation: {}", input.initial_model_location,
                    values.status().message());
       return read_model_subset(options, spec, input.initial_model_location, input.keys);
-    });
+    };
+    ASSIGN_OR_RETURN(ValidationInput input, make_input(options, spec, get_initial_values));
+    RETURN_IF_ERROR(retain_rows(options, input));
+    return input;
   });
 }
 

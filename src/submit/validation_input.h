@@ -3,15 +3,23 @@
 #include <atomic>
 #include <optional>
 
+#include "data/stored_batch.h"
 #include "submit/background_task.h"
 #include "submit/model_subset.h"
 
 namespace spotps::submit {
 
+struct IndexedBatch {
+  data::StoredBatch rows;  // Without keys.
+  std::vector<uint32_t> key_indexes;
+};
+
 // What the validation of a predictive model needs, besides the trained values.
 struct ValidationInput {
   pb::Manifest manifest;
   KeySet keys;
+  // All rows, with indexes into keys. If it is empty, the validation reads them again.
+  std::vector<std::vector<IndexedBatch>> chunks;
   // Both are set if the model is compared with --init-model.
   std::string initial_model_location;
   std::optional<ModelSubset> initial_model;
@@ -22,7 +30,7 @@ Result<ValidationInput> read_validation_input(const RunOptions& options, const p
 
 // Prepares the ValidationInput of a submitted job in the background. It fetches the warm start's
 // values from the servers, between the load and the training, and reads the model's files only if
-// it misses that interval.
+// it misses that interval. It keeps the rows in memory if they fit.
 class ValidationPrefetch {
  public:
   // Does nothing unless the job is predictive and has --validation. spec must outlive it.

@@ -84,7 +84,8 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
       input_feature_count +
       (options.validation ? count_features(*options.validation, row_count / 2) : 0);
   // All probes of remote files are read at once.
-  base::prefault_heap(feature_count * kBytesPerFeature +
+  base::prefault_heap(
+      feature_count * kBytesPerFeature +
       (data::has_remote_files(manifest) ? input_feature_count * sizeof(uint64_t) : 0));
   examples.key_indexes.reset(feature_count);
   models::ExampleCollector collector;

@@ -5,9 +5,11 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/file_system.h"
 #include "base/random.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/file_patterns.h"
+#include "object_store/local_directory.h"
 
 namespace spotps::object_store {
 namespace {
@@ -117,6 +119,23 @@ TEST_F(LocalFilesTest, ASampledFileNeedsItsModificationTime) {
   overwrite_byte(file, (1 << 30) - 1);
   fs::last_write_time(path, whole_seconds - 1s);
   EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(LocalFilesTest, WriterKeepsEveryByteAroundItsBufferSize) {
+  const auto directory = make_local_directory(fs::path(create_file("part", 0)).parent_path());
+  for (const size_t size : {6, (1 << 20) - 1, 1 << 20, (1 << 20) + 1, (3 << 20) + 5000}) {
+    std::string contents(size, '\0');
+    for (size_t offset = 0; offset < size; ++offset)
+      contents[offset] = static_cast<char>(offset % 251);
+    const auto writer = *directory->create_file("part");
+    for (size_t offset = 0; offset < size; offset += 700'001) {
+      ASSERT_TRUE(writer->append_bytes(contents.substr(offset, 700'001)).ok());
+    }
+    ASSERT_TRUE(writer->finish_file("header").ok());
+    EXPECT_TRUE(*base::get_posix_file_system().read_file(directory->locate_file("part")) ==
+                contents.replace(0, 6, "header"))
+        << size;
+  }
 }
 
 }  // namespace
