@@ -157,7 +157,7 @@ void KeyIndexer::clear() {
 
 void KeyIndexer::reserve(size_t key_count) {
   const size_t slot_count = std::bit_ceil(2 * key_count);
-  if (slot_count * sizeof(uint64_t) <= slot_memory_.size()) return;
+  if (slot_count <= slot_capacity_) return;
   allocate_slots(slot_count);
   resize_slots(slots_.size());
 }
@@ -172,6 +172,7 @@ void KeyIndexer::insert_keys(std::span<const uint64_t> keys, uint32_t* indexes) 
 }
 
 void KeyIndexer::allocate_slots(size_t slot_count) {
+  slot_capacity_ = slot_count;
   slot_memory_ = base::allocate_for_random_access(slot_count * sizeof(uint64_t));
   key_memory_ = base::allocate_for_random_access(slot_count / 2 * sizeof(uint64_t));
 }
@@ -179,7 +180,7 @@ void KeyIndexer::allocate_slots(size_t slot_count) {
 void KeyIndexer::resize_slots(size_t slot_count) {
   const std::span<const uint64_t> old_keys = get_distinct_keys();
   base::AlignedBuffer old_memory;
-  if (slot_count * sizeof(uint64_t) > slot_memory_.size()) {
+  if (slot_count > slot_capacity_) {
     old_memory = std::move(key_memory_);
     allocate_slots(slot_count);
   }

@@ -33,6 +33,7 @@ class KeyIndexer {
   std::span<uint64_t> keys_;
   base::AlignedBuffer slot_memory_;
   base::AlignedBuffer key_memory_;
+  size_t slot_capacity_ = 0;
   size_t key_count_ = 0;
 };
 
