@@ -33,7 +33,7 @@ test-sanitized:
 test-threads:
 	@tools/install-packages test
 	cmake -S . -B build-threads -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
-	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan -U__SANITIZE_THREAD__"
+	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan -U__SANITIZE_THREAD__ -DSPOTPS_THREAD_SANITIZER"
 	cmake --build build-threads -j $(CORE_COUNT) --target threaded_server_test
 	build-threads/threaded_server_test
 
