@@ -71,7 +71,8 @@ void KeySlices::decode_replies(std::span<const base::Buffer> replies, RowReader 
 }
 
 std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> formats,
-                                                   RowWriter write_rows, base::Parallelism parallelism) const {
+                                                   RowWriter write_rows,
+                                                   base::Parallelism parallelism) const {
   std::vector<protocol::BlockHeader> headers(read_blocks_.begin(), read_blocks_.end());
   for (size_t index = 0; index < headers.size();) {
     for (const BlockFormat& format : formats.first(list_count_)) {

@@ -64,7 +64,8 @@ class KeySlices {
 
   // Returns a checksummed slice for each shard. List i has formats[i].
   std::vector<base::Buffer> encode_writes(std::span<const BlockFormat> formats,
-                                          RowWriter write_rows, base::Parallelism parallelism = {}) const;
+                                          RowWriter write_rows,
+                                          base::Parallelism parallelism = {}) const;
 
  private:
   std::span<const protocol::Block> get_blocks(size_t read_index) const {

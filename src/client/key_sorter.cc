@@ -43,9 +43,10 @@ void sort_equal_digits(std::span<SortedKey> keys, int shift) {
 }
 
 SPOTPS_VECTORIZED void sort_digits(std::span<SortedKey> keys, int partition_bit_count,
-                                      SortedKey* copy) {
-  const int digit_bit_count = std::clamp<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2,
-                                              kMinDigitBitCount, std::min(kMaxDigitBitCount, (32 - partition_bit_count) / 2));
+                                   SortedKey* copy) {
+  const int digit_bit_count =
+      std::clamp<int>((std::bit_width(keys.size()) + kSpareBitCount) / 2, kMinDigitBitCount,
+                      std::min(kMaxDigitBitCount, (32 - partition_bit_count) / 2));
   const uint32_t mask = (1U << digit_bit_count) - 1;
   const int high_shift = 32 - partition_bit_count - digit_bit_count;
   const int low_shift = high_shift - digit_bit_count;

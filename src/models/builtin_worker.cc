@@ -12,7 +12,8 @@
 namespace spotps::models {
 namespace {
 
-Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit, size_t thread_count) {
+Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit,
+                        size_t thread_count) {
   const Result<double> loss_sum = trainer.update_unit(examples, unit, thread_count);
   // The model has diverged, which no retry changes.
   if (loss_sum.status().code() == ErrorCode::kFailedPrecondition) {
@@ -52,7 +53,9 @@ class AttemptThreads {
       const auto examples = std::static_pointer_cast<const EncodedRun>(unit->get_prepared_run());
       // The rows in flight are limited, so idle cores can only shorten an attempt.
       const size_t thread_count = max_thread_count_ / ++attempt_count_;
-      end_failed_attempt(compute_and_push(*trainer, examples ? *examples : no_examples, *unit, thread_count), *unit);
+      end_failed_attempt(
+          compute_and_push(*trainer, examples ? *examples : no_examples, *unit, thread_count),
+          *unit);
       --attempt_count_;
     }
     return {};

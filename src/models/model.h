@@ -16,7 +16,8 @@ class UnitTrainer {
   // Pulls the keys of examples, adds the updates to unit and returns its loss sum. examples is
   // empty in a job without input, and a later attempt may use it again. Uses at most
   // thread_count threads.
-  virtual Result<double> update_unit(const EncodedRun& examples, Unit& unit, size_t thread_count) = 0;
+  virtual Result<double> update_unit(const EncodedRun& examples, Unit& unit,
+                                     size_t thread_count) = 0;
 };
 
 // Everything that depends on a job's pb::ModelKind. Immutable.

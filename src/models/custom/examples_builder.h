@@ -16,7 +16,9 @@ class ExamplesBuilder final : public RunBuilder {
  public:
   explicit ExamplesBuilder(uint32_t field_count) : field_count_(field_count) {}
 
-  void start_run(uint64_t /*expected_entry_count*/) override { run_ = {{.field_count = field_count_}}; }
+  void start_run(uint64_t /*expected_entry_count*/) override {
+    run_ = {{.field_count = field_count_}};
+  }
   void append_batch(const data::ExampleBatch& batch) override;
   Result<PreparedRun> finish_run(UnitRange units) override;
 

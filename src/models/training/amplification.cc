@@ -16,14 +16,17 @@ constexpr size_t kBatchSize = 64;
 
 }  // namespace
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void set_amplifications(const LearnerSettings& settings, RowCurvatures curvatures,
-                        double concurrent_pass_count, std::span<const float> occurrence_counts,
-                        const LocalModel& model) {
+SPOTPS_VECTORIZED [[gnu::flatten]] void set_amplifications(const LearnerSettings& settings,
+                                                           RowCurvatures curvatures,
+                                                           double concurrent_pass_count,
+                                                           std::span<const float> occurrence_counts,
+                                                           const LocalModel& model) {
   const auto get_history = [&](float accumulator) {
     return std::max(accumulator - settings.initial_accumulator, 0.0F);
   };
   const float count_per_history =
-      occurrence_counts.back() / (get_history(model.get_states(occurrence_counts.size() - 1)->accumulator) + 1);
+      occurrence_counts.back() /
+      (get_history(model.get_states(occurrence_counts.size() - 1)->accumulator) + 1);
   const auto other_pass_count = static_cast<float>(concurrent_pass_count - 1);
   const float weight_limit = kMaxRowGain / (settings.learning_rate * curvatures.weights);
   const float factor_limit =

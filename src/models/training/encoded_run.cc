@@ -35,8 +35,9 @@ size_t EncodedRun::get_byte_count() const {
     return ((arrays.size() * sizeof(arrays[0])) + ...);
   };
   size_t byte_count =
-      sum_sizes(labels, weights, row_offsets, packed_features.ids, packed_features.rare_numbers, packed_features.rare_offsets, values, keys, list_key_indexes,
-                occurrence_counts, singletons.rows, singletons.values, key_scales);
+      sum_sizes(labels, weights, row_offsets, packed_features.ids, packed_features.rare_numbers,
+                packed_features.rare_offsets, values, keys, list_key_indexes, occurrence_counts,
+                singletons.rows, singletons.values, key_scales);
   for (const client::ShardRead& read : key_slices.get_reads()) byte_count += read.slice.size();
   return byte_count;
 }
@@ -71,7 +72,8 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
   run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
   if (!has_intercept) return {};
-  uint32_t& intercept_index = run.list_key_indexes[indexer_.get_last_pinned_index() - run.dictionary_size];
+  uint32_t& intercept_index =
+      run.list_key_indexes[indexer_.get_last_pinned_index() - run.dictionary_size];
   if (run.occurrence_counts[intercept_index] > 0) return make_intercept_key_error();
   intercept_index = run.keys.size();
   run.keys.push_back(kInterceptKey);

@@ -14,8 +14,8 @@ namespace spotps::models {
 // pulls, trains and pushes. The examples are normalized, and their last key is the intercept.
 struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
-  std::vector<float> key_scales;      // As normalize_examples returns them.
-  double label_sum = 0;               // Before normalization.
+  std::vector<float> key_scales;  // As normalize_examples returns them.
+  double label_sum = 0;           // Before normalization.
 
   // Returns the memory that the arrays use.
   size_t get_byte_count() const;

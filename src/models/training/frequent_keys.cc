@@ -74,7 +74,8 @@ void FrequentKeys::replace_keys(std::span<const uint64_t> keys,
   }
 }
 
-void FrequentKeys::find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const {
+void FrequentKeys::find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids,
+                            Usage* usages) const {
   look_up_keys(slots_.data(), keys, first_offset, ids, usages);
 }
 

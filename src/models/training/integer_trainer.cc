@@ -13,7 +13,8 @@ class FormulaTrainer final : public UnitTrainer {
  public:
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
-  Result<double> update_unit(const EncodedRun& /*examples*/, Unit& unit, size_t /*thread_count*/) override {
+  Result<double> update_unit(const EncodedRun& /*examples*/, Unit& unit,
+                             size_t /*thread_count*/) override {
     keys_.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
       keys_[index] = (hash % formula_.key_count()) >> (hash >> 60);
@@ -51,7 +52,8 @@ class FormulaTrainer final : public UnitTrainer {
 // Counts the occurrences of each feature in all rows and in clicked rows.
 class CountingTrainer final : public UnitTrainer {
  public:
-  Result<double> update_unit(const EncodedRun& examples, Unit& unit, size_t /*thread_count*/) override {
+  Result<double> update_unit(const EncodedRun& examples, Unit& unit,
+                             size_t /*thread_count*/) override {
     if (examples.list_key_indexes.empty()) return 0.0;
     RETURN_IF_ERROR(client::EncodedAccess::pull(unit, examples.key_slices).status());
     rows_.assign(examples.keys.size() * kIntegerDimension, 0);

@@ -45,7 +45,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] RowCurvatures measure_curvatures(
     return RowLearner<kHasValues, FactorShape<0>, false>(settings, model, examples, unpacker)
         .measure_curvatures(rows);
   }
-  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples, unpacker)
+  return RowLearner<kHasValues, FactorShape<kMaxVectorCount>, false>(settings, model, examples,
+                                                                     unpacker)
       .measure_curvatures(rows);
 }
 

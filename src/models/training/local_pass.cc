@@ -52,7 +52,8 @@ Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
                                             uint64_t in_flight_unit_count, size_t thread_count) {
   size_t byte_count = 0;
   for (const base::Buffer& reply : replies) byte_count += reply.size();
-  const base::Parallelism parallelism = {&threads_, std::min({thread_count, byte_count / kMinBytesPerThread, kMaxThreadCount})};
+  const base::Parallelism parallelism = {
+      &threads_, std::min({thread_count, byte_count / kMinBytesPerThread, kMaxThreadCount})};
   codec_.load_rows(run, replies, model_, parallelism);
   apply_factor_schedule(
       initial_factor_rate_ratio_, codec_.get_settings().factors.initial_accumulator,
@@ -64,7 +65,8 @@ Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
   if (shuffles_rows_) shuffle_rows(run.first_unit_index, rows_);
   const double loss_sum = model_.train(run, rows_, make_schedule(run, in_flight_unit_count));
 
-  std::optional<std::vector<base::Buffer>> slices = codec_.encode_updates(run, replies, model_, parallelism);
+  std::optional<std::vector<base::Buffer>> slices =
+      codec_.encode_updates(run, replies, model_, parallelism);
   if (!std::isfinite(loss_sum) || !slices) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "training diverged: a unit's loss or gradient overflowed; keep values below "

@@ -47,9 +47,8 @@ void normalize_examples(const pb::TrainingSettings& training, UnitExamples& exam
   key_scales.clear();
   if (examples.values.empty()) return;
   compute_key_scales(training, examples, key_scales);
-  examples.visit_features([&](size_t offset, size_t key_index) {
-    examples.values[offset] /= key_scales[key_index];
-  });
+  examples.visit_features(
+      [&](size_t offset, size_t key_index) { examples.values[offset] /= key_scales[key_index]; });
 }
 
 }  // namespace spotps::models

@@ -238,13 +238,14 @@ class RowLearner {
   // The same for both groups of a key.
   static void add_to_states(const base::WideLanes& terms, GroupState* states) {
     auto& lanes = *reinterpret_cast<base::WideLanes*>(states);
-    lanes += terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7, 11, 11, 11, 11, 15, 15, 15, 15);
+    lanes += terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7, 11, 11, 11, 11,
+                                             15, 15, 15, 15);
   }
 
   static float get_value(Row row, size_t index) { return kHasValues ? row.values[index] : 1; }
 
-  // Calls visit_feature(index, lane) for each feature. Without factors, that includes the intercept and
-  // the padding to whole vectors, which cost less than the mispredicted end of a loop.
+  // Calls visit_feature(index, lane) for each feature. Without factors, that includes the intercept
+  // and the padding to whole vectors, which cost less than the mispredicted end of a loop.
   template <typename Visitor>
   static void visit_features(Row row, Visitor visit_feature) {
     if constexpr (kHasFactors) {
@@ -317,8 +318,7 @@ class RowLearner {
     FactorVectors displacement_sums;
     for (size_t vector = 0; vector < get_vector_count(); ++vector) {
       factor_sums[vector] = displacement_sums[vector] = Vector{};
-      if (has_row_terms)
-        factor_sums[vector] = get_row_factor_sums(row)[vector];
+      if (has_row_terms) factor_sums[vector] = get_row_factor_sums(row)[vector];
     }
     // Several sums shorten the dependency chain.
     Lanes sums[4] = {kHasFactors ? view_state(intercept_) : Lanes{}};

@@ -32,12 +32,14 @@ struct Output {
 void unpack_features(PackedRow row, uint32_t key_count, uint32_t* key_offsets) {
   for (size_t index = 0; index < row.length; ++index) {
     const uint32_t number = PackedFeatures::read_number(row.ids[index], row.rare_numbers);
-    key_offsets[index] = std::min<uint32_t>(number, key_count + index % kLaneCount) * kKeyOffsetScale;
+    key_offsets[index] =
+        std::min<uint32_t>(number, key_count + index % kLaneCount) * kKeyOffsetScale;
   }
 }
 
 template <auto kUnpackFeatures>
-[[gnu::always_inline]] inline void write_rows(const UnitExamples& examples, std::span<const uint32_t> rows, Output output) {
+[[gnu::always_inline]] inline void write_rows(const UnitExamples& examples,
+                                              std::span<const uint32_t> rows, Output output) {
   const uint32_t* const offsets = examples.row_offsets.data();
   const PackedFeatures& packed = examples.packed_features;
   const bool is_packed = examples.is_packed();
@@ -60,7 +62,8 @@ template <auto kUnpackFeatures>
     }
     std::memcpy(output.key_offsets + length, &padding, sizeof(padding));
     if (has_values) {
-      std::fill_n(std::copy_n(examples.values.data() + offset, length, output.values), kLaneCount, 1);
+      std::fill_n(std::copy_n(examples.values.data() + offset, length, output.values), kLaneCount,
+                  1);
     }
     *output.rows++ = {row, length, output.key_offsets, output.values};
     output.key_offsets += length + kLaneCount;
@@ -81,7 +84,8 @@ constexpr auto kBitRanks = [] {
 }();
 
 // As unpack_features, but writes whole vectors.
-[[gnu::target("avx2,popcnt")]] inline void unpack_vectors(PackedRow row, uint32_t key_count, uint32_t* key_offsets) {
+[[gnu::target("avx2,popcnt")]] inline void unpack_vectors(PackedRow row, uint32_t key_count,
+                                                          uint32_t* key_offsets) {
   const __m256i null_keys = _mm256_add_epi32(_mm256_set1_epi32(static_cast<int>(key_count)),
                                              _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7));
   for (size_t index = 0; index < row.length; index += kLaneCount) {
@@ -94,13 +98,15 @@ constexpr auto kBitRanks = [] {
         _mm256_loadu_si256(reinterpret_cast<const __m256i*>(row.rare_numbers)),
         _mm256_cvtepu8_epi32(_mm_loadu_si64(&kBitRanks[rare_mask])));
     row.rare_numbers += std::popcount(rare_mask);
-    const __m256i indexes = _mm256_min_epu32(_mm256_blendv_epi8(ids, rare_numbers, is_rare), null_keys);
+    const __m256i indexes =
+        _mm256_min_epu32(_mm256_blendv_epi8(ids, rare_numbers, is_rare), null_keys);
     _mm256_storeu_si256(reinterpret_cast<__m256i*>(key_offsets + index),
                         _mm256_slli_epi32(indexes, std::countr_zero(kKeyOffsetScale)));
   }
 }
 
-[[gnu::target("avx2,popcnt"), gnu::flatten]] void write_rows_with_avx2(const UnitExamples& examples, std::span<const uint32_t> rows, Output output) {
+[[gnu::target("avx2,popcnt"), gnu::flatten]] void write_rows_with_avx2(
+    const UnitExamples& examples, std::span<const uint32_t> rows, Output output) {
   write_rows<unpack_vectors>(examples, rows, output);
 }
 #else

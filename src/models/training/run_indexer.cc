@@ -213,7 +213,8 @@ void RunIndexer::visit_used_ids(Visitor visit_id) const {
   }
 }
 
-// Replaces the hash in each key's slot with its key number. Without a branch: every key is stored in both lists, which advance at the last of equal keys.
+// Replaces the hash in each key's slot with its key number. Without a branch: every key is stored
+// in both lists, which advance at the last of equal keys.
 void RunIndexer::append_sorted_keys(protocol::ShardId shard,
                                     std::span<const client::SortedKey> keys) {
   client::KeyList& repeated = lists_[kRepeatedList];
@@ -271,7 +272,9 @@ void RunIndexer::number_features(IndexedRun& run) const {
   }
   visit_used_ids([&](size_t id, int32_t number) {
     if (number >= 0) return;
-    const uint32_t offset = std::find(&features.ids[id_usages_[id].get_min_offset()], features.ids.end(), id) - features.ids.begin();
+    const uint32_t offset =
+        std::find(&features.ids[id_usages_[id].get_min_offset()], features.ids.end(), id) -
+        features.ids.begin();
     const uint32_t index = reflect_singleton_index(number);
     features.ids[offset] = PackedFeatures::kSingletonId;
     singletons.rows[index] =

@@ -75,7 +75,7 @@ class RunIndexer {
   FrequentKeys dictionary_;
   size_t dictionary_feature_count_ = 0;  // The dictionary was selected from this many features,
   size_t dictionary_age_ = 0;            // and has served this many.
-  double rare_fraction_ = 0;  // Of the previous run's features.
+  double rare_fraction_ = 0;             // Of the previous run's features.
 
   // Has an entry for each rare feature, whose slot index is in rare_numbers until finish_run. That
   // adds extra entries: one or two for each used ID, and then pinned_keys_.

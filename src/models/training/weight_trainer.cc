@@ -14,8 +14,9 @@ class WeightTrainer final : public UnitTrainer {
     if (run.get_row_count() == 0) return 0.0;
     ASSIGN_OR_RETURN(const client::PulledValues pulled,
                      client::EncodedAccess::pull(unit, run.key_slices));
-    ASSIGN_OR_RETURN(RunUpdate update,
-                     pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count(), thread_count));
+    ASSIGN_OR_RETURN(
+        RunUpdate update,
+        pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count(), thread_count));
     RETURN_IF_ERROR(client::EncodedAccess::update(unit, kModelTable, std::move(update.slices)));
     return update.loss_sum;
   }

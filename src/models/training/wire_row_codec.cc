@@ -367,7 +367,8 @@ void WireRowCodec::load_rows(const EncodedRun& run, std::span<const base::Buffer
 }
 
 std::optional<std::vector<base::Buffer>> WireRowCodec::encode_updates(
-    const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model, base::Parallelism parallelism) const {
+    const EncodedRun& run, std::span<const base::Buffer> replies, const LocalModel& model,
+    base::Parallelism parallelism) const {
   // Values, row weights and real labels give gradients of any magnitude.
   const bool has_bounded_gradients = has_bounded_residuals_ && run.weights.empty() &&
                                      run.values.empty() && run.singletons.values.empty();

@@ -37,14 +37,15 @@ class WireRowCodec {
   const Settings& get_settings() const { return settings_; }
 
   // Replaces the keys and the row terms of model. Requires a run with rows.
-  void load_rows(const EncodedRun& run, std::span<const base::Buffer> replies,
-                 LocalModel& model, base::Parallelism parallelism) const;
+  void load_rows(const EncodedRun& run, std::span<const base::Buffer> replies, LocalModel& model,
+                 base::Parallelism parallelism) const;
 
   // Returns a slice for each shard with the changes of model since load_rows, or nothing if one of
   // them has overflowed.
   std::optional<std::vector<base::Buffer>> encode_updates(const EncodedRun& run,
                                                           std::span<const base::Buffer> replies,
-                                                          const LocalModel& model, base::Parallelism parallelism) const;
+                                                          const LocalModel& model,
+                                                          base::Parallelism parallelism) const;
 
  private:
   float get_singleton_scale(const EncodedRun& run) const {

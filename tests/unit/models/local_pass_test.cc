@@ -443,8 +443,9 @@ TEST(LocalPassTest, PushesTheSameBytesWithAnyDictionaryAndThreadCount) {
     RunCollector used_collector(problem.spec, problem.workload);
     table.apply_push(compute_slices(used_collector, 1, 1), 0);
     RunCollector new_collector(problem.spec, problem.workload);
-    EXPECT_TRUE(std::ranges::equal(compute_slices(used_collector, 2, 3), compute_slices(new_collector, 2, 1),
-                                   {}, &base::Buffer::view, &base::Buffer::view));
+    EXPECT_TRUE(std::ranges::equal(compute_slices(used_collector, 2, 3),
+                                   compute_slices(new_collector, 2, 1), {}, &base::Buffer::view,
+                                   &base::Buffer::view));
   }
 }
 

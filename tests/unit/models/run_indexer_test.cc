@@ -61,7 +61,8 @@ void add_rows(RunIndexer& indexer, Run& run) {
 }
 
 // Expects each feature's key, or a null key where is_singleton is set.
-void verify_rows(const Run& run, const std::vector<bool>& is_singleton, InstructionSet instructions) {
+void verify_rows(const Run& run, const std::vector<bool>& is_singleton,
+                 InstructionSet instructions) {
   const IndexedRun& examples = run.examples;
   std::vector<uint32_t> rows(examples.get_row_count());
   std::iota(rows.rbegin(), rows.rend(), 0);
