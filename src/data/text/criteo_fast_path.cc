@@ -10,7 +10,7 @@
 #include "base/bit_positions.h"
 #include "data/feature_keys.h"
 
-#define SPOTPS_AVX2 [[gnu::target("avx2,bmi,popcnt")]]
+#define SPOTPS_AVX2 [[gnu::target("avx2,bmi,bmi2,popcnt")]]
 
 // Cells are converted in groups of 8. A group's text is two vectors with a 64-bit lane per cell,
 // cells 0, 1, 4, 5 and cells 2, 3, 6, 7, because packing those yields 32-bit lanes in cell order.
@@ -33,6 +33,16 @@ constexpr auto kCompactionIndexes = [] {
     for (uint64_t cell = 0, key_count = 0; cell < 8; ++cell) {
       if (mask >> cell & 1) table[mask] |= cell << 8 * kLaneOfKey[key_count++];
     }
+  }
+  return table;
+}();
+
+// base::kBitPositions in 16 bits.
+alignas(16) constexpr auto kWideBitPositions = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
+  for (size_t mask = 0; mask < table.size(); ++mask) {
+    for (size_t rank = 0; rank < 8; ++rank)
+      table[mask][rank] = base::kBitPositions[mask] >> 8 * rank & 0xff;
   }
   return table;
 }();
@@ -60,12 +70,13 @@ SPOTPS_AVX2 inline size_t find_separators(std::string_view text, char separator,
   for (size_t offset = 0; offset < text.size(); offset += sizeof(__m256i)) {
     uint32_t masks = _mm256_movemask_epi8(
         _mm256_cmpeq_epi8(load_vector(text.data() + offset), _mm256_set1_epi8(separator)));
-    for (size_t byte = 0; byte < sizeof(masks); ++byte, masks >>= 8) {
-      const __m128i positions =
-          _mm_cvtepu8_epi16(_mm_loadu_si64(&base::kBitPositions[masks & 0xff]));
+    for (size_t byte = 0; byte < sizeof(masks); ++byte) {
+      const uint64_t table_offset = std::rotr(uint64_t{masks}, 8 * byte - 4) & 0xff0;
+      const auto* const positions = reinterpret_cast<const __m128i*>(
+          reinterpret_cast<const char*>(&kWideBitPositions) + table_offset);
       _mm_storeu_si128(reinterpret_cast<__m128i*>(indexes + count),
-                       _mm_add_epi16(positions, offsets));
-      count += std::popcount(masks & 0xff);
+                       _mm_add_epi16(*positions, offsets));
+      count += _mm_popcnt_u64(table_offset);
       offsets = _mm_add_epi16(offsets, _mm_set1_epi16(8));
     }
   }
@@ -235,8 +246,8 @@ SPOTPS_AVX2 size_t parse_regular_rows(std::string_view text, char separator,
 }  // namespace
 
 RegularRowParser select_regular_row_parser() {
-  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") ? parse_regular_rows
-                                                                         : nullptr;
+  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") ? parse_regular_rows
+                                                                          : nullptr;
 }
 
 }  // namespace spotps::data

@@ -15,7 +15,7 @@ class FrequentKeys {
   static constexpr size_t kMaxKeyCount = 1 << 14;
   // An ID in [kMaxKeyCount, kIdLimit) means that a key is absent. There are several, so that
   // counting IDs does not form one dependency chain.
-  static constexpr size_t kIdLimit = kMaxKeyCount + 16;
+  static constexpr size_t kIdLimit = kMaxKeyCount + 8;
 
   // The occurrences of an ID.
   struct Usage {
@@ -39,7 +39,8 @@ class FrequentKeys {
   void find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const;
 
  private:
-  // A slot has the bits of a hash that its position does not imply, followed by the ID.
+  // A slot has a key's upper half, the bits of its hash that the position does not imply, and its
+  // ID.
   std::vector<uint64_t> slots_;
   std::vector<uint64_t> keys_;
 };

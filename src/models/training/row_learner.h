@@ -86,7 +86,7 @@ class RowLearner {
         intercept_(*model.get_states(examples.keys.size() - 1)),
         weight_steps_(find_max_row_length(examples)),
         factor_steps_(weight_steps_),
-        decay_fractions_(weight_steps_.step_sizes) {}
+        own_scales_(weight_steps_.step_sizes) {}
 
   // Only evaluates if schedule is nullptr.
   PassTotals run_pass(std::span<const uint32_t> rows, const PassSchedule* schedule) {
@@ -98,6 +98,7 @@ class RowLearner {
         const size_t count = std::min(kBlockRowCount + kParameterDistance, rows.size() - index);
         next_row = unpacker_.unpack_rows(rows.subspan(index, count)).data();
       }
+      const Row& later_row = next_row[std::min(kParameterDistance, rows.size() - index - 1)];
       const Row row = *next_row++;
       const float weight = examples_.get_weight(row.index);
       if (weight == 0) {
@@ -108,9 +109,13 @@ class RowLearner {
       const Score score = compute_score(row, factor_sums);
       LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
       // The prefetches overlap a long dependency chain.
-      if (!kHasFactors || schedule == nullptr) prefetch_rows(rows.subspan(index), next_row - 1);
+      prefetch_rows(rows.subspan(index), later_row);
       losses_.add_loss(weight, terms.linear_loss, terms.odds);
-      if (schedule == nullptr) continue;
+      if (schedule == nullptr) {
+        for (const size_t key : std::span(later_row.key_offsets, later_row.length))
+          prefetch_key(key);
+        continue;
+      }
       const float decay = kHasFactors ? compute_decay(terms.residual, weight) : 0;
       totals.decay_sum += decay;
       if constexpr (kHasFactors) compute_factor_slopes(row, factor_sums);
@@ -119,8 +124,7 @@ class RowLearner {
       const StepTerms step = make_step_terms(
           row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
       compute_steps(row, step, decay);
-      if (kHasFactors) prefetch_rows(rows.subspan(index), next_row - 1);
-      update_keys(row, step, factor_sums);
+      update_keys(row, step, factor_sums, later_row.key_offsets);
       if (model_.row_scalars == nullptr) continue;
       model_.row_scalars[row.index] = step.residual;
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
@@ -287,26 +291,30 @@ class RowLearner {
     return get_full_length(row) <= max_length ? 1 : max_length / get_full_length(row);
   }
 
-  // Prefetches the features of a row of the next block, and the parameters of a nearer row. rows
-  // and unpacked_rows begin with the current row.
-  void prefetch_rows(std::span<const uint32_t> rows, const Row* unpacked_rows) const {
+  // Prefetches the features of a row of the next block, and the terms of row.
+  void prefetch_rows(std::span<const uint32_t> rows, Row row) const {
     constexpr size_t kFeatureDistance = kBlockRowCount + 2 * kParameterDistance;
     constexpr size_t kOffsetDistance = kFeatureDistance + 12;
     if (rows.size() <= kOffsetDistance) return;
     unpacker_.prefetch_offsets(rows[kOffsetDistance]);
     unpacker_.prefetch_features(rows[kFeatureDistance]);
-    const Row row = unpacked_rows[kParameterDistance];
     base::prefetch_line(&examples_.labels[row.index]);
     if (kHasFactors && model_.row_scalars != nullptr) {
       base::prefetch_line(get_row_factor_sums(row));
     }
-    visit_features(row, [&](size_t index, size_t /*lane*/) {
-      const size_t key = row.key_offsets[index];
-      base::prefetch_line(get_states(key));
-      if constexpr (kHasFactors) base::prefetch_line(get_vectors(model_.factors, key));
-      if constexpr (kHasDisplacements)
-        base::prefetch_line(get_vectors(model_.factor_displacements, key));
-    });
+  }
+
+  void prefetch_key(size_t key) const {
+    base::prefetch_line(get_states(key));
+    if constexpr (kHasFactors) base::prefetch_line(get_vectors(model_.factors, key));
+    if constexpr (kHasDisplacements)
+      base::prefetch_line(get_vectors(model_.factor_displacements, key));
+  }
+
+  float sum_factors(const FactorVectors& vectors) const {
+    Vector sums = vectors[0];
+    for (size_t vector = 1; vector < get_vector_count(); ++vector) sums += vectors[vector];
+    return sum_lanes(sums);
   }
 
   // Also gathers the accumulators.
@@ -316,14 +324,15 @@ class RowLearner {
     float* const squared_slopes = weight_steps_.squared_slopes.data();
     const bool has_row_terms = model_.row_scalars != nullptr;
     FactorVectors displacement_sums;
+    FactorVectors interactions;
+    FactorVectors displacements;
     for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-      factor_sums[vector] = displacement_sums[vector] = Vector{};
+      factor_sums[vector] = displacement_sums[vector] = interactions[vector] =
+          displacements[vector] = Vector{};
       if (has_row_terms) factor_sums[vector] = get_row_factor_sums(row)[vector];
     }
     // Several sums shorten the dependency chain.
     Lanes sums[4] = {kHasFactors ? view_state(intercept_) : Lanes{}};
-    Vector interactions = {};
-    Vector displacements = {};
     visit_features(row, [&](size_t index, size_t lane) {
       const size_t key = row.key_offsets[index];
       const float value = get_value(row, index);
@@ -333,22 +342,17 @@ class RowLearner {
       if constexpr (kHasValues) squared_slopes[index] = value * value;
       if constexpr (kHasFactors) {
         factor_accumulators[index] = states[1].accumulator;
-        Vector products = {};
-        Vector own_displacements = {};
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
           const Vector term = get_vectors(model_.factors, key)[vector] * value;
-          products = vector == 0 ? term * factor_sums[0] : products + term * factor_sums[vector];
+          interactions[vector] += term * factor_sums[vector];
           factor_sums[vector] += term;
           if constexpr (kHasDisplacements) {
             const Vector displacement =
                 get_vectors(model_.factor_displacements, key)[vector] * value;
-            own_displacements =
-                vector == 0 ? term * displacement : own_displacements + term * displacement;
+            displacements[vector] -= term * displacement;
             displacement_sums[vector] += displacement;
           }
         }
-        interactions += products;
-        if constexpr (kHasDisplacements) displacements -= own_displacements;
       }
     });
     if constexpr (kHasFactors) accumulators[row.length] = intercept_.accumulator;
@@ -357,12 +361,12 @@ class RowLearner {
     const Lanes total = kHasFactors ? sums[0] : (sums[0] + sums[1]) + (sums[2] + sums[3]);
     Score score = {total[0] + total[1] + (has_row_terms ? model_.row_scalars[row.index] : 0),
                    total[4] - total[0]};
-    if constexpr (kHasFactors) score.value += sum_lanes(interactions);
+    if constexpr (kHasFactors) score.value += sum_factors(interactions);
     if constexpr (kHasDisplacements) {
       for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-        displacements += factor_sums[vector] * displacement_sums[vector];
+        displacements[vector] += factor_sums[vector] * displacement_sums[vector];
       }
-      score.displacement += sum_lanes(displacements);
+      score.displacement += sum_factors(displacements);
     }
     return score;
   }
@@ -444,16 +448,21 @@ class RowLearner {
                                                         step.factor_square, step.slowdown);
         Lanes& step_sizes = view_lanes(factor_steps_.step_sizes[index]);
         const Lanes fractions = step_sizes * decay;
-        view_lanes(decay_fractions_[index]) = fractions < 1 ? fractions : Lanes{} + 1;
+        const Lanes decay_fractions = fractions < 1 ? fractions : Lanes{} + 1;
         step_sizes *= step.residual;
+        const Lanes squared_values =
+            kHasValues ? view_lanes(weight_steps_.squared_slopes[index]) : Lanes{} + 1;
+        view_lanes(own_scales_[index]) = step_sizes * squared_values - decay_fractions;
       }
     }
   }
 
-  void update_keys(Row row, StepTerms step, const FactorVectors& factor_sums) {
+  // Also prefetches later_keys. That is faster than a burst of prefetches.
+  void update_keys(Row row, StepTerms step, const FactorVectors& factor_sums,
+                   const uint32_t* later_keys) {
     const float square = step.square;
     const float factor_square = step.factor_square;
-    const float* const decay_fractions = decay_fractions_.data();
+    const float* const own_scales = own_scales_.data();
     const float* const step_sizes = weight_steps_.step_sizes.data();
     const float* const factor_scales = factor_steps_.step_sizes.data();
     const float* const squared_slopes = factor_steps_.squared_slopes.data();
@@ -470,7 +479,8 @@ class RowLearner {
       const size_t key = row.key_offsets[index];
       const float value = get_value(row, index);
       GroupState* const states = get_states(key);
-      const float amplification = states[kHasFactors].amplification;
+      prefetch_key(later_keys[index]);
+      const Vector other_pass_counts = states[kHasFactors].amplification - (Vector{} + 1);
       if constexpr (std::is_same_v<Shape, WideFactorShape> && !kHasValues) {
         add_to_states(wide_increments - wide_gradients * step_sizes[index] +
                           wide_factor_increments * squared_slopes[index],
@@ -481,15 +491,13 @@ class RowLearner {
       }
       if constexpr (kHasFactors) {
         const float scale = factor_scales[index] * value;
-        const float decay_fraction = decay_fractions[index];
+        const float own_scale = own_scales[index];
         Vector* const factors = get_vectors(model_.factors, key);
         for (size_t vector = 0; vector < get_vector_count(); ++vector) {
-          const Vector change = scale * (factors[vector] * value - factor_sums[vector]) -
-                                decay_fraction * factors[vector];
+          const Vector change = own_scale * factors[vector] - scale * factor_sums[vector];
           factors[vector] += change;
           if constexpr (kHasDisplacements) {
-            get_vectors(model_.factor_displacements, key)[vector] +=
-                amplification * change - change;
+            get_vectors(model_.factor_displacements, key)[vector] += other_pass_counts * change;
           }
         }
       }
@@ -503,8 +511,8 @@ class RowLearner {
   RowUnpacker& unpacker_;  // As a member, it would keep the others out of registers.
   GroupState& intercept_;
   RowSteps weight_steps_;
-  RowSteps factor_steps_;  // compute_steps multiplies their step_sizes by the residual.
-  std::vector<float> decay_fractions_;
+  RowSteps factor_steps_;          // compute_steps multiplies their step_sizes by the residual.
+  std::vector<float> own_scales_;  // The multiple of a key's factors that its step adds to them.
   LossSum losses_;
   double squared_residual_sum_ = 0;
   double weight_sum_ = 0;

@@ -124,7 +124,7 @@ std::span<const UnpackedRow> RowUnpacker::unpack_rows(std::span<const uint32_t> 
   const uint32_t* const offsets = examples_.row_offsets.data();
   size_t capacity = 0;
   for (const uint32_t row : rows) capacity += offsets[row + 1] - offsets[row] + kLaneCount;
-  key_offsets_.reset(capacity);
+  key_offsets_.reset(2 * capacity);
   values_.reset(capacity);
   rows_.resize(rows.size());
   const Output output = {rows_.data(), key_offsets_.data(), values_.data()};

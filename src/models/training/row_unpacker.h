@@ -32,7 +32,8 @@ class RowUnpacker {
   explicit RowUnpacker(const UnitExamples& examples,
                        InstructionSet instructions = InstructionSet::kBest);
 
-  // The result is valid until the next call.
+  // The result is valid until the next call. As many of a row's key_offsets are readable as the
+  // longest row has.
   std::span<const UnpackedRow> unpack_rows(std::span<const uint32_t> rows);
 
   // Prefetches what prefetch_features reads.

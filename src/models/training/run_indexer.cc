@@ -42,6 +42,7 @@ SPOTPS_VECTORIZED size_t copy_rare_keys(std::span<const uint64_t> keys, const Fr
     }
     std::fill_n(&flags[size], 8, 0);
     size_t count = 0;
+#pragma GCC unroll 4
     for (size_t index = 0; index < size; index += 8) {
       uint64_t word = 0;
       std::memcpy(&word, &flags[index], 8);
@@ -55,6 +56,7 @@ SPOTPS_VECTORIZED size_t copy_rare_keys(std::span<const uint64_t> keys, const Fr
     for (; row < row_begins.size() && row_begins[row] < begin + size; ++row) {
       rare_offsets[row] = first_offset + total_count + ranks[row_begins[row] - begin];
     }
+#pragma GCC unroll 8
     for (size_t index = 0; index < count; ++index) {
       rare_keys[total_count + index] = keys[begin + positions[index]];
     }
@@ -75,6 +77,7 @@ SPOTPS_VECTORIZED void gather_numbers(const uint64_t* slots, const PackedFeature
     return row < offsets.size() ? offsets[row] : features.rare_numbers.size();
   };
   base::ScratchArray<uint32_t> rows;  // Of each feature of a block.
+  base::ScratchArray<uint32_t> targets;
   for (size_t first_row = 0; first_row < offsets.size(); first_row += kBlockRowCount) {
     const size_t end_row = std::min(first_row + kBlockRowCount, offsets.size());
     const size_t begin = offsets[first_row];
@@ -87,13 +90,20 @@ SPOTPS_VECTORIZED void gather_numbers(const uint64_t* slots, const PackedFeature
       }
     }
     int32_t* const numbers = features.rare_numbers.data() + begin;
-#pragma GCC unroll 4
+    const uint32_t* const feature_rows = rows.data();
+#pragma GCC unroll 8
     for (size_t index = 0; index < count; ++index) {
       base::prefetch_line(slots + numbers[index + kPadding]);
       numbers[index] = static_cast<int32_t>(slots[numbers[index]]);
-      singleton_rows[std::min(reflect_singleton_index(numbers[index]), singleton_count)] =
-          rows[index];
     }
+    targets.reset(count);
+    uint32_t* const indexes = targets.data();
+    for (size_t index = 0; index < count; ++index) {
+      indexes[index] = std::min(reflect_singleton_index(numbers[index]), singleton_count);
+    }
+#pragma GCC unroll 8
+    for (size_t index = 0; index < count; ++index)
+      singleton_rows[indexes[index]] = feature_rows[index];
   }
 }
 
