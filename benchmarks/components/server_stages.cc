@@ -11,7 +11,7 @@
 #include "protocol/table_spec.h"
 #include "server/storage/checkpoint_directory.h"
 #include "server/storage/wal_directory.h"
-#include "table/shard_rows.h"
+#include "table/sweep.h"
 
 namespace spotps {
 namespace {
@@ -20,6 +20,7 @@ struct Arguments {
   std::string table = "weights:float32:1:damped-adagrad:wire=bfloat16";
   uint64_t key_count = 30'000'000;
   size_t slice_key_count = 1024;
+  size_t sweep_slice_count = 1;
   std::string wal_directory;
 };
 
@@ -65,9 +66,14 @@ class RowBenchmark {
     StageTimer touch_timer;
     uint64_t next_key = 0;
     while (next_key < arguments_.key_count) {
-      const protocol::Slice slice = make_slice(protocol::Operation::kUpdate,
-                                               generate_distinct_keys([&] { return next_key++; }));
-      timer.time_call([&] { rows_->apply_slice(slice, 0); });
+      table::Sweep sweep(*rows_);
+      std::vector<protocol::Slice> slices(arguments_.sweep_slice_count);
+      for (protocol::Slice& slice : slices) {
+        slice = make_slice(protocol::Operation::kUpdate,
+                           generate_distinct_keys([&] { return next_key++; }));
+        sweep.add_update(slice, 0);
+      }
+      timer.time_call([&] { sweep.finish(); });
       if (pool_->count_missing_slabs() > 0) touch_timer.time_call([&] { pool_->add_slab(); });
     }
     timer.print_rate("insert, with growth", next_key);
@@ -78,21 +84,27 @@ class RowBenchmark {
   template <typename GenerateKey>
   void measure_access(std::string_view distribution, GenerateKey generate_key) {
     std::vector<std::byte> output(arguments_.slice_key_count * layout_.pull_bytes);
+    std::vector<protocol::Slice> slices(arguments_.sweep_slice_count);
     StageTimer validate_timer;
     StageTimer update_timer;
     StageTimer read_timer;
     size_t key_count = 0;
     size_t read_key_count = 0;
     while (key_count < kMeasuredKeyCount) {
-      const protocol::Slice update =
-          make_slice(protocol::Operation::kUpdate, generate_distinct_keys(generate_key));
-      validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
-      update_timer.time_call([&] { rows_->apply_slice(update, 0.01F); });
-      key_count += update.blocks[0].key_count;
-      const protocol::Slice pull =
-          make_slice(protocol::Operation::kRead, generate_distinct_keys(generate_key));
-      read_timer.time_call([&] { rows_->read_slice(pull, output.data()); });
-      read_key_count += pull.blocks[0].key_count;
+      table::Sweep sweep(*rows_);
+      for (protocol::Slice& update : slices) {
+        update = make_slice(protocol::Operation::kUpdate, generate_distinct_keys(generate_key));
+        validate_timer.time_call([&] { SPOTPS_CHECK(schema_.validate_update(update).ok()); });
+        sweep.add_update(update, 0.01F);
+        key_count += update.blocks[0].key_count;
+      }
+      update_timer.time_call([&] { sweep.finish(); });
+      for (protocol::Slice& pull : slices) {
+        pull = make_slice(protocol::Operation::kRead, generate_distinct_keys(generate_key));
+        sweep.add_read(pull, output.data());
+        read_key_count += pull.blocks[0].key_count;
+      }
+      read_timer.time_call([&] { sweep.finish(); });
     }
     validate_timer.print_rate(fmt::format("validate, {}", distribution), key_count);
     update_timer.print_rate(fmt::format("update, {}", distribution), key_count);
@@ -220,6 +232,8 @@ int main(int argc, char** argv) {
   app.add_option("--table", arguments.table, "NAME:TYPE:DIMENSION:OPTIMIZER[:OPTION=VALUE]...");
   app.add_option("--keys", arguments.key_count, "Rows in the table")->check(CLI::PositiveNumber);
   app.add_option("--slice-keys", arguments.slice_key_count, "Keys in a slice")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--sweep-slices", arguments.sweep_slice_count, "Slices that share a sweep")
       ->check(CLI::PositiveNumber);
   app.add_option("--wal-directory", arguments.wal_directory,
                  "Measure checkpoint and WAL writes in this directory");

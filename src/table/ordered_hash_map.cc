@@ -20,7 +20,7 @@ namespace {
 constexpr uint64_t kEmptyHash = UINT64_MAX;
 // Home slots are multiples of this. Four records of logistic regression fill a cache line.
 constexpr size_t kBucketSlotCount = 4;
-constexpr size_t kPrefetchDistance = 64;
+constexpr int kMaxProbePassCount = 3;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
 // A group is split when it has twice as many.
@@ -94,66 +94,69 @@ std::byte* get_matching_payload(Record* slot, uint64_t hash) {
                                    -uintptr_t{slot->hash == hash});
 }
 
-// Stores find_home(hashes[i]) in buckets[i], and the payload of each hash that is in that bucket.
-// Appends the index of every other hash to missed_indexes, and returns their number.
-template <typename Record, typename FindHome, typename MatchBucket>
-size_t probe_home_buckets(std::span<const uint64_t> hashes, Record** __restrict buckets,
-                          std::byte** __restrict payloads, uint32_t* __restrict missed_indexes,
-                          FindHome find_home, MatchBucket match_bucket) {
-  size_t missed_count = 0;
-  const auto start_probe = [&](size_t index) {
-    prefetch_bucket(buckets[index] = find_home(hashes[index]));
-  };
-  const auto finish_probe = [&](size_t index) {
-    missed_indexes[missed_count] = index;
-    missed_count += size_t{!match_bucket(buckets[index], hashes[index], payloads[index])};
-    prefetch_bucket(skip_lower_slots(buckets[index], kBucketSlotCount, hashes[index]));
-  };
-  const size_t distance = std::min(kPrefetchDistance, hashes.size());
-  for (size_t index = 0; index < distance; ++index) start_probe(index);
-  for (size_t index = distance; index < hashes.size(); ++index) {
-    start_probe(index);
-    finish_probe(index - distance);
-  }
-  for (size_t index = hashes.size() - distance; index < hashes.size(); ++index) finish_probe(index);
-  return missed_count;
-}
-
 #ifdef __x86_64__
 struct Avx2Matcher {
-  [[gnu::target("avx2")]] bool operator()(PackedRecord<8>* bucket, uint64_t hash,
-                                          std::byte*& payload) const {
+  [[gnu::target("avx2")]] std::byte* operator()(PackedRecord<8>* bucket, uint64_t hash) const {
     // By the mask of matching lanes, which are slots 0, 2, 1 and 3.
-    static constexpr size_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+    static constexpr uintptr_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+    static constexpr intptr_t kAddressMasks[16] = {0, -1, -1, 0, -1, 0, 0, 0, -1};
     const auto* const halves = reinterpret_cast<const __m256i_u*>(bucket);
     const __m256i hashes =
         _mm256_unpacklo_epi64(_mm256_loadu_si256(halves), _mm256_loadu_si256(halves + 1));
     const __m256i matches = _mm256_cmpeq_epi64(hashes, _mm256_set1_epi64x(hash));
     const uint32_t mask = _mm256_movemask_pd(_mm256_castsi256_pd(matches));
-    payload = reinterpret_cast<std::byte*>(bucket) + kPayloadOffsets[mask];
-    return mask != 0;
+    return std::bit_cast<std::byte*>((std::bit_cast<uintptr_t>(bucket) & kAddressMasks[mask]) +
+                                     kPayloadOffsets[mask]);
   }
 
   template <typename Probe>
-  [[gnu::target("avx2"), gnu::flatten]] static size_t run_probe(Probe probe) {
-    return probe(Avx2Matcher());
+  [[gnu::target("avx2"), gnu::flatten]] static void run_probe(Probe probe) {
+    probe(Avx2Matcher());
   }
 };
 #endif
 
-// Returns probe(match_bucket), with the fastest match_bucket for Record on this processor.
+// Calls probe with the fastest function for Record on this processor that takes a bucket and a
+// hash, and returns its payload there or nullptr.
 template <typename Record, typename Probe>
-size_t visit_matcher(Probe probe) {
+void visit_matcher(Probe probe) {
 #ifdef __x86_64__
   if constexpr (std::is_same_v<Record, PackedRecord<8>>) {
     if (__builtin_cpu_supports("avx2")) return Avx2Matcher::run_probe(probe);
   }
 #endif
-  return probe([](Record* bucket, uint64_t hash, std::byte*& payload) {
-    Record* const slot = search_bucket(bucket, hash);
-    payload = slot->payload;
-    return slot->hash == hash;
+  probe([](Record* bucket, uint64_t hash) {
+    return get_matching_payload(search_bucket(bucket, hash), hash);
   });
+}
+
+// Searches for each hashes[i] from buckets[i] on. Returns how many are beyond kMaxProbePassCount
+// buckets, with their indexes in indexes and their next buckets in buckets. A pass takes each
+// unfinished search one bucket further, without an unpredictable branch.
+template <typename Record, typename MatchBucket>
+size_t probe_buckets(std::span<const uint64_t> hashes, Record** __restrict buckets,
+                     std::byte** __restrict payloads, uint32_t* __restrict indexes,
+                     MatchBucket match_bucket) {
+  size_t count = 0;
+  const auto probe_bucket = [&](size_t index) {
+    const bool continues = buckets[index][kBucketSlotCount - 1].hash < hashes[index];
+    payloads[index] = match_bucket(buckets[index], hashes[index]);
+    indexes[count] = index;
+    count += size_t{continues};
+  };
+#pragma GCC unroll 4
+  for (size_t index = 0; index < hashes.size(); ++index) probe_bucket(index);
+  for (int pass_count = 1; count > 0; ++pass_count) {
+    const std::span unfinished_indexes(indexes, count);
+    for (const size_t index : unfinished_indexes) {
+      prefetch_bucket(buckets[index] += kBucketSlotCount);
+      prefetch_bucket(buckets[index] + kBucketSlotCount);
+    }
+    if (pass_count == kMaxProbePassCount) break;
+    count = 0;
+    for (const size_t index : unfinished_indexes) probe_bucket(index);
+  }
+  return count;
 }
 
 // Returns the first slot in [slot, end) whose hash is at least hash. Requires that slot is at or
@@ -214,45 +217,32 @@ void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte**
   });
 }
 
-// Each pass has a short dependency chain and no unpredictable branch, and reads only what an
-// earlier pass has prefetched.
 template <typename Record>
 [[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
                                                           std::byte** __restrict payloads) const {
-  std::array<Record*, kMaxBatchSize> slots;
+  std::array<Record*, kMaxBatchSize> buckets;
+  bool includes_last_page = false;
+  // Page walks limit this loop. The shorter it is, the more of them overlap.
+  for (size_t index = 0; index < hashes.size();) {
+    const PageView view = find_page(hashes[index]);
+    includes_last_page |= view.max_hash == kEmptyHash;
+    do {
+      buckets[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hashes[index]);
+      prefetch_bucket(buckets[index]);
+    } while (++index < hashes.size() && view.contains_hash(hashes[index]));
+  }
   std::array<uint32_t, kMaxBatchSize> indexes;
-  bool includes_last_hash = false;
-  const auto find_home = [&](uint64_t hash) {
-    if (hash == kEmptyHash) [[unlikely]] {
-      includes_last_hash = true;
-    }
-    const PageView& view = find_page(hash);
-    return reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-  };
-  const size_t missed_count = visit_matcher<Record>([&](auto match_bucket) {
-    return probe_home_buckets(hashes, slots.data(), payloads, indexes.data(), find_home,
-                              match_bucket);
+  size_t unfinished_count = 0;
+  visit_matcher<Record>([&](auto match_bucket) {
+    unfinished_count =
+        probe_buckets(hashes, buckets.data(), payloads, indexes.data(), match_bucket);
   });
-  const std::span missed_indexes(indexes.data(), missed_count);
-  // Under 1% of the lookups go beyond two further buckets.
-  for (const size_t index : missed_indexes) {
-    slots[index] = skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]);
-    prefetch_bucket(slots[index] + kBucketSlotCount);
-  }
-  for (const size_t index : missed_indexes) {
-    slots[index] = search_bucket(skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]),
-                                 hashes[index]);
-  }
-  for (const size_t index : missed_indexes) {
+  for (const size_t index : std::span(indexes).first(unfinished_count)) {
     const uint64_t hash = hashes[index];
-    Record* slot = slots[index];
-    if (slot->hash < hash) [[unlikely]] {
-      auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
-      slot = find_lower_bound(slot, end, hash);
-    }
-    payloads[index] = get_matching_payload(slot, hash);
+    auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
+    payloads[index] = get_matching_payload(find_lower_bound(buckets[index], end, hash), hash);
   }
-  for (size_t index = 0; includes_last_hash && index < hashes.size(); ++index) {
+  for (size_t index = 0; includes_last_page && index < hashes.size(); ++index) {
     if (hashes[index] != kEmptyHash) continue;
     payloads[index] = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
   }

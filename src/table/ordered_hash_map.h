@@ -52,6 +52,7 @@ class OrderedHashMap {
 
   // What a lookup needs of a page.
   struct PageView {
+    bool contains_hash(uint64_t hash) const { return hash - min_hash <= max_hash - min_hash; }
     size_t get_home_slot(uint64_t hash) const;
 
     uint64_t min_hash = 0;
