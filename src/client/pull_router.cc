@@ -93,8 +93,9 @@ void PullRouter::handle_reply(Batch batch, base::Duration latency, const Status&
   if (reply.outcome() != pb::PullReply::OK) {
     return reroute_unready_batch(pull, std::move(batch), reply);
   }
-  // A failure says nothing about the server's load.
-  latencies_.record_latency(*batch.server_id, latency);
+  // Neither a failure nor the wait for a group says anything about the server's load.
+  const base::Duration group_delay = std::chrono::microseconds(reply.group_delay_us());
+  latencies_.record_latency(*batch.server_id, latency - std::min(group_delay, latency));
 
   size_t expected_bytes = 0;
   for (const uint32_t index : batch.read_indexes) expected_bytes += pull.reads[index].value_bytes;

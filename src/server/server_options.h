@@ -51,8 +51,8 @@ struct ServerOptions {
   std::function<uint64_t(bool trims_heap)> measure_free_memory = [](bool) { return INT64_MAX / 2; };
 
   // A replica is checkpointed when its checkpoint is this many batches or this much time behind, or
-  // when the WAL exceeds max(checkpoint_wal_bytes, 2 x the size of the server's rows), or less on a
-  // small disk.
+  // when it retains 1 to 1.5 times max(checkpoint_wal_bytes, 2 x the size of the server's rows) of
+  // the WAL, or less on a small disk.
   uint64_t checkpoint_batch_count = 50'000;
   base::Duration checkpoint_interval = std::chrono::seconds(60);
   uint64_t checkpoint_wal_bytes = uint64_t{512} << 20;
@@ -76,6 +76,10 @@ struct ServerOptions {
   uint64_t table_segment_bytes = uint64_t{256} << 10;
   // A replica that no pull reads defers slices up to this total size, and applies them together.
   uint64_t apply_quantum_bytes = uint64_t{1} << 20;
+  // An attempt's first large pull waits until this fraction of the attempts in flight can share a
+  // sweep, or until max_pull_group_interval after the previous group's start.
+  double pull_group_fraction = 0.125;
+  base::Duration max_pull_group_interval = std::chrono::milliseconds(20);
   ComputePool compute_pool = ComputePool();
   // Like Executor::post, which is the default, but may run the task before it returns.
   TaskRunner dispatch_task;

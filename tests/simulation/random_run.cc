@@ -26,6 +26,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   log.min_truncated_batch_count = draw_power_of_two(0, 6);
   log.history_page_unit_count = draw_power_of_two(1, 6);
   log.group_fraction *= draw_power_of_two(0, 3);
+  server.pull_group_fraction = log.group_fraction;
   log.max_batch_bytes = draw_power_of_two(5, 16);
   shape.disk_capacity_bytes = draw_power_of_two(12, 28);
 }

@@ -31,6 +31,7 @@ class ThreadedServer {
     options.compute_pool = {std::bind_front(&net::LockingExecutor::submit_computation, &executor_),
                             kThreadCount, /*bytes_per_thread=*/8192};
     options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor_);
+    options.pull_group_fraction = 0.75;
     node_.emplace(options, executor_, *transport_, base::get_posix_file_system(),
                   [](const Status& error) { ADD_FAILURE() << error.message(); });
     executor_.dispatch([this] { node_->start(); });

@@ -75,6 +75,14 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
 
   net::ConnectionId get_connection() const { return connection_; }
 
+  // True for an attempt's first large pull.
+  bool requests_retention() const { return retaining_attempt_id_ != 0; }
+
+  void add_group_delay(base::Duration delay) {
+    pb::PullReply& reply = *reply_.mutable_pull_reply();
+    reply.set_group_delay_us(reply.group_delay_us() + delay / std::chrono::microseconds(1));
+  }
+
   // Takes constant time, and may therefore return false for a pull that has to wait.
   bool must_wait(const ReadView& view) const {
     if (lagging_shard_) {
@@ -85,24 +93,56 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
            !meets_bound(view.longest_prefix, bound_);
   }
 
-  // Answers or refuses the pull, or returns it to the service. Call it on a compute thread.
-  void run(const std::shared_ptr<const ReadView>& view, base::TimePoint now) {
-    handle_ = view->handle;
-    if (const Status status = decode_payload(*view); !status.ok()) {
-      return send_reply(protocol::make_refusal(reply_, status));
+  // Returns false if it has refused the pull or returned it to the service. Otherwise the caller
+  // queues the read of each slice, and calls finish_part once. Call it on a compute thread.
+  bool prepare_reads(const ReadView& view, base::TimePoint now) {
+    handle_ = view.handle;
+    if (const Status status = decode_payload(view); !status.ok()) {
+      send_reply(protocol::make_refusal(reply_, status));
+      return false;
     }
-    check_replicas(*view, now);
-    if (reply_.pull_reply().outcome() == pb::PullReply::NOT_READY) return send_reply(reply_);
-    if (!lagging_shard_) return start_reads(view);
-    handle_->loop_runner([service = handle_->service, self = shared_from_this()] {
-      service->start_or_hold_pull(self);
-    });
+    check_replicas(view, now);
+    if (reply_.pull_reply().outcome() == pb::PullReply::NOT_READY) {
+      send_reply(reply_);
+      return false;
+    }
+    if (lagging_shard_) {
+      handle_->loop_runner([service = handle_->service, self = shared_from_this()] {
+        service->add_pull(self);
+        service->start_due_group();
+      });
+      return false;
+    }
+    values_ = base::Buffer(reply_bytes_);
+    unfinished_count_ = reads_.size() + 1;
+    return true;
+  }
+
+  size_t get_read_count() const { return reads_.size(); }
+  protocol::ShardId get_shard(size_t index) const { return slices_[index].shard; }
+  uint64_t get_byte_count() const { return payload_.size() + reply_bytes_; }
+
+  void validate_keys(size_t index, const table::TableSchema& schema) {
+    reads_[index].status = schema.validate_keys(slices_[index], &reads_[index].are_keys_distinct);
+  }
+
+  void add_to_sweep(size_t index, table::Sweep& sweep) override {
+    const Read& read = reads_[index];
+    if (read.status.ok()) sweep.add_read(slices_[index], values_.data() + read.reply_offset);
+  }
+
+  void finish_part() override {
+    if (--unfinished_count_ > 0) return;
+    const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
+    if (invalid_read != reads_.end()) {
+      return send_reply(protocol::make_refusal(reply_, invalid_read->status));
+    }
+    handle_->loop_runner([self = shared_from_this()] { self->send_values(); });
   }
 
  private:
   struct Read {
     uint64_t reply_offset = 0;
-    ShardExecutor* executor = nullptr;
     Status status;
     bool are_keys_distinct = true;
   };
@@ -131,7 +171,6 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
     for (size_t index = 0; index < slices_.size(); ++index) {
       const ReadView::Shard* const shard = view.find_shard(slices_[index].shard);
       if (shard != nullptr && meets_bound(shard->prefix, bound_)) {
-        reads_[index].executor = shard->executor.get();
         if (shard->prefix.index < shortest_prefix.index) shortest_prefix = shard->prefix;
       } else if (shard != nullptr && now < deadline_) {
         lagging_shard_ = slices_[index].shard;
@@ -141,43 +180,6 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
       }
     }
     reply.set_progress(shortest_prefix.progress);
-  }
-
-  void start_reads(const std::shared_ptr<const ReadView>& view) {
-    values_ = base::Buffer(reply_bytes_);
-    const size_t thread_count =
-        view->compute_pool.count_threads(payload_.size() + reply_bytes_, slices_.size());
-    unfinished_count_ = slices_.size() + 1;
-    for (size_t count = 1; count < thread_count; ++count) {
-      view->compute_pool.submit_task(
-          [self = shared_from_this(), view] { self->queue_reads(*view); });
-    }
-    queue_reads(*view);
-    finish_part();
-  }
-
-  // A thread can get here after the last read has finished and send_values has taken slices_.
-  void queue_reads(const ReadView& view) {
-    for (size_t index = 0; (index = next_read_index_++) < reads_.size();) {
-      Read& read = reads_[index];
-      read.status = view.schema->validate_keys(slices_[index], &read.are_keys_distinct);
-      read.executor->queue_task(shared_from_this(), index);
-      read.executor->run_queued_tasks();
-    }
-  }
-
-  void add_to_sweep(size_t index, table::Sweep& sweep) override {
-    const Read& read = reads_[index];
-    if (read.status.ok()) sweep.add_read(slices_[index], values_.data() + read.reply_offset);
-  }
-
-  void finish_part() override {
-    if (--unfinished_count_ > 0) return;
-    const auto invalid_read = std::ranges::find_if_not(reads_, &Status::ok, &Read::status);
-    if (invalid_read != reads_.end()) {
-      return send_reply(protocol::make_refusal(reply_, invalid_read->status));
-    }
-    handle_->loop_runner([self = shared_from_this()] { self->send_values(); });
   }
 
   // Call it on the event loop.
@@ -210,7 +212,63 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   uint64_t reply_bytes_ = 0;
   base::Buffer values_;
   std::atomic<size_t> next_read_index_ = 0;
-  std::atomic<size_t> unfinished_count_ = 0;  // Of the reads and the call of start_reads.
+  std::atomic<size_t> unfinished_count_ = 0;
+};
+
+// Pulls that share one sweep of each replica. Its threads take one replica at a time.
+class PullService::PullGroup {
+ public:
+  // Call it on a compute thread.
+  static void answer_pulls(std::span<const std::shared_ptr<Pull>> pulls,
+                           const std::shared_ptr<const ReadView>& view, base::TimePoint now) {
+    const auto group = std::make_shared<PullGroup>();
+    uint64_t byte_count = 0;
+    for (const std::shared_ptr<Pull>& pull : pulls) {
+      if (!pull->prepare_reads(*view, now)) continue;
+      byte_count += pull->get_byte_count();
+      for (size_t index = 0; index < pull->get_read_count(); ++index) {
+        group->reads_.push_back({pull->get_shard(index), pull, index});
+      }
+      pull->finish_part();
+    }
+    group->partition_reads();
+    const size_t thread_count =
+        view->compute_pool.count_threads(byte_count, group->shard_reads_.size());
+    for (size_t count = 1; count < thread_count; ++count) {
+      view->compute_pool.submit_task([group, view] { group->read_shards(*view); });
+    }
+    group->read_shards(*view);
+  }
+
+ private:
+  struct Read {
+    protocol::ShardId shard = 0;
+    std::shared_ptr<Pull> pull;
+    size_t index = 0;
+  };
+
+  void partition_reads() {
+    std::ranges::stable_sort(reads_, {}, &Read::shard);
+    for (auto begin = reads_.begin(); begin != reads_.end();) {
+      const auto end =
+          std::ranges::upper_bound(begin, reads_.end(), begin->shard, {}, &Read::shard);
+      shard_reads_.emplace_back(std::exchange(begin, end), end);
+    }
+  }
+
+  void read_shards(const ReadView& view) {
+    for (size_t index = 0; (index = next_shard_index_++) < shard_reads_.size();) {
+      const std::span<Read> reads = shard_reads_[index];
+      ShardExecutor& executor = *view.find_shard(reads.front().shard)->executor;
+      for (const Read& read : reads) read.pull->validate_keys(read.index, *view.schema);
+      for (Read& read : reads) executor.queue_task(std::move(read.pull), read.index);
+      executor.run_queued_tasks();
+    }
+  }
+
+  std::vector<Read> reads_;
+  std::vector<std::span<Read>> shard_reads_;
+  std::atomic<size_t> next_shard_index_ = 0;
 };
 
 PullService::PullService(NodeContext& context, net::Transport& transport,
@@ -221,17 +279,19 @@ PullService::PullService(NodeContext& context, net::Transport& transport,
       retained_pulls_(retained_pulls) {}
 
 void PullService::handle_request(const Request& request) {
-  start_or_hold_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));
+  add_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));
+  start_due_group();
 }
 
 void PullService::answer_ready_pulls() {
   view_.reset();
-  for (auto& pull : std::exchange(waiting_pulls_, {})) start_or_hold_pull(std::move(pull));
+  for (auto& pull : std::exchange(waiting_pulls_, {})) add_pull(std::move(pull));
+  start_due_group();
 }
 
 void PullService::check_all_pulls() {
   view_.reset();
-  for (auto& pull : std::exchange(waiting_pulls_, {})) start_pull(std::move(pull));
+  if (!waiting_pulls_.empty()) start_pulls(std::exchange(waiting_pulls_, {}));
 }
 
 void PullService::handle_close(net::ConnectionId connection) {
@@ -260,14 +320,42 @@ const std::shared_ptr<const PullService::ReadView>& PullService::get_view() {
   return view_ = std::make_shared<const ReadView>(std::move(view));
 }
 
-void PullService::start_or_hold_pull(std::shared_ptr<Pull> pull) {
-  if (!pull->must_wait(*get_view())) return start_pull(std::move(pull));
-  waiting_pulls_.push_back(std::move(pull));
+void PullService::add_pull(std::shared_ptr<Pull> pull) {
+  if (pull->must_wait(*get_view())) return waiting_pulls_.push_back(std::move(pull));
+  is_group_urgent_ |= !pull->requests_retention();
+  open_group_.emplace_back(std::move(pull), context_.now());
 }
 
-void PullService::start_pull(std::shared_ptr<Pull> pull) {
+// At most pull_group_fraction of the attempts wait, so a job that is bound by latency loses at most
+// that fraction of its rate.
+void PullService::start_due_group() {
+  if (open_group_.empty()) return;
+  const ServerOptions& options = context_.get_options();
+  const size_t attempt_count = open_group_.size() + retained_pulls_.get_attempt_count() +
+                               replicas_.get_staged_updates().get_attempts().size();
+  const bool is_complete = open_group_.size() + 1 > options.pull_group_fraction * attempt_count;
+  const base::TimePoint now = context_.now();
+  if (!is_group_urgent_ && !is_complete && now < next_group_time_) {
+    if (std::exchange(is_group_timer_set_, true)) return;
+    return context_.post_after(next_group_time_ - now, [this] {
+      is_group_timer_set_ = false;
+      start_due_group();
+    });
+  }
+  is_group_urgent_ = false;
+  next_group_time_ = now + options.max_pull_group_interval;
+  std::vector<std::shared_ptr<Pull>> pulls;
+  for (auto& [pull, ready_time] : std::exchange(open_group_, {})) {
+    pulls.emplace_back(std::move(pull))->add_group_delay(now - ready_time);
+  }
+  start_pulls(std::move(pulls));
+}
+
+void PullService::start_pulls(std::vector<std::shared_ptr<Pull>> pulls) {
   context_.get_compute_pool().submit_task(
-      [pull = std::move(pull), view = get_view(), now = context_.now()] { pull->run(view, now); });
+      [pulls = std::move(pulls), view = get_view(), now = context_.now()] {
+        PullGroup::answer_pulls(pulls, view, now);
+      });
 }
 
 }  // namespace spotps::server

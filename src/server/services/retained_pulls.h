@@ -24,6 +24,8 @@ class RetainedPulls {
   std::optional<std::vector<protocol::Slice>> take_slices(
       protocol::AttemptId attempt_id, std::span<const protocol::ShardId> shards);
 
+  size_t get_attempt_count() const { return attempts_.size(); }
+
   // Call it periodically.
   void drop_decided_attempts(const RetainedLog& log);
 

@@ -29,5 +29,63 @@ TEST_F(PullServiceTest, RefusesOnlyThePullsWithAKeyOfAnotherShard) {
   }
 }
 
+class PullGroupTest : public ServerFixture {
+ protected:
+  // Leaves attempt_count attempts in flight, just after the start of a group.
+  void start_attempts(int attempt_count) {
+    options_.pull_group_fraction = 0.125;
+    start_server();
+    for (int index = 0; index < attempt_count; ++index) send_stage(make_attempt(), 1);
+    run_for({});
+    send_pull(0);
+    run_for({});
+  }
+
+  uint64_t send_retained_pull(uint64_t key = kKey) {
+    pb::Message message;
+    message.mutable_pull_request()->set_attempt_id(make_attempt());
+    const uint64_t request_id =
+        deliver_message(kWorkerConnection, message,
+                        protocol::encode_slice(0, 0, protocol::Operation::kRead, std::array{key}));
+    run_for({});
+    return request_id;
+  }
+};
+
+TEST_F(PullGroupTest, PullDoesNotWaitWithFewAttemptsInFlight) {
+  start_attempts(8);
+  EXPECT_EQ(find_pulled_value(send_retained_pull()), 0);
+}
+
+TEST_F(PullGroupTest, CompleteGroupStartsAndReadsTheLatestRows) {
+  start_attempts(24);
+  const uint64_t first_request_id = send_retained_pull();
+  const uint64_t second_request_id = send_retained_pull(kKey + 1);
+  push_value(5);
+  EXPECT_EQ(find_pulled_value(first_request_id), std::nullopt);
+  EXPECT_EQ(find_pulled_value(send_retained_pull()), 5);
+  EXPECT_EQ(find_pulled_value(first_request_id), 5);
+  EXPECT_EQ(find_pulled_value(second_request_id), 0);
+}
+
+TEST_F(PullGroupTest, IncompleteGroupStartsAfterTheInterval) {
+  start_attempts(24);
+  const uint64_t request_id = send_retained_pull();
+  EXPECT_EQ(find_pulled_value(request_id), std::nullopt);
+  run_for(options_.max_pull_group_interval);
+  EXPECT_EQ(find_pulled_value(request_id), 0);
+  run_for(options_.max_pull_group_interval);
+  EXPECT_EQ(find_pulled_value(send_retained_pull()), 0);
+}
+
+TEST_F(PullGroupTest, PullWithoutRetentionStartsTheGroup) {
+  start_attempts(24);
+  const uint64_t retained_request_id = send_retained_pull();
+  const uint64_t request_id = send_pull(0);
+  run_for({});
+  EXPECT_EQ(find_pulled_value(request_id), 0);
+  EXPECT_EQ(find_pulled_value(retained_request_id), 0);
+}
+
 }  // namespace
 }  // namespace spotps::server
