@@ -118,7 +118,6 @@ WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
 }
 
 void StorageManager::release_wal_segments() {
-  const protocol::LogIndex last_index = replicas_.get_log().get_last_index();
   SegmentSet segments;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     replica->collect_applied_segments(segments);
@@ -133,14 +132,33 @@ void StorageManager::release_wal_segments() {
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
 
   const WalLimits limits = update_wal_limits(retained_bytes - committed_bytes);
-  if (applied_bytes > limits.checkpoint_bytes && busy_shards_.empty()) {
-    wal_checkpoint_index_ = last_index;
-  }
+  select_wal_due_shards(applied_bytes, limits.checkpoint_bytes);
   is_overloaded_ =
       applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
   wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
   wal_.set_segment_bytes(limits.segment_bytes);
   wal_.release_segments(segments);
+}
+
+void StorageManager::select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes) {
+  wal_due_shards_.clear();
+  if (applied_bytes <= checkpoint_bytes) return;
+  std::vector<std::pair<uint64_t, protocol::ShardId>> candidates;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (busy_shards_.contains(shard)) continue;
+    SegmentSet segments;
+    replica->collect_applied_segments(segments);
+    candidates.emplace_back(wal_.count_closed_bytes(segments), shard);
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::vector<uint64_t> retained_bytes;
+  retained_bytes.reserve(candidates.size());
+  for (const auto& [bytes, shard] : candidates) retained_bytes.push_back(bytes);
+  // Replicas can retain different segments, and overload depends on all of them.
+  if (busy_shards_.empty()) retained_bytes.front() = applied_bytes;
+  const size_t due_count =
+      count_due_checkpoints(retained_bytes, replicas_.get_replicas().size(), checkpoint_bytes);
+  for (size_t index = 0; index < due_count; ++index) wal_due_shards_.insert(candidates[index].second);
 }
 
 void StorageManager::start_operations() {
@@ -193,7 +211,7 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   const base::Duration age =
       context_.now() - (last_time == checkpoint_times_.end() ? start_time_ : last_time->second);
   return batch_count >= options.checkpoint_batch_count || age >= options.checkpoint_interval ||
-         replica.get_checkpoint_index() < wal_checkpoint_index_;
+         wal_due_shards_.contains(replica.get_shard());
 }
 
 void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
@@ -230,6 +248,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   const protocol::ShardId shard = replica->get_shard();
   busy_shards_.insert(shard);
   stored_shards_.insert(shard);
+  wal_due_shards_.erase(shard);
   checkpoint_times_[shard] = context_.now();
   CheckpointWrite& write = checkpoint_writes_[shard];
   write.position = replica->get_applied_position();

@@ -46,6 +46,7 @@ class StorageManager {
   void measure_capacity();
   WalLimits update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
+  void select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes);
   void start_operations();
   std::shared_ptr<Replica> select_replica_to_checkpoint() const;
   bool is_checkpoint_due(const Replica& replica) const;
@@ -81,8 +82,7 @@ class StorageManager {
   bool is_measuring_capacity_ = false;
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
-  // The WAL exceeded its limit at this log index, so every older checkpoint is due.
-  protocol::LogIndex wal_checkpoint_index_ = 0;
+  std::set<protocol::ShardId> wal_due_shards_;  // The WAL's size requires their checkpoints.
 };
 
 }  // namespace spotps::server

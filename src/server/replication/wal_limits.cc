@@ -29,4 +29,17 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
       .is_limited_by_capacity = usable_bytes < preferred_bytes};
 }
 
+size_t count_due_checkpoints(std::span<const uint64_t> retained_bytes, size_t replica_count,
+                             uint64_t checkpoint_bytes) {
+  size_t due_count = 0;
+  for (size_t index = 0; index < retained_bytes.size(); ++index) {
+    const size_t predecessor_count = index - due_count;
+    const uint64_t spacing_bytes = checkpoint_bytes / 2 / replica_count;
+    const uint64_t max_bytes =
+        checkpoint_bytes + (replica_count - 1 - predecessor_count) * spacing_bytes;
+    if (retained_bytes[index] > max_bytes) ++due_count;
+  }
+  return due_count;
+}
+
 }  // namespace spotps::server

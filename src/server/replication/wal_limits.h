@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <limits>
 
 #include "server/server_options.h"
@@ -32,5 +33,11 @@ struct WalLimits {
 };
 
 WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes);
+
+// Returns how many of the first replicas should start a checkpoint. retained_bytes descends, and has
+// the WAL that each idle replica retains. Simultaneous checkpoints would slow the server, so each
+// starts as late as an even spacing between checkpoint_bytes and 1.5 times that allows.
+size_t count_due_checkpoints(std::span<const uint64_t> retained_bytes, size_t replica_count,
+                             uint64_t checkpoint_bytes);
 
 }  // namespace spotps::server

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 namespace spotps::server {
 namespace {
 
@@ -31,6 +33,30 @@ TEST(WalLimitsTest, LeaveSpaceForCheckpointsAndUndecidedSlices) {
     // Otherwise an overload could last without any checkpoint being due.
     EXPECT_LE(limits.checkpoint_bytes, limits.max_applied_bytes);
   }
+}
+
+TEST(WalLimitsTest, SpaceCheckpointsOverTheGrowthOfTheWal) {
+  constexpr uint64_t kCheckpointBytes = 1200;
+  constexpr size_t kReplicaCount = 12;
+  std::vector<uint64_t> retained_bytes(kReplicaCount);
+  std::vector<uint64_t> start_offsets;
+  for (uint64_t offset = 1; offset <= 3 * kCheckpointBytes; ++offset) {
+    for (uint64_t& bytes : retained_bytes) ASSERT_LE(++bytes, kCheckpointBytes * 3 / 2);
+    if (count_due_checkpoints(retained_bytes, kReplicaCount, kCheckpointBytes) == 0) continue;
+    retained_bytes.erase(retained_bytes.begin());
+    retained_bytes.push_back(0);
+    start_offsets.push_back(offset);
+  }
+  ASSERT_EQ(start_offsets.size(), 2 * kReplicaCount);
+  EXPECT_GT(start_offsets.front(), kCheckpointBytes);
+  for (size_t index = 1; index < start_offsets.size(); ++index) {
+    EXPECT_GE(start_offsets[index] - start_offsets[index - 1], 50) << "index " << index;
+  }
+}
+
+TEST(WalLimitsTest, MakeAllOverdueCheckpointsDue) {
+  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{151, 151, 151, 90}, 4, 100), 3);
+  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{1, 1, 0}, 3, 0), 2);
 }
 
 }  // namespace
