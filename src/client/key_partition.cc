@@ -1,5 +1,6 @@
 #include "client/key_partition.h"
 
+#include "base/vectorize.h"
 #include "client/key_sorter.h"
 
 namespace spotps::client {
@@ -27,6 +28,15 @@ size_t remove_duplicates(KeyPartition::Duplicates duplicates, std::span<uint64_t
     indexes[count++] = indexes[index];
   }
   return count;
+}
+
+SPOTPS_VECTORIZED bool are_hashes_of_keys(std::span<const uint64_t> hashes, const uint64_t* keys,
+                                          const uint32_t* indexes) {
+  uint64_t differences = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    differences |= protocol::restore_key(hashes[index]) ^ keys[indexes[index]];
+  }
+  return differences == 0;
 }
 
 }  // namespace
@@ -58,6 +68,26 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
   const BlockFormat format = {protocol::Operation::kRead, pull_bytes};
   slices_ = KeySlices(table, {&list, 1}, {&format, 1});
   if (keys.size() > kMaxRetainedKeyCount) memory = {};
+}
+
+std::vector<uint64_t> KeyPartition::decode_keys() const {
+  std::vector<uint64_t> keys(get_key_count());
+  const uint32_t* index = indexes_.get();
+  slices_.decode_hashes([&](std::span<const uint64_t> hashes) {
+    for (const uint64_t hash : hashes) keys[*index++] = protocol::restore_key(hash);
+  });
+  return keys;
+}
+
+bool KeyPartition::matches_keys(std::span<const uint64_t> keys) const {
+  if (keys.size() != get_key_count()) return false;
+  bool is_match = true;
+  const uint32_t* indexes = indexes_.get();
+  slices_.decode_hashes([&](std::span<const uint64_t> hashes) {
+    is_match = is_match && are_hashes_of_keys(hashes, keys.data(), indexes);
+    indexes += hashes.size();
+  });
+  return is_match;
 }
 
 }  // namespace spotps::client

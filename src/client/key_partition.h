@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "client/key_slices.h"
 
@@ -23,6 +24,10 @@ class KeyPartition {
   size_t get_key_count() const { return slices_.get_key_count(); }
   // Of the original keys.
   bool has_duplicates() const { return has_duplicates_; }
+
+  // Both refer to the original keys in their order, and require Duplicates::kKeepAll.
+  std::vector<uint64_t> decode_keys() const;
+  bool matches_keys(std::span<const uint64_t> keys) const;
 
   // Returns the original index of each key of range.
   template <typename Byte>

@@ -1,5 +1,6 @@
 #include "client/key_slices.h"
 
+#include <array>
 #include <utility>
 
 namespace spotps::client {
@@ -54,6 +55,15 @@ KeySlices::KeySlices(uint32_t table, std::span<const KeyList> lists,
       read_blocks_.emplace_back(writer.get_block(index)).row_bytes = read_formats[index].row_bytes;
     }
     read.slice = std::move(writer).finish_without_checksum();
+  }
+}
+
+void KeySlices::decode_hashes(absl::FunctionRef<void(std::span<const uint64_t>)> read_hashes) const {
+  std::array<uint64_t, 512> buffer;
+  for (const protocol::Block& block : read_blocks_) {
+    for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {
+      read_hashes(decoder.decode_hashes(buffer));
+    }
   }
 }
 

@@ -57,6 +57,9 @@ class KeySlices {
   // Has a read for each shard that has keys.
   const std::vector<ShardRead>& get_reads() const { return reads_; }
 
+  // Passes all hashes to read_hashes in batches, in the order of the blocks.
+  void decode_hashes(absl::FunctionRef<void(std::span<const uint64_t>)> read_hashes) const;
+
   // Calls read_rows for each block, in order. replies starts with those of get_reads().
   void decode_replies(std::span<const base::Buffer> replies, RowReader read_rows) const;
 

@@ -19,7 +19,6 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
 
 PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys)
     : layout_(&layout),
-      keys_(keys.begin(), keys.end()),
       partition_(table, keys, layout.shard_count, layout.rows[table].pull_bytes) {}
 
 template <typename Value>

@@ -24,13 +24,11 @@ class PullPlan {
                        size_t first_read_index = 0) const;
 
   const KeyPartition& get_partition() const { return partition_; }
-  std::span<const uint64_t> get_keys() const { return keys_; }
 
  private:
   PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys);
 
   const JobLayout* layout_;
-  std::vector<uint64_t> keys_;
   KeyPartition partition_;
 };
 

@@ -77,7 +77,7 @@ Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Val
   RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
   RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
   if (partition.has_duplicates()) {
-    UnsummedRows<Value> rows = {{plan.get_keys().begin(), plan.get_keys().end()},
+    UnsummedRows<Value> rows = {partition.decode_keys(),
                                 {values.begin(), values.end()}};
     return encode_sums(partition.get_table(), rows);
   }
@@ -148,7 +148,7 @@ Status UpdateBatch::encode_sums(TableId table, UnsummedRows<Value>& rows) {
   const auto matches_pull = [&] {
     return pull != last_pulls_.end() && rows.summed_key_count == 0 &&
            !pull->second->get_partition().has_duplicates() &&
-           std::ranges::equal(pull->second->get_keys(), std::span(std::as_const(rows.keys)));
+           pull->second->get_partition().matches_keys(rows.keys);
   };
   if (matches_pull()) {
     encode_updates<Value>(pull->second->get_partition(), rows.values);
