@@ -101,7 +101,6 @@ inline void read_fields(const std::byte* packed, uint64_t bit_count, uint64_t fi
   const auto get_position = [&](size_t index) { return (first_index + index) * bit_count; };
   size_t index = 0;
   for (const std::byte* bytes = packed; index + 8 <= words.size(); index += 8, bytes += bit_count) {
-    base::prefetch_line(bytes + get_position(kMaxReadCount / 2) / 8);
     for (const size_t lane : {0, 4}) {
       const auto load = [&](size_t offset) {
         return load_word(bytes + get_position(lane + offset) / 8);
@@ -172,6 +171,15 @@ SPOTPS_VECTORIZED bool is_hash_list_decodable(HashListShape shape, const std::by
   return set_bit_count == shape.hash_count &&
          std::cmp_greater_equal(std::countl_zero(load_word(list + bitmap_bytes - 8)),
                                 padding_bit_count);
+}
+
+void HashDecoder::prefetch_hashes(size_t hash_count) const {
+  const std::span list(list_, shape_.get_size());
+  const std::span packed = list.subspan(shape_.get_bitmap_bytes());
+  const size_t bit_count = shape_.get_packed_bit_count();
+  // A hash takes up to about 3 bits of the bitmap.
+  base::prefetch_bytes(list.subspan(bit_position_ / 8), hash_count * 3 / 8 + base::kCacheLineBytes);
+  base::prefetch_bytes(packed.subspan(index_ * bit_count / 8), hash_count * bit_count / 8);
 }
 
 std::span<uint64_t> HashDecoder::decode_hashes(std::span<uint64_t> buffer, uint64_t max_hash) {

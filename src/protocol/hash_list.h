@@ -67,6 +67,9 @@ class HashDecoder {
   // returns them. May overwrite the rest of buffer.
   std::span<uint64_t> decode_hashes(std::span<uint64_t> buffer, uint64_t max_hash = UINT64_MAX);
 
+  // Starts loading about the next hash_count hashes into the cache.
+  void prefetch_hashes(size_t hash_count) const;
+
  private:
   HashListShape shape_;
   uint32_t index_ = 0;

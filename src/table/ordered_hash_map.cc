@@ -141,17 +141,14 @@ size_t probe_buckets(std::span<const uint64_t> hashes, Record** __restrict bucke
   const auto probe_bucket = [&](size_t index) {
     const bool continues = buckets[index][kBucketSlotCount - 1].hash < hashes[index];
     payloads[index] = match_bucket(buckets[index], hashes[index]);
+    prefetch_bucket(buckets[index] + continues * kBucketSlotCount);
     indexes[count] = index;
     count += size_t{continues};
   };
-#pragma GCC unroll 4
   for (size_t index = 0; index < hashes.size(); ++index) probe_bucket(index);
   for (int pass_count = 1; count > 0; ++pass_count) {
     const std::span unfinished_indexes(indexes, count);
-    for (const size_t index : unfinished_indexes) {
-      prefetch_bucket(buckets[index] += kBucketSlotCount);
-      prefetch_bucket(buckets[index] + kBucketSlotCount);
-    }
+    for (const size_t index : unfinished_indexes) buckets[index] += kBucketSlotCount;
     if (pass_count == kMaxProbePassCount) break;
     count = 0;
     for (const size_t index : unfinished_indexes) probe_bucket(index);
@@ -253,7 +250,10 @@ void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
   const PageView& view = find_page(hash);
   base::prefetch_line(view.page);
   const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
-  for (const size_t line : {2, 3, 4}) base::prefetch_line(home + line * base::kCacheLineBytes);
+  uint64_t last_hash = 0;
+  std::memcpy(&last_hash, home + (kBucketSlotCount - 1) * record_bytes_, sizeof(last_hash));
+  const size_t stride = size_t{last_hash != kEmptyHash} * base::kCacheLineBytes;
+  for (const size_t line : {1, 2, 3, 4, 5}) base::prefetch_line(home + line * stride);
 }
 
 void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {

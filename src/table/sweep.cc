@@ -15,6 +15,15 @@ constexpr size_t kAssignmentBatchSize = size_t{1} << 16;
 
 }  // namespace
 
+// A slice was received a while ago, and its parts are too short for the hardware prefetcher.
+void Sweep::BlockOperation::prefetch_input(size_t key_count) const {
+  constexpr size_t kMaxValueBytes = 2048;
+  key_count = std::min(key_count, RowTable::kMaxBatchSize);
+  decoder.prefetch_hashes(key_count);
+  base::prefetch_bytes(block->get_values().subspan(decoder.get_index() * block->row_bytes),
+                       std::min(key_count * block->row_bytes, kMaxValueBytes));
+}
+
 void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
   for (const protocol::Block& block : slice.blocks) {
     operations_.push_back({&block, block.make_decoder(), output});
@@ -45,7 +54,11 @@ void Sweep::finish() {
       operations_.size() <= 1 ? 1 : key_count_ / operations_.size() / kStepKeyCount + 1;
   for (uint64_t step = 1; step <= step_count; ++step) {
     const uint64_t max_hash = step == step_count ? UINT64_MAX : UINT64_MAX / step_count * step;
-    for (BlockOperation& operation : operations_) advance_operation(operation, max_hash);
+    for (size_t index = 0; index < operations_.size(); ++index) {
+      const BlockOperation& next = operations_[index + 1 == operations_.size() ? 0 : index + 1];
+      next.prefetch_input(next.block->key_count / step_count);
+      advance_operation(operations_[index], max_hash);
+    }
   }
   operations_.clear();
   key_count_ = 0;
@@ -59,13 +72,10 @@ void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
     const std::span<const uint64_t> hashes = operation.decoder.decode_hashes(buffer, max_hash);
     count = hashes.size();
     if (hashes.empty()) return;
+    if (count == buffer.size()) operation.prefetch_input(count);
     if (protocol::is_read(block.operation)) {
       rows_.read_rows(block, first_index, hashes, operation.reply);
     } else {
-      // The values were received a while ago, and are too short for the hardware prefetcher.
-      base::prefetch_bytes(
-          block.get_values().subspan(first_index * block.row_bytes, count * block.row_bytes),
-          /*max_bytes=*/2048);
       rows_.write_rows(block, first_index, hashes, operation.staleness_fraction);
     }
   }

@@ -24,6 +24,8 @@ class Sweep {
 
  private:
   struct BlockOperation {
+    void prefetch_input(size_t key_count) const;
+
     const protocol::Block* block = nullptr;
     protocol::HashDecoder decoder;
     std::byte* reply = nullptr;
