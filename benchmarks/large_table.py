@@ -104,7 +104,8 @@ def run_job(key_count: int, arguments: argparse.Namespace, train_arguments: list
     table = spotps.Table("weights", "float32", 1, "damped-adagrad", {"wire": "bfloat16"})
     clock_count = sum(phases.values())
     job = spotps.Job([table], PARTITION_COUNT, clock_count, server_count=arguments.servers)
-    command = [CLIENT_BINARY, "work", key_count, KEYS_PER_UNIT, phases["insert"], phases["Zipf"]]
+    command = [CLIENT_BINARY, "work", key_count, KEYS_PER_UNIT, phases["insert"], phases["Zipf"],
+               0]
     os.environ["SPOTPS_TRACE_DIRECTORY"] = str(directory)
     print(f"{key_count} keys", flush=True)
     monitor = ResourceMonitor(directory / "out")

@@ -1,6 +1,6 @@
-// The clients of large_table.py.
+// The clients of large_table.py and tail_latency.py.
 //
-//   large_table_client work KEY_COUNT KEYS_PER_UNIT FILL_CLOCK_COUNT ZIPF_CLOCK_COUNT
+//   large_table_client work KEY_COUNT KEYS_PER_UNIT FILL_CLOCK_COUNT ZIPF_CLOCK_COUNT INTERVAL_NS
 //   large_table_client probe COORDINATORS
 
 #include <algorithm>
@@ -109,7 +109,7 @@ Status run_probe(const std::string& coordinators) {
 
 Status run_client(const std::vector<std::string>& arguments) {
   if (arguments.size() == 2 && arguments[0] == "probe") return run_probe(arguments[1]);
-  SPOTPS_CHECK(arguments.size() == 5 && arguments[0] == "work");
+  SPOTPS_CHECK(arguments.size() == 6 && arguments[0] == "work");
   const size_t keys_per_unit = std::stoul(arguments[2]);
   const KeyGenerator generator(std::stoul(arguments[1]), keys_per_unit, std::stol(arguments[3]),
                                std::stol(arguments[4]));
@@ -117,7 +117,7 @@ Status run_client(const std::vector<std::string>& arguments) {
       keys_per_unit, [&](protocol::Clock clock, uint64_t unit_index, std::span<uint64_t> keys) {
         generator.generate_keys(clock, unit_index, keys);
         return Status();
-      });
+      }, /*pipeline_depth=*/2, std::chrono::nanoseconds(std::stol(arguments[5])));
 }
 
 }  // namespace

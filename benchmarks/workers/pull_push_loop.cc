@@ -1,11 +1,14 @@
 #include "pull_push_loop.h"
 
 #include <deque>
+#include <thread>
 
 #include "spotps/worker.h"
 
 namespace spotps {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 constexpr TableId kTable = 0;
 
@@ -15,18 +18,24 @@ struct StartedUnit {
 };
 
 Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
-                 uint32_t pipeline_depth) {
+                 uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval) {
   const JobInfo& job = worker.get_job();
   std::vector<uint64_t> keys(key_count);
   std::vector<float> rows(key_count * job.tables[kTable].dimension);
   const std::vector<float> gradients(rows.size(), 1);
   std::deque<StartedUnit> started_units;
+  Clock::time_point next_start_time;
   while (true) {
     std::optional<Unit> unit;
-    if (started_units.size() < pipeline_depth) {
-      unit = started_units.empty() ? worker.next_unit() : worker.try_next_unit();
+    if (started_units.empty()) {
+      std::this_thread::sleep_until(next_start_time);
+      unit = worker.next_unit();
+    } else if (started_units.size() < pipeline_depth && Clock::now() >= next_start_time) {
+      unit = worker.try_next_unit();
     }
     if (unit) {
+      if (next_start_time == Clock::time_point()) next_start_time = Clock::now();
+      next_start_time += unit_interval;
       const uint64_t unit_index = unit->get_clock() * job.partition_count + unit->get_partition();
       RETURN_IF_ERROR(read_keys(unit->get_clock(), unit_index, keys));
       ASSIGN_OR_RETURN(PendingPull pull, unit->start_pull(kTable, keys));
@@ -44,10 +53,10 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
 
 }  // namespace
 
-Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth) {
+Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval) {
   Result<Worker> worker = Worker::connect({.pipeline_depth = pipeline_depth});
   Status status =
-      worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth) : worker.status();
+      worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth, unit_interval) : worker.status();
   if (status.ok()) status = worker->finish();
   return status.code() == ErrorCode::kAborted ? Status() : status;
 }
