@@ -114,10 +114,12 @@ Status run_client(const std::vector<std::string>& arguments) {
   const KeyGenerator generator(std::stoul(arguments[1]), keys_per_unit, std::stol(arguments[3]),
                                std::stol(arguments[4]));
   return run_pull_push_worker(
-      keys_per_unit, [&](protocol::Clock clock, uint64_t unit_index, std::span<uint64_t> keys) {
+      keys_per_unit,
+      [&](protocol::Clock clock, uint64_t unit_index, std::span<uint64_t> keys) {
         generator.generate_keys(clock, unit_index, keys);
         return Status();
-      }, /*pipeline_depth=*/2, std::chrono::nanoseconds(std::stol(arguments[5])));
+      },
+      /*pipeline_depth=*/2, std::chrono::nanoseconds(std::stol(arguments[5])));
 }
 
 }  // namespace

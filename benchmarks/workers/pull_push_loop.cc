@@ -53,10 +53,12 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
 
 }  // namespace
 
-Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval) {
+Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth,
+                            std::chrono::nanoseconds unit_interval) {
   Result<Worker> worker = Worker::connect({.pipeline_depth = pipeline_depth});
-  Status status =
-      worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth, unit_interval) : worker.status();
+  Status status = worker.ok()
+                      ? run_units(*worker, key_count, read_keys, pipeline_depth, unit_interval)
+                      : worker.status();
   if (status.ok()) status = worker->finish();
   return status.code() == ErrorCode::kAborted ? Status() : status;
 }

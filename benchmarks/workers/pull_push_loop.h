@@ -17,6 +17,7 @@ using KeySource =
 // pushes a gradient of 1 for each, with up to pipeline_depth pulls in flight. Its i-th unit starts
 // no earlier than i * unit_interval after its first.
 Status run_pull_push_worker(size_t key_count, const KeySource& read_keys,
-                            uint32_t pipeline_depth = 2, std::chrono::nanoseconds unit_interval = {});
+                            uint32_t pipeline_depth = 2,
+                            std::chrono::nanoseconds unit_interval = {});
 
 }  // namespace spotps

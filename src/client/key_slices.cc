@@ -58,7 +58,8 @@ KeySlices::KeySlices(uint32_t table, std::span<const KeyList> lists,
   }
 }
 
-void KeySlices::decode_hashes(absl::FunctionRef<void(std::span<const uint64_t>)> read_hashes) const {
+void KeySlices::decode_hashes(
+    absl::FunctionRef<void(std::span<const uint64_t>)> read_hashes) const {
   std::array<uint64_t, 512> buffer;
   for (const protocol::Block& block : read_blocks_) {
     for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {

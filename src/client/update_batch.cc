@@ -77,8 +77,7 @@ Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Val
   RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
   RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
   if (partition.has_duplicates()) {
-    UnsummedRows<Value> rows = {partition.decode_keys(),
-                                {values.begin(), values.end()}};
+    UnsummedRows<Value> rows = {partition.decode_keys(), {values.begin(), values.end()}};
     return encode_sums(partition.get_table(), rows);
   }
   encode_updates(partition, values);

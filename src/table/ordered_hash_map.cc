@@ -20,6 +20,8 @@ namespace {
 constexpr uint64_t kEmptyHash = UINT64_MAX;
 // Home slots are multiples of this. Four records of logistic regression fill a cache line.
 constexpr size_t kBucketSlotCount = 4;
+// Zen 3 drops prefetches while about this many cache misses are outstanding.
+constexpr size_t kPrefetchDistance = 24;
 constexpr int kMaxProbePassCount = 3;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
@@ -145,7 +147,12 @@ size_t probe_buckets(std::span<const uint64_t> hashes, Record** __restrict bucke
     indexes[count] = index;
     count += size_t{continues};
   };
-  for (size_t index = 0; index < hashes.size(); ++index) probe_bucket(index);
+  size_t index = 0;
+  for (; index + kPrefetchDistance < hashes.size(); ++index) {
+    prefetch_bucket(buckets[index + kPrefetchDistance]);
+    probe_bucket(index);
+  }
+  for (; index < hashes.size(); ++index) probe_bucket(index);
   for (int pass_count = 1; count > 0; ++pass_count) {
     const std::span unfinished_indexes(indexes, count);
     for (const size_t index : unfinished_indexes) buckets[index] += kBucketSlotCount;
@@ -219,7 +226,8 @@ template <typename Record>
                                                           std::byte** __restrict payloads) const {
   std::array<Record*, kMaxBatchSize> buckets;
   bool includes_last_page = false;
-  // Page walks limit this loop. The shorter it is, the more of them overlap.
+  // The shorter this loop is, the more page walks overlap. probe_buckets repeats the prefetches, in
+  // case the processor has dropped them.
   for (size_t index = 0; index < hashes.size();) {
     const PageView view = find_page(hashes[index]);
     includes_last_page |= view.max_hash == kEmptyHash;

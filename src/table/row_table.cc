@@ -48,6 +48,12 @@ void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) con
     row = load_unaligned<std::byte*>(replace_null(row, &kZeros));
     prefetch_row(replace_null(row, &kZeros), row_bytes);
   }
+  // A processor may drop prefetches. Their misses overlap here, but not in a kernel's long loop.
+  const size_t last_offset = std::min(row_bytes, kZeros.size()) - 1;
+  for (const std::byte* row : std::span(rows, hashes.size())) {
+    row = replace_null(row, &kZeros);
+    asm volatile("" : : "r"(row[0]), "r"(row[last_offset / 2]), "r"(row[last_offset]));
+  }
 }
 
 // New rows are modified first and inserted afterwards, because an insertion moves other rows.

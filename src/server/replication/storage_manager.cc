@@ -158,7 +158,8 @@ void StorageManager::select_wal_due_shards(uint64_t applied_bytes, uint64_t chec
   if (busy_shards_.empty()) retained_bytes.front() = applied_bytes;
   const size_t due_count =
       count_due_checkpoints(retained_bytes, replicas_.get_replicas().size(), checkpoint_bytes);
-  for (size_t index = 0; index < due_count; ++index) wal_due_shards_.insert(candidates[index].second);
+  for (size_t index = 0; index < due_count; ++index)
+    wal_due_shards_.insert(candidates[index].second);
 }
 
 void StorageManager::start_operations() {

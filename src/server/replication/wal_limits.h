@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <limits>
+#include <span>
 
 #include "server/server_options.h"
 
@@ -34,9 +34,9 @@ struct WalLimits {
 
 WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& sizes);
 
-// Returns how many of the first replicas should start a checkpoint. retained_bytes descends, and has
-// the WAL that each idle replica retains. Simultaneous checkpoints would slow the server, so each
-// starts as late as an even spacing between checkpoint_bytes and 1.5 times that allows.
+// Returns how many of the first replicas should start a checkpoint. retained_bytes descends, and
+// has the WAL that each idle replica retains. Simultaneous checkpoints would slow the server, so
+// each starts as late as an even spacing between checkpoint_bytes and 1.5 times that allows.
 size_t count_due_checkpoints(std::span<const uint64_t> retained_bytes, size_t replica_count,
                              uint64_t checkpoint_bytes);
 
