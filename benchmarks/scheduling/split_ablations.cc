@@ -60,7 +60,20 @@ std::vector<Variant> list_variants() {
       }
     });
   };
+  const auto add_measured_faults = [](size_t worker_count) {
+    return [worker_count](FleetSimulation& fleet) {
+      vary_speeds(fleet, worker_count);
+      if (worker_count > 25) schedule_revocations(fleet, 1250ms, 1, 0s);
+    };
+  };
+  const auto delay_first_packets = [](FleetOptions& options) {
+    use_measured_fleet(options);
+    options.first_packet_delay = 300ms;
+  };
   return {
+      {"measured fleet, 25 x 8", 25, 8, use_measured_fleet, add_measured_faults(25)},
+      {"measured fleet, 200 x 1", 200, 1, use_measured_fleet, add_measured_faults(200)},
+      {"measured fleet, 800 x 1", 800, 1, delay_first_packets, add_measured_faults(800)},
       {"25 x 8", 25, 8},
       {"25 x 8, uneven and saturated machines", 25, 8, slow_reads, vary_machines},
       {"25 x 8, uneven and saturated machines, no read ordering", 25, 8,

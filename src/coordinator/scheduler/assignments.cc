@@ -10,6 +10,12 @@ constexpr size_t kMaxAssignmentsPerRead = 2;
 // A worker that is not preferred, or is slower than this, counts as several times as loaded.
 constexpr double kMinRelativeSpeed = 0.5;
 constexpr int64_t kUnpreferredLoadFactor = 4;
+// Assumed of a worker that has done nothing yet, whose memory and connections are cold.
+constexpr double kStandbySpeed = 0.7;
+// Reading ahead stops while this many workers have a ready run that a limit keeps from starting.
+constexpr size_t kMaxWaitingWorkerCount = 64;
+// This many assignments may be held, however narrow the window is.
+constexpr size_t kMinAssignmentLimit = 256;
 // A reader that takes this many times the usual time is slow; beyond the second, it gets no split.
 constexpr double kMaxNormalReadTimeRatio = 1.2;
 constexpr size_t kMaxReadTimeRatio = 10;
@@ -32,13 +38,15 @@ std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerSt
     const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
     return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
   }
-  const bool is_fast =
-      is_preferred(worker) && timing_.get_relative_speed(worker) > kMinRelativeSpeed;
+  const double speed = worker.get_compute_time() > base::Duration{0}
+                           ? timing_.get_relative_speed(worker)
+                           : std::min(worker.committed_unit_count > 0 ? 1 : kStandbySpeed,
+                                      1 / timing_.get_read_time_ratio(worker, now_));
+  const bool is_fast = is_preferred(worker) && speed > kMinRelativeSpeed;
   constexpr int64_t kLoadScale = 1 << 16;
   const int64_t load = kLoadScale * (std::ssize(open_units_.get_ranges(worker.id)) + 1) *
                        (is_fast ? 1 : kUnpreferredLoadFactor) / worker.read_depth;
-  // Among equals, a worker of unknown speed comes last, so that surplus ones stay standbys.
-  return WorkerQueue::Priority{0, load + (worker.committed_unit_count == 0 ? 1 : 0)};
+  return WorkerQueue::Priority{0, static_cast<int64_t>(static_cast<double>(load) / speed)};
 }
 
 // A worker does its oldest units first, so only those before index delay an assignment there. The
@@ -82,12 +90,16 @@ base::Duration Scheduler::estimate_backlog(const WorkerState& worker, UnitIndex 
 // ahead would occupy workers that the job does not need.
 bool Scheduler::may_read_ahead(UnitIndex index) const {
   if (!options_.enable_concurrency_limits) return true;
+  if ((grant_constraint_ == Constraint::kServers ||
+       grant_constraint_ == Constraint::kInFlightLimit) &&
+      !is_loading() && grant_queue_.size() >= kMaxWaitingWorkerCount) {
+    return false;
+  }
   const UnitIndex oldest_index = std::max<UnitIndex>(get_oldest_index(), 0);
   const int64_t window_size = get_window_end(oldest_index) - oldest_index;
-  return read_limit_.allows_request(read_count_, now_) &&
+  return read_limit_.allows_request(fetch_count_, now_) &&
          (index < oldest_index + 2 * window_size ||
-          static_cast<double>(open_units_.get_assignees().size()) <
-              2 * read_limit_.get_min_limit());
+          open_units_.get_assignees().size() < kMinAssignmentLimit);
 }
 
 // Returns whether the unassigned units go ahead of what workers hold, and of the limits on reads.
@@ -136,6 +148,15 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
       compute_time > worker.pipeline_depth * timing_.get_read_time())
     return units;
 
+  // Any delay of the last round of reads extends the job, because they are trained in order.
+  const bool is_ending =
+      spec_.taper_fraction() > 0 &&
+      split_ends_.back() - units.begin < static_cast<int64_t>(read_count_) * mean_length;
+  if (is_ending && compute_time > base::Duration{0} &&
+      (!timing_.has_normal_speed(worker) || worker.reads.size() >= worker.core_count)) {
+    return std::nullopt;
+  }
+
   const double time_ratio = std::max(timing_.get_read_time_ratio(worker, now_), 1.0);
   const bool is_slow = time_ratio > kMaxNormalReadTimeRatio;
   std::optional<UnitRange> latest_split;
@@ -152,7 +173,11 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
     // In units by which the fleet's reads advance until this one would finish.
     const double delay =
         (time_ratio * split.size() - mean_length) * read_count_ - (split.begin - units.begin);
-    if (is_slow && delay <= 0) return split;
+    if (is_slow && delay <= 0) {
+      // The window must allow for as much delay again.
+      if (split.begin - units.begin > get_window_end(split.begin) - split.begin) break;
+      return split;
+    }
     if (!is_slow && (!latest_split || delay > max_delay)) {
       latest_split = split;
       max_delay = delay;
@@ -230,7 +255,7 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   if (!split_end) units = numbering_.get_first_run(units, run_length);
 
   set_assignee(worker, units, run_length);
-  read_limit_.record_request(read_count_, now_);
+  read_limit_.record_request(fetch_count_, now_);
   send_assignment(worker, units, run_length);
 }
 
@@ -257,9 +282,8 @@ void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t ru
   assignment.set_run_length(run_length);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
-    worker.reads.push_back(
-        {.units = units, .assigned_at = now_, .is_timed = !worker.ready_runs.overlaps(units)});
-    ++read_count_;
+    add_read(worker,
+             {.units = units, .assigned_at = now_, .is_timed = !worker.ready_runs.overlaps(units)});
   }
   update_queues(worker);
 }

@@ -5,12 +5,16 @@
 namespace spotps::coordinator {
 namespace {
 
-constexpr int64_t kSampleSpan = 16;
+constexpr int64_t kSampleSpan = 32;
 constexpr double kMaxLatencyRatio = 1.5;
 // For each sample, so that the limit changes by up to half in one latency.
-constexpr double kStep = 0.5;
-// Between requests while the latency is unknown. Callers try again at least this often.
-constexpr base::Duration kDefaultInterval = std::chrono::milliseconds(20);
+constexpr double kMaxStep = 0.5;
+// Samples lag behind the limit, so it would oscillate if the step did not shrink near the target.
+constexpr double kGain = 1.5;
+// Between requests while the latency is unknown.
+constexpr base::Duration kDefaultInterval = std::chrono::milliseconds(5);
+// Callers try again at least this often.
+constexpr base::Duration kRetryInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -19,14 +23,13 @@ void ConcurrencyLimit::add_sample(base::Duration latency, size_t request_count) 
   latency_ += (latency - latency_) / sample_count_;
   const bool is_unloaded = limit_ <= min_limit_ || sample_count_ < kSampleSpan;
   unloaded_latency_ = is_unloaded ? latency_ : std::min(unloaded_latency_, latency_);
-  const bool is_queueing =
-      latency_ >
-      std::max(tolerated_latency_, base::scale_duration(unloaded_latency_, kMaxLatencyRatio));
-  const auto count = static_cast<double>(request_count);
-  if (is_queueing) {
-    limit_ = std::max(std::min(limit_, count) - kStep, min_limit_);
-  } else if (limit_ < 2 * count) {
-    limit_ += kStep;
+  const base::Duration max_latency =
+      std::max(tolerated_latency_, base::scale_duration(unloaded_latency_, max_latency_ratio_));
+  const double step =
+      std::clamp(kGain * (1 - base::to_seconds(latency_) / base::to_seconds(max_latency)),
+                 -kMaxStep, kMaxStep);
+  if (step < 0 || limit_ < 2 * static_cast<double>(request_count)) {
+    limit_ = std::max(limit_ + step, min_limit_);
   }
 }
 
@@ -39,7 +42,7 @@ bool ConcurrencyLimit::allows_request(size_t request_count, base::TimePoint now)
 void ConcurrencyLimit::record_request(size_t request_count, base::TimePoint now) {
   if (static_cast<double>(request_count) < min_limit_ / 2) return;
   next_request_at_ =
-      std::max(next_request_at_, now - kDefaultInterval) +
+      std::max(next_request_at_, now - kRetryInterval) +
       (sample_count_ == 0 ? kDefaultInterval : base::scale_duration(latency_, 0.5 / limit_));
 }
 

@@ -11,9 +11,13 @@ namespace spotps::coordinator {
 // counts as unloaded, so a resource that is slow at any load does not hold the limit down.
 class ConcurrencyLimit {
  public:
-  // A latency up to tolerated_latency never counts as queueing.
-  ConcurrencyLimit(double min_limit, base::Duration tolerated_latency)
-      : min_limit_(min_limit), tolerated_latency_(tolerated_latency), limit_(min_limit) {}
+  // A latency counts as queueing if it exceeds both max_latency_ratio times the unloaded one, and
+  // tolerated_latency.
+  ConcurrencyLimit(double min_limit, double max_latency_ratio, base::Duration tolerated_latency)
+      : min_limit_(min_limit),
+        max_latency_ratio_(max_latency_ratio),
+        tolerated_latency_(tolerated_latency),
+        limit_(min_limit) {}
 
   // request_count is the number of requests in progress.
   void add_sample(base::Duration latency, size_t request_count);
@@ -24,12 +28,12 @@ class ConcurrencyLimit {
   void record_request(size_t request_count, base::TimePoint now);
 
   double get_limit() const { return limit_; }
-  double get_min_limit() const { return min_limit_; }
   // The mean of the last few samples.
   base::Duration get_latency() const { return latency_; }
 
  private:
   double min_limit_;
+  double max_latency_ratio_;
   base::Duration tolerated_latency_;
   double limit_;
   int64_t sample_count_ = 0;

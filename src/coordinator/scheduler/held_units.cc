@@ -24,11 +24,22 @@ void add_ranges(const google::protobuf::RepeatedField<int64_t>& bounds,
   }
 }
 
+bool is_sample(const WorkerState& worker, const ReadState& read) {
+  return read.is_timed && !worker.failures && !worker.is_draining;
+}
+
 }  // namespace
 
 // The report is the truth about what the worker holds. Assignments follow it in both directions,
 // which covers releases, lost messages and a failover.
-void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& input) {
+void Scheduler::update_held_units(WorkerState& worker, const pb::WorkerReport& report) {
+  constexpr double kMaxCpuSeconds = 1e3;  // Prevents an overflow.
+  if (const double seconds = report.usage().cpu_seconds(); seconds > 0 && worker.attempts.empty()) {
+    for (ReadState& read : worker.reads) {
+      read.cpu_time += base::from_seconds(std::min(seconds, kMaxCpuSeconds));
+    }
+  }
+  const pb::HeldUnits& input = report.input();
   if (input.sequence() != worker.input_sequence) {
     // The report predates the last update, or that was lost.
     if (!worker.input_sent_at || now_ - *worker.input_sent_at >= rpc::kWorkerHeartbeatInterval) {
@@ -82,15 +93,19 @@ void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
     const base::TimePoint waiting_since = now_ - convert_milliseconds(range.waiting_ms());
     if (worker.find_read(units) == nullptr) {
       // An earlier coordinator or session assigned it, and its deadline must not restart.
-      worker.reads.push_back(
+      add_read(
+          worker,
           {.units = units, .assigned_at = now_, .started_at = waiting_since, .is_timed = false});
-      ++read_count_;
     }
     for (ReadState& read : worker.reads) {
       if (read.units.overlaps(units)) read.waiting_since = waiting_since;
     }
   }
   for (ReadState& read : worker.reads) {
+    const auto is_fetching = [&read](const pb::HeldUnits::UnpreparedRange& range) {
+      return !range.is_fetched() && read.units.overlaps({range.begin(), range.end()});
+    };
+    if (std::ranges::none_of(input.unprepared_ranges(), is_fetching)) finish_fetch(worker, read);
     if (read.is_timed && worker.ready_runs.overlaps(read.units))
       timing_.record_partial_read(read, now_);
     if (!worker.is_waiting_for_memory || !worker.unprepared_units.overlaps(read.units)) continue;
@@ -99,15 +114,37 @@ void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
   }
   std::erase_if(worker.reads, [&](const ReadState& read) {
     if (worker.unprepared_units.overlaps(read.units)) return false;
-    if (read.is_timed && !worker.failures && !worker.is_draining) {
+    if (is_sample(worker, read)) {
       timing_.record_read(worker, read, now_);
-      store_verified_at_ = std::max(store_verified_at_, read.started_at);
-      read_limit_.add_sample(now_ - read.started_at, read_count_);
       move_credit_ = std::min(move_credit_ + kMoveFraction, kMaxMoveCredit);
     }
     --read_count_;
     return true;
   });
+}
+
+void Scheduler::add_read(WorkerState& worker, const ReadState& read) {
+  worker.reads.push_back(read);
+  ++read_count_;
+  ++fetch_count_;
+}
+
+// Decoding is no load on a remote store, so the limit on reads neither counts nor times it.
+void Scheduler::finish_fetch(const WorkerState& worker, ReadState& read) {
+  if (std::exchange(read.is_fetched, true)) return;
+  if (is_sample(worker, read)) {
+    read_limit_.add_sample(now_ - read.started_at, fetch_count_);
+    // The probe wins if no earlier fetch of its units has finished.
+    if (store_probe_.units.overlaps(read.units)) {
+      store_probe_.units = {};
+      if (read.assigned_at >= store_probe_.started_at) store_verified_at_ = store_probe_.started_at;
+    }
+  }
+  // A late fetch does not predict a late decoding.
+  if (worker.unprepared_units.overlaps(read.units)) {
+    read.started_at = std::max(read.started_at, now_ - read_limit_.get_latency());
+  }
+  --fetch_count_;
 }
 
 // Assigns to the worker those of its held units that no worker is assigned.

@@ -15,8 +15,10 @@ constexpr base::Duration kUnlistedTimeout = 3 * rpc::kWorkerHeartbeatInterval;
 constexpr base::Duration kMaxFailoverDuration =
     rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval);
 // journal/splits.md measures these.
-constexpr double kMinConcurrentReadCount = 128;
+constexpr double kMinFetchCount = 96;
+constexpr double kMaxFetchLatencyRatio = 1.3;
 constexpr double kMinWaitingRunCount = 64;
+constexpr double kMaxServerLatencyRatio = 1.5;
 constexpr base::Duration kToleratedLatency = std::chrono::milliseconds(250);
 
 protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
@@ -68,8 +70,8 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       timing_(options, is_loading() ? base::Duration{0} : emulated_time_),
       backup_budget_(options.backup_fraction, now),
       move_credit_(std::min(kMoveFraction * spec_.split_unit_counts_size(), kMaxMoveCredit)),
-      read_limit_(kMinConcurrentReadCount, kToleratedLatency),
-      server_limit_(kMinWaitingRunCount, kToleratedLatency),
+      read_limit_(kMinFetchCount, kMaxFetchLatencyRatio, kToleratedLatency),
+      server_limit_(kMinWaitingRunCount, kMaxServerLatencyRatio, kToleratedLatency),
       failure_policy_(numbering_, options.outage_timeout, now),
       servers_verified_at_(now) {
   for (const auto& [end, entry] : uncommitted_units_) {
@@ -151,7 +153,7 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
     worker->can_load = worker->is_loader || report.can_load();
     update_attempts(*worker, report);
     if (!worker->is_loader) {
-      if (spec_.prepares_runs()) update_held_units(*worker, report.input());
+      if (spec_.prepares_runs()) update_held_units(*worker, report);
       utilization_.add_usage(report.usage(), worker->core_count);
     }
   }
@@ -288,6 +290,7 @@ void Scheduler::erase_worker(WorkerState& worker) {
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
   unassign_units(worker, protocol::kAllUnits, {.interrupted_at = interrupted_at});
   read_count_ -= worker.reads.size();
+  fetch_count_ -= std::ranges::count(worker.reads, false, &ReadState::is_fetched);
   grant_queue_.remove_worker(worker);
   read_queue_.remove_worker(worker);
   if (fixed_assignment_) fixed_assignment_->remove_worker(worker);

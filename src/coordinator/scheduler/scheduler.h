@@ -122,6 +122,13 @@ class Scheduler {
     WorkerState* worker;
   };
 
+  // A late read that is repeated to find out whether its worker or the store is slow.
+  struct StoreProbe {
+    UnitRange units;
+    WorkerId late_worker_id = kNoWorker;
+    base::TimePoint started_at = base::TimePoint::min();
+  };
+
   // scheduler.cc: events.
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
@@ -193,8 +200,10 @@ class Scheduler {
   void unassign_units(WorkerState& worker, UnitRange units, RetryState cause);
 
   // held_units.cc: what workers report to hold.
-  void update_held_units(WorkerState& worker, const pb::HeldUnits& input);
+  void update_held_units(WorkerState& worker, const pb::WorkerReport& report);
   void update_reads(WorkerState& worker, const pb::HeldUnits& input);
+  void add_read(WorkerState& worker, const ReadState& read);
+  void finish_fetch(const WorkerState& worker, ReadState& read);
   void adopt_units(WorkerState& worker, UnitRange units);
 
   // lengths.cc: the limits, and how many units a run or an assignment covers.
@@ -275,11 +284,11 @@ class Scheduler {
   uint32_t trainer_count_ = 0;
   uint64_t slot_count_ = 0;  // Of the trainers.
   size_t read_count_ = 0;
+  size_t fetch_count_ = 0;          // The reads that still load the store.
   bool has_overdue_units_ = false;  // As of the last tick.
-  // The store was responsive at this time: a read that started then has finished.
+  StoreProbe store_probe_;          // The last one.
+  // The store was responsive at this time: a probe that started then has won.
   base::TimePoint store_verified_at_ = base::TimePoint::min();
-  // The last time that a read was repeated to find out whether the store or its reader is slow.
-  base::TimePoint store_probed_at_ = base::TimePoint::min();
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
 

@@ -181,20 +181,27 @@ bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
   return run && !count_busy_slots(worker) && !find_constraint(*run);
 }
 
-// When many reads are slow, the store probably is, and repeating them would add to its load. So a
-// late read moves if a read that started during its delay has finished, or as the probe that tests
-// this. Other moves use credit.
+// A repeated read adds to the load of the store, or of the part of it that causes the delay. So the
+// late fetches of one worker are repeated first, as a probe, and the others once that has won.
+// Before its deadline, a read moves only on credit, and only if its worker may be the cause.
 bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
                                      const Prediction& prediction) {
   if (prediction.remaining_time == Prediction::kInfinite) return true;
+  const bool is_fetched = worker.find_read(units)->is_fetched;
+  const bool loads_store = find_split_end(units.begin).has_value();
   if (prediction.misses_deadline) {
     const base::TimePoint due_at = now_ - prediction.overrun;
-    if (store_verified_at_ > due_at) return true;
-    if (store_probed_at_ < due_at || read_count_ == worker.reads.size() ||
-        units.contains(get_oldest_index())) {
-      store_probed_at_ = now_;
+    if ((is_fetched && !prediction.is_uncertain) || !loads_store || store_verified_at_ > due_at)
       return true;
+    if (store_probe_.started_at <
+        (units.contains(get_oldest_index()) ? now_ - prediction.overrun / 2 : due_at)) {
+      store_probe_ = {units, worker.id, now_};
     }
+    if (store_probe_.late_worker_id == worker.id) return true;
+  }
+  if (loads_store && timing_.has_normal_speed(worker) &&
+      (!is_fetched || prediction.remaining_time < 2 * timing_.get_read_time())) {
+    return false;
   }
   if (prediction.is_uncertain || move_credit_ < 1) return false;
   --move_credit_;
@@ -247,6 +254,7 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   if (is_read_slow && !allows_repeated_read(worker, units, prediction)) return;
+  if (is_read_slow && read->is_fetched) timing_.record_moved_read(worker, *read, now_);
   unassign_units(worker, units, cause);
   if (prediction.misses_deadline) count_reassignment(worker);
 }

@@ -105,6 +105,13 @@ void TimingModel::record_read(WorkerState& worker, const ReadState& read, base::
       worker.read_time_ratio == 0 ? ratio : std::lerp(worker.read_time_ratio, ratio, 1.0 / 4);
 }
 
+// A worker whose reads all move gives no other sample; assume that it was halfway.
+void TimingModel::record_moved_read(WorkerState& worker, const ReadState& read,
+                                    base::TimePoint now) const {
+  if (read_times_.is_empty()) return;
+  worker.read_time_ratio = get_ratio(2 * (now - read.started_at), get_read_time(read.units.size()));
+}
+
 void TimingModel::record_partial_read(const ReadState& read, base::TimePoint now) {
   partial_read_time_ = std::max(partial_read_time_, now - read.started_at);
 }
@@ -141,6 +148,10 @@ base::Duration TimingModel::get_attempt_time(int64_t unit_count) const {
 
 double TimingModel::get_relative_speed(const WorkerState& worker) const {
   return mean_speed_ > 0 && get_speed(worker) > 0 ? get_speed(worker) / mean_speed_ : 1;
+}
+
+bool TimingModel::has_normal_speed(const WorkerState& worker) const {
+  return get_speed(worker) > mean_speed_ / kSlowRatio;
 }
 
 // Compares whole runs, and ignores differences that are too short to matter.
@@ -197,10 +208,13 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
             .delayed_since = now - inactive_time,
             .misses_deadline = true};
   }
-  // Until a read has finished, the deadline applies to the wait for the next ready run.
+  // Until a read has finished, the deadline applies to the wait for the next ready run. That of a
+  // shuffled split is long, but uses the CPU.
+  constexpr int kMaxTimePerCpuTime = 8;
   const bool is_uncertain = read_times_.is_empty();
   const base::Duration planned_time =
-      is_uncertain ? read.waiting_since - now : get_read_time(read.units.size()) - elapsed_time;
+      is_uncertain ? read.waiting_since + kMaxTimePerCpuTime * read.cpu_time - now
+                   : get_read_time(read.units.size()) - elapsed_time;
   const base::Duration overrun = std::max(kZero, -planned_time);
   // The spread includes the reads of faulty workers, so it extends the timeout only by half.
   const bool misses_deadline = overrun > std::min(get_max_overrun(read_times_, move_count),

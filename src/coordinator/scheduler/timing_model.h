@@ -56,6 +56,8 @@ class TimingModel {
   base::Duration record_commit(const AttemptState& attempt, base::TimePoint now);
   // Call when all its units are prepared.
   void record_read(WorkerState& worker, const ReadState& read, base::TimePoint now);
+  // Call when its units move to another worker because it is slow.
+  void record_moved_read(WorkerState& worker, const ReadState& read, base::TimePoint now) const;
   // Call when some of its units are prepared. This is the estimate until a read has finished.
   void record_partial_read(const ReadState& read, base::TimePoint now);
 
@@ -79,6 +81,8 @@ class TimingModel {
   // Returns the worker's speed over the fleet's mean speed, or 1 if it is not yet measured.
   double get_relative_speed(const WorkerState& worker) const;
 
+  // Returns false if the worker's speed is not yet measured.
+  bool has_normal_speed(const WorkerState& worker) const;
   bool is_slow(const WorkerState& worker) const;
 
   Prediction predict_finish(const WorkerState& worker, const AttemptState& attempt,

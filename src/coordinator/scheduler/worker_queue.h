@@ -16,6 +16,8 @@ class WorkerQueue {
  public:
   using Priority = std::array<int64_t, 2>;
 
+  size_t size() const { return workers_.size(); }
+
   // These iterate over pairs of a key and a WorkerState*.
   auto begin() const { return workers_.begin(); }
   auto end() const { return workers_.end(); }

@@ -59,6 +59,7 @@ struct ReadState {
   base::TimePoint started_at = assigned_at;    // Or the end of its last wait for memory.
   bool is_timed = true;                        // Its duration will be a sample of the read time.
   base::TimePoint waiting_since = started_at;  // Or its last ready run.
+  base::Duration cpu_time{0};                  // Of its worker, while that had no attempt.
   bool is_fetched = false;
 };
 

@@ -151,6 +151,44 @@ TEST(SplitsTest, SlowReadsMoveAlthoughAllReadsAreSlowAndNoneHasFinished) {
   EXPECT_THAT(slow_splits, testing::IsSubsetOf(healthy_splits));
 }
 
+TEST(SplitsTest, LongFirstReadsThatUseTheCpuAreNotRepeated) {
+  FleetOptions options = make_split_options(20, 10);
+  options.prepare_time = 2s;
+  FleetSimulation fleet(options);
+  EXPECT_EQ(measure_read_ratio(fleet, 300s), 1);
+}
+
+TEST(SplitsTest, DecodingDoesNotCountAgainstTheLimitOnReads) {
+  FleetOptions options = make_split_options(400, 4000);
+  options.staleness_bound = 100;
+  options.prepare_time = 200ms;
+  FleetSimulation fleet(options);
+  fleet.run_for(4s);
+  EXPECT_GE(fleet.take_measurements().fetched_unit_count, 400 * kSplitLength);
+}
+
+TEST(SplitsTest, ReadsFromASaturatedHostAreSeldomRepeated) {
+  // The first host needs 80 s for its 40 splits, and the other nine are fast.
+  FleetOptions options = make_split_options(50, 400);
+  options.staleness_bound = 20;
+  options.store_units_per_second = 10'000;
+  options.store_host_shares.assign(10, 0.11);
+  options.store_host_shares[0] = 0.002;
+  FleetSimulation fleet(options);
+  EXPECT_LT(measure_read_ratio(fleet, 300s), 1.05);
+}
+
+TEST(SplitsTest, SurplusWorkersStayStandbysWhileALimitSetsTheRate) {
+  FleetOptions options = make_split_options(800, 4000);
+  options.staleness_bound = 100;
+  options.scheduling.set_max_units_in_flight(64);
+  FleetSimulation fleet(options);
+  std::set<WorkerId> reader_ids;
+  fleet.on_read = [&](const Worker& worker, UnitRange) { reader_ids.insert(worker.id); };
+  fleet.run_for(20s);
+  EXPECT_LT(reader_ids.size(), 400);
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
