@@ -132,6 +132,7 @@ void Scheduler::add_read(WorkerState& worker, const ReadState& read) {
 // Decoding is no load on a remote store, so the limit on reads neither counts nor times it.
 void Scheduler::finish_fetch(const WorkerState& worker, ReadState& read) {
   if (std::exchange(read.is_fetched, true)) return;
+  read.fetched_at = now_;
   if (is_sample(worker, read)) {
     read_limit_.add_sample(now_ - read.started_at, fetch_count_);
     // The probe wins if no earlier fetch of its units has finished.
@@ -140,7 +141,7 @@ void Scheduler::finish_fetch(const WorkerState& worker, ReadState& read) {
       if (read.assigned_at >= store_probe_.started_at) store_verified_at_ = store_probe_.started_at;
     }
   }
-  // A late fetch does not predict a late decoding.
+  // A late fetch is probably the store's fault, and so not part of the worker's read time.
   if (worker.unprepared_units.overlaps(read.units)) {
     read.started_at = std::max(read.started_at, now_ - read_limit_.get_latency());
   }

@@ -215,7 +215,8 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
   const base::Duration planned_time =
       is_uncertain ? read.waiting_since + kMaxTimePerCpuTime * read.cpu_time - now
                    : get_read_time(read.units.size()) - elapsed_time;
-  const base::Duration overrun = std::max(kZero, -planned_time);
+  // A late fetch does not predict a late decoding.
+  const base::Duration overrun = std::clamp(-planned_time, kZero, now - read.fetched_at);
   // The spread includes the reads of faulty workers, so it extends the timeout only by half.
   const bool misses_deadline = overrun > std::min(get_max_overrun(read_times_, move_count),
                                                   get_max_overrun({}, move_count) * 3 / 2);

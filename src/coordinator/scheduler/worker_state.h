@@ -61,6 +61,7 @@ struct ReadState {
   base::TimePoint waiting_since = started_at;  // Or its last ready run.
   base::Duration cpu_time{0};                  // Of its worker, while that had no attempt.
   bool is_fetched = false;
+  base::TimePoint fetched_at = started_at;
 };
 
 struct WorkerState {
