@@ -26,6 +26,7 @@ class Inputs:
     held_out: str
     initial: str | None = None  # Of the earlier run of a warm start.
     reference_training: str | None = None  # If the reference reads another order.
+    pilot: "Inputs | None" = None  # Fewer rows, whose best setting starts the reference's search.
 
 
 @dataclass(frozen=True)
@@ -140,6 +141,9 @@ def make_delay_case(model: str, parameters: str, row_count: int, is_warm: bool) 
     inputs = Inputs(f"{location},rows={row_count}",
                     f"{location},rows={HELD_OUT_ROW_COUNT},held_out=1,soft_labels=1",
                     initial if is_warm else None)
+    if row_count >= 10_000_000:
+        pilot_case = make_delay_case(model, parameters, row_count // 8, is_warm)
+        inputs = replace(inputs, pilot=pilot_case.prepare_inputs(Path()))
     return Case("delay" if row_count < 100_000_000 else "large", model,
                 f"{parameters} {row_count // 1_000_000}M {'warm' if is_warm else 'cold'}",
                 lambda _: inputs, 0.2 if row_count >= 25_000_000 else 0.5, checks_calibration=True)

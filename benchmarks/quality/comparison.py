@@ -14,7 +14,8 @@ import numpy as np
 from benchmarks.common import SPOTPS_BINARY, run_command
 from benchmarks.quality.cases import Case
 from benchmarks.quality.datasets import Floats
-from benchmarks.quality.references import (predict_with_vowpal_wabbit, read_rows,
+from benchmarks.quality.references import (format_job_setting, predict_with_vowpal_wabbit,
+                                           read_rows, train_sequential_models,
                                            tune_sequential_model)
 
 MIN_KEPT_GAIN_PERCENT = 98
@@ -32,6 +33,8 @@ class Result:
     constant_loss: float
     baseline_loss: float | None  # Vowpal Wabbit's, or for mf that of user and item offsets.
     calibration_ratio: float  # The mean prediction over the sequential model's.
+    # The same for a sequential model with the job's hyperparameters, if the case checks it.
+    matched_calibration_ratio: float | None
     label_ratio: float  # The mean prediction over the mean held-out label.
     revocation_count: int
     wall_seconds: float
@@ -51,6 +54,9 @@ class Result:
             "baseline": self.baseline_loss is not None and self.loss > self.baseline_loss,
             "calibration": (case.checks_calibration
                             and abs(self.calibration_ratio - 1) > MAX_CALIBRATION_ERROR),
+            "matched-calibration": (
+                self.matched_calibration_ratio is not None
+                and abs(self.matched_calibration_ratio - 1) > MAX_CALIBRATION_ERROR),
         }
         return [name for name in is_missed if is_missed[name]]
 
@@ -78,8 +84,9 @@ class Comparison:
         self.inputs = case.prepare_inputs(directory)
         self.labels = np.array([label for label, _ in read_rows(self.inputs.held_out)])
         self.baseline_loss = None
+        self.checks_matched_calibration = case.checks_calibration and not reference_binary
         if reference_binary:
-            predictions, _ = self.train_and_predict(reference_binary, 8, [])
+            predictions, _, _ = self.train_and_predict(reference_binary, 8, [])
             constants = np.full_like(self.labels, np.maximum(self.labels, 0).mean())
             self.sequential = {"loss": self.compute_loss(predictions),
                                "base_loss": self.compute_loss(constants),
@@ -121,8 +128,8 @@ class Comparison:
         return json.loads((output_directory / "report.json").read_text())
 
     def train_and_predict(self, binary: Path, worker_count: int,
-                          train_options: list[str]) -> tuple[Floats, Any]:
-        """Returns the predictions for the held-out rows, and the job's report."""
+                          train_options: list[str]) -> tuple[Floats, Any, Any]:
+        """Returns the predictions for the held-out rows, the job's report and its model.json."""
         arguments = ["--data", self.inputs.training, *train_options]
         with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:
             if self.inputs.initial:
@@ -133,16 +140,26 @@ class Comparison:
                                       *arguments)
             output = run_command(binary, "predict", "--data", self.inputs.held_out,
                                  "--model", f"{run_directory}/output/model", is_quiet=True)
-        return np.array(output.split(), dtype=np.float64), report
+            manifest = json.loads(Path(run_directory, "output/model/model.json").read_text())
+        return np.array(output.split(), dtype=np.float64), report, manifest
+
+    def compute_matched_calibration(self, predictions: Floats, manifest: Any) -> float | None:
+        if not self.checks_matched_calibration:
+            return None
+        setting = format_job_setting(manifest["tables"][0]["spec"]["column_groups"])
+        matched = self.compute_once(
+            setting, lambda: train_sequential_models(self.case.model, self.inputs, [setting]))
+        return float(predictions.mean() / matched["mean_prediction"])
 
     def run_cluster(self, worker_count: int, passes_validation: bool,
                     train_options: list[str]) -> Result:
         """The job sees the held-out rows only if passes_validation, and then with 0/1 labels."""
         validation = ["--validation", self.inputs.held_out.replace(",soft_labels=1", "")]
-        predictions, report = self.train_and_predict(
+        predictions, report, manifest = self.train_and_predict(
             SPOTPS_BINARY, worker_count, train_options + validation * passes_validation)
         return Result(self.compute_loss(predictions), self.sequential["loss"],
                       self.sequential["base_loss"], self.baseline_loss,
                       predictions.mean() / self.sequential["mean_prediction"],
+                      self.compute_matched_calibration(predictions, manifest),
                       predictions.mean() / np.maximum(self.labels, 0).mean(),
                       report["revocation_count"], report["wall_seconds"])

@@ -32,15 +32,34 @@ def format_setting(model: str, point: GridPoint) -> str:
     return ",".join(f"{number:.4g}" for number in numbers)
 
 
+def format_job_setting(column_groups: list[Any]) -> str:
+    """Returns the --setting of sequential_reference for the column_groups of an lr or fm model."""
+    numbers = [group[name] for group in column_groups
+               for name in ("learning_rate", "initial_accumulator")]
+    if len(column_groups) > 1:
+        numbers += [column_groups[1]["initial_stddev"], 0]
+    return ",".join(f"{number:.2g}" for number in numbers)
+
+
+def train_sequential_models(model: str, inputs: Inputs, settings: list[str]) -> Any:
+    """Returns the result of the setting with the lowest held-out loss."""
+    has_ratings = model in ("mf", "offsets")
+    data = [*([inputs.initial] if inputs.initial else []),
+            inputs.reference_training or inputs.training]
+    return json.loads(run_command(
+        BUILD_DIRECTORY / "sequential_reference", "--model", "mf" if has_ratings else model,
+        "--epochs", MF_EPOCH_COUNT if has_ratings else 1, "--data", *data,
+        "--validation", inputs.held_out, "--setting", *settings, is_quiet=True))
+
+
 def tune_sequential_model(model: str, inputs: Inputs) -> Any:
     """Moves to the best neighbouring setting, by the held-out loss, until none is better. Returns
     that run's result. The model "offsets" is mf without factors.
     """
-    has_ratings = model in ("mf", "offsets")
-    data = [*([inputs.initial] if inputs.initial else []),
-            inputs.reference_training or inputs.training]
     best_point: GridPoint = (0,) * (3 if model in ("fm", "mf") else 1)
-    offsets = (-1, 0, 1) if len(best_point) > 1 else (-2, -1, 0, 1, 2)
+    if inputs.pilot:
+        best_point = tuple(tune_sequential_model(model, inputs.pilot)["point"])
+    offsets = (-1, 0, 1) if len(best_point) > 1 or inputs.pilot else (-2, -1, 0, 1, 2)
     visited: set[GridPoint] = set()
     best_result: Any = None
     while True:
@@ -50,13 +69,11 @@ def tune_sequential_model(model: str, inputs: Inputs) -> Any:
             return best_result
         visited.update(points)
         settings = [format_setting(model, point) for point in points]
-        result = json.loads(run_command(
-            BUILD_DIRECTORY / "sequential_reference", "--model", "mf" if has_ratings else model,
-            "--epochs", MF_EPOCH_COUNT if has_ratings else 1, "--data", *data,
-            "--validation", inputs.held_out, "--setting", *settings, is_quiet=True))
+        result = train_sequential_models(model, inputs, settings)
+        result["point"] = points[settings.index(result["setting"])]
         if best_result and result["loss"] >= best_result["loss"] * (1 - 2e-5):
             return min(result, best_result, key=lambda run: float(run["loss"]))
-        best_point, best_result = points[settings.index(result["setting"])], result
+        best_point, best_result = result["point"], result
 
 
 def read_rows(location: str) -> Iterator[tuple[float, bytes]]:

@@ -23,10 +23,12 @@ MAX_REGRESSION_PERCENT = 0.1
 
 def print_result(case: Case, worker_count: int, result: Result, misses: list[str]) -> None:
     baseline = "" if result.baseline_loss is None else f"{result.baseline_loss:.5f}"
+    matched_ratio = result.matched_calibration_ratio
+    matched = "" if matched_ratio is None else f"{matched_ratio:.3f}"
     print(f"| {case.suite}: {case.get_name()} | {worker_count} | {result.revocation_count} "
           f"| {baseline} | {result.sequential_loss:.5f} | {result.loss:.5f} "
           f"| {result.get_excess_percent():+.2f}% | {result.get_kept_gain_percent():.1f}% "
-          f"| {result.calibration_ratio:.3f} | {result.label_ratio:.3f} "
+          f"| {result.calibration_ratio:.3f} | {matched} | {result.label_ratio:.3f} "
           f"| {result.wall_seconds:.1f} | {' '.join(misses)} |",
           flush=True)
 
@@ -90,7 +92,7 @@ def main() -> None:
     if not cases:
         sys.exit("no case matches --suite and --match; the suite 'real' requires --real-data")
     print("| Case | Workers | Revocations | Baseline | Sequential | Cluster | Excess | Gain kept "
-          "| Calibration | Over labels | Seconds | Misses |\n" + "|---" * 12 + "|")
+          "| Calibration | Matched | Over labels | Seconds | Misses |\n" + "|---" * 13 + "|")
     total_miss_count = 0
     small_ratios = []
     for case in cases[options.shard]:

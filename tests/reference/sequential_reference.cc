@@ -66,8 +66,7 @@ class Experiment {
                                    {"base_loss", base_loss_},
                                    {"mean_prediction", mean_predictions_[best]},
                                    {"setting", options_.settings[best]},
-                                   {"losses", losses},
-                                   {"mean_predictions", mean_predictions_}};
+                                   {"losses", losses}};
     fmt::print("{}\n", result.dump());
     return {};
   }
