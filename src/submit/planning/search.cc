@@ -20,6 +20,8 @@ constexpr double kPriorStrength = 2;
 // The share of the loss by which the other order must be better.
 constexpr double kOrderMargin = 0.005;
 constexpr size_t kMaxTrainedFeatureCount = 100'000'000;  // Bounds the search's duration.
+// Bounds the duration of a trial with several folds by that of a large input's trial.
+constexpr size_t kMaxCrossValidatedFeatureCount = 1 << 22;
 
 using Value = float Hyperparameters::*;
 
@@ -41,6 +43,7 @@ struct Trial {
   Hyperparameters parameters;
   double loss = HUGE_VAL;        // The sum over all held-out rows.
   double final_loss = HUGE_VAL;  // The part of those at the end of the input.
+  double other_fold_loss = 0;    // The held-out loss of the other folds' models.
   // Sums over the training rows of the first epoch.
   double progressive_loss = 0;  // Each row before its step.
   double forecast_loss = 0;     // Each block of the second half before its first step.
@@ -58,7 +61,7 @@ Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& wor
           .factor_initial_accumulator = 1,
           .max_factor_stddev = rate / 3 / 2,
           .factor_decay = options.factor_decay.value_or(has_ratings ? 0.06F : 0),
-          .cooldown_row_count = 4096,
+          .cooldown_row_count = static_cast<float>(sample.input_row_count) / kHeldOutDivisor,
           .epoch_count = options.epoch_count.value_or(has_ratings ? kMaxEpochCount : 1),
           .order = options.order.value_or(is_shuffled ? RowOrder::kShuffle : RowOrder::kTime)};
 }
@@ -93,7 +96,7 @@ class Search {
       search_factors(best);
       search_order(best);
     }
-    if (has_similar_neighbors_ && best.order == RowOrder::kTime) split_rows(Purpose::kFuture);
+    if (has_similar_neighbors_ && best.order == RowOrder::kTime) target_future(best);
     if (model_.has_factors() || is_order_decided_ || scores_forecasts()) search_weights(best);
     return trained_feature_count_ == 0 ? run_trials({best})[0].parameters : best;
   }
@@ -121,6 +124,7 @@ class Search {
   void split_rows(Purpose purpose) {
     purpose_ = purpose;
     for (auto* rows : {&training_rows_, &held_out_rows_, &final_rows_}) rows->clear();
+    row_folds_.clear();
     const size_t input_row_count = sample_.input_row_count;
     const size_t first_final_row = input_row_count - input_row_count / kHeldOutDivisor;
     const size_t divisor = purpose == Purpose::kUnknown ? kHeldOutDivisor : kHeldOutDivisor / 2;
@@ -129,11 +133,22 @@ class Search {
         (row < input_row_count ? training_rows_ : held_out_rows_).push_back(row);
       } else if (purpose != Purpose::kWholePeriod && row >= first_final_row) {
         final_rows_.push_back(row);
+      } else if (purpose == Purpose::kFuture) {
+        training_rows_.push_back(row);
       } else {
-        const bool is_held_out = purpose != Purpose::kFuture && hash_row(row) % divisor == 0;
-        (is_held_out ? held_out_rows_ : training_rows_).push_back(row);
+        row_folds_.push_back(hash_row(row) % divisor);
+        (row_folds_.back() == 0 ? held_out_rows_ : training_rows_).push_back(row);
       }
     }
+    const bool has_folds = !row_folds_.empty() && defaults_.epoch_count == 1;
+    fold_count_ = std::min(has_folds ? divisor : 1,
+                           kMaxCrossValidatedFeatureCount / (examples_.get_feature_count() + 1));
+  }
+
+  // A cooldown would discount the newest rows, which set the predicted click rate.
+  void target_future(Hyperparameters& best) {
+    best.cooldown_row_count = 0;
+    split_rows(Purpose::kFuture);
   }
 
   void search_weights(Hyperparameters& best) {
@@ -181,8 +196,8 @@ class Search {
       const std::vector<Trial> results = run_trials(candidates);
       for (size_t index = 0; index < offsets.size(); ++index) {
         Trial& trial = trials[offsets[index]] = results[index];
-        trial.loss +=
-            trial.forecast_loss + kPriorStrength * std::pow(start_offset + offsets[index], 2);
+        trial.loss += trial.other_fold_loss + trial.forecast_loss +
+                      kPriorStrength * std::pow(start_offset + offsets[index], 2);
       }
       for (const auto& [offset, trial] : trials) {
         if (trial.loss < trials[best_offset].loss) best_offset = offset;
@@ -202,6 +217,9 @@ class Search {
     const bool is_open =
         options_.order != RowOrder::kShuffle && (has_validation() || purpose_ == Purpose::kUnknown);
     if (!is_open || is_order_decided_ || is_budget_spent()) return;
+    // The cooldown hides the order's effect, so it must span only the job's share of the input.
+    const float cooldown_row_count = best.cooldown_row_count;
+    best.cooldown_row_count /= static_cast<float>(get_size_ratio());
     Hyperparameters other = best;
     other.order = best.order == RowOrder::kTime ? RowOrder::kShuffle : RowOrder::kTime;
     // Grouped rows force a low rate on the factors, which the other order does not need.
@@ -209,7 +227,8 @@ class Search {
       other.factor_learning_rate =
           std::max(best.factor_learning_rate, defaults_.factor_learning_rate);
     }
-    const std::vector<Trial> trials = run_trials({best, other});
+    std::vector<Trial> trials = run_trials({best, other});
+    for (Trial& trial : trials) trial.parameters.cooldown_row_count = cooldown_row_count;
     const double gain = trials[0].loss - trials[1].loss;
     const double final_gain = trials[0].final_loss - trials[1].final_loss;
     best = trials[0].parameters;
@@ -232,9 +251,8 @@ class Search {
       is_order_decided_ = true;
       split_rows(Purpose::kWholePeriod);
     } else if (is_drifting) {
-      best.cooldown_row_count = 0;
       is_order_decided_ = true;
-      split_rows(Purpose::kFuture);
+      target_future(best);
     }
   }
 
@@ -290,7 +308,25 @@ class Search {
       }
       if (epoch > 2 * best.parameters.epoch_count + 1) break;
     }
-    return std::isfinite(best.loss) ? best : Trial{parameters};
+    for (size_t fold = 1; fold < fold_count_; ++fold) {
+      best.other_fold_loss += evaluate_fold(parameters, fold, model);
+    }
+    return std::isfinite(best.loss + best.other_fold_loss) ? best : Trial{parameters};
+  }
+
+  // Returns the loss of the fold's rows after training on the other folds. One fold of a small
+  // sample has too few rows to rank the candidates.
+  double evaluate_fold(const Hyperparameters& parameters, size_t fold,
+                       models::LocalModel& model) const {
+    std::vector<uint32_t> fold_rows;
+    std::vector<uint32_t> other_rows;
+    for (uint32_t row = 0; row < row_folds_.size(); ++row) {
+      (row_folds_[row] == fold ? fold_rows : other_rows).push_back(row);
+    }
+    if (parameters.order == RowOrder::kShuffle) models::shuffle_rows(fold, other_rows);
+    model = make_initial_model(parameters, std::move(model));
+    model.train(examples_, other_rows, {});
+    return model.evaluate(examples_, fold_rows);
   }
 
   models::LocalModel make_initial_model(const Hyperparameters& parameters,
@@ -343,6 +379,9 @@ class Search {
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
   std::vector<uint32_t> final_rows_;  // Also held out.
+  std::vector<uint8_t>
+      row_folds_;          // Of the rows that are held out at random; 0 for held_out_rows_.
+  size_t fold_count_ = 0;  // Each trial evaluates the folds below this, and always fold 0.
   std::vector<models::LocalModel>
       models_;  // Of the parallel trials. Page faults cost as much as training.
   // Features that the longest trial of each parallel batch has trained on.

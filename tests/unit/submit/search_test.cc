@@ -12,14 +12,16 @@
 namespace spotps::submit {
 namespace {
 
-constexpr uint32_t kRowCount = 20000;
 constexpr uint32_t kFieldCount = 8;
 constexpr uint32_t kCardinality = 50;
 
 struct LogOptions {
+  uint32_t seed = 1;
+  uint32_t row_count = 20000;
   float logit_stddev = 1.3F;
   float value = 1;
   float drift_radians = 0;  // The weights' rotation over the input.
+  float burst_logit = 0;    // The amplitude of a cycle of the base rate, before the last fifth.
   uint32_t duplicate_field_count = 0;
   uint32_t repeat_count = 1;  // Of each row, consecutively.
   uint32_t validation_row_count = 0;
@@ -27,21 +29,22 @@ struct LogOptions {
 };
 
 SampledRows make_sample(const LogOptions& options) {
-  std::mt19937 random(1);
-  SampledRows sample = {.input_row_count = kRowCount};
+  std::mt19937 random(options.seed);
+  SampledRows sample = {.input_row_count = options.row_count};
   models::UnitExamples& examples = sample.examples;
   examples.keys.resize(kFieldCount * kCardinality + 1);
   examples.row_offsets = {0};
   std::vector<float> phases(examples.keys.size());
   for (float& phase : phases) phase = std::uniform_real_distribution(0.0F, 6.283F)(random);
-  for (uint32_t row = 0; row < kRowCount + options.validation_row_count; ++row) {
+  for (uint32_t row = 0; row < options.row_count + options.validation_row_count; ++row) {
     if (options.repeat_count > 1) random.seed(row / options.repeat_count);
     const uint32_t validation_time =
-        options.validates_whole_period ? random() % kRowCount : kRowCount;
-    const float angle =
-        options.drift_radians * (row < kRowCount ? row : validation_time) / kRowCount;
+        options.validates_whole_period ? random() % options.row_count : options.row_count;
+    const float angle = options.drift_radians * (row < options.row_count ? row : validation_time) /
+                        options.row_count;
     const uint32_t shared_value = random() % kCardinality;
-    float logit = 0;
+    float logit =
+        row < options.row_count * 4 / 5 ? options.burst_logit * std::sin(row / 160.0F) : 0;
     for (uint32_t field = 0; field < kFieldCount; ++field) {
       const uint32_t value =
           field < options.duplicate_field_count ? shared_value : random() % kCardinality;
@@ -61,7 +64,7 @@ Hyperparameters run_search(const LogOptions& log_options, const JobOptions& opti
   pb::Workload workload;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
   workload.mutable_manifest()->set_mean_feature_count(kFieldCount);
-  workload.mutable_manifest()->set_estimated_row_count(kRowCount);
+  workload.mutable_manifest()->set_estimated_row_count(log_options.row_count);
   *workload.mutable_training() = measure_scales(sample, pb::LABEL_BINARY);
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
@@ -116,6 +119,25 @@ TEST(SearchTest, DriftingLogIsShuffledOnlyForValidationRowsOfTheWholePeriod) {
   EXPECT_EQ(run_search(log).order, RowOrder::kShuffle);
   log.drift_radians = 0;
   EXPECT_EQ(run_search(log).order, RowOrder::kTime);
+}
+
+TEST(SearchTest, LogWithBurstsHasNoCooldownEvenIfItsFinalRowsShowNoDrift) {
+  for (uint32_t seed = 1; seed <= 8; ++seed) {
+    EXPECT_GT(run_search({.seed = seed}).cooldown_row_count, 0) << seed;
+    EXPECT_EQ(run_search({.seed = seed, .burst_logit = 1.5F}, {.order = RowOrder::kTime})
+                  .cooldown_row_count,
+              0)
+        << seed;
+  }
+}
+
+TEST(SearchTest, SmallSamplesOfOneDistributionGetSimilarLearningRates) {
+  std::vector<float> rates;
+  for (uint32_t seed = 1; seed <= 32; ++seed) {
+    rates.push_back(
+        run_search({.seed = seed, .row_count = 2000}, {.order = RowOrder::kShuffle}).learning_rate);
+  }
+  EXPECT_LT(std::ranges::max(rates) / std::ranges::min(rates), 2);
 }
 
 TEST(SampledRowsTest, BaseRateHonoursRowWeights) {
