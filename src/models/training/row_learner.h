@@ -405,16 +405,15 @@ class RowLearner {
     weight *= get_length_weight(row);
     const float residual = weight * terms.residual;
     const float square = settings_.has_accumulators ? residual * residual : 0;
-    return {
-        .residual = residual,
-        .curvature = weight * terms.curvature * get_full_length(row),
-        .square = square,
-        // The factors share the mean of their accumulators.
-        .factor_square = kHasFactors ? square * (1.0F / settings_.factor_count) : 0,
-        .slowdown = remaining_row_count < settings_.cooldown_row_count && settings_.has_accumulators
-                        ? (settings_.cooldown_row_count / remaining_row_count - 1) /
-                              std::sqrt(intercept_.accumulator)
-                        : 0};
+    return {.residual = residual,
+            .curvature = weight * terms.curvature * get_full_length(row),
+            .square = square,
+            // The factors share the mean of their accumulators.
+            .factor_square = kHasFactors ? square * (1.0F / settings_.factor_count) : 0,
+            .slowdown = remaining_row_count < settings_.cooldown_row_count
+                            ? (settings_.cooldown_row_count / remaining_row_count - 1) /
+                                  std::sqrt(intercept_.accumulator)
+                            : 0};
   }
 
   float compute_decay(float residual, float weight) {
