@@ -11,7 +11,7 @@ namespace spotps::models {
 // is not negative is a key index, and any other marks a singleton.
 struct PackedFeatures {
   // This many more elements of ids and rare_numbers are readable.
-  static constexpr size_t kPadding = 64;
+  static constexpr size_t kPadding = 192;
   // Has the number -1.
   static constexpr FrequentKeys::Id kSingletonId = UINT16_MAX;
 

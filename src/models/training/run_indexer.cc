@@ -96,14 +96,16 @@ SPOTPS_VECTORIZED void gather_numbers(const uint64_t* slots, const PackedFeature
       base::prefetch_line(slots + numbers[index + kPadding]);
       numbers[index] = static_cast<int32_t>(slots[numbers[index]]);
     }
-    targets.reset(count);
+    targets.reset(count + kPadding);
     uint32_t* const indexes = targets.data();
-    for (size_t index = 0; index < count; ++index) {
+    for (size_t index = 0; index < count + kPadding; ++index) {
       indexes[index] = std::min(reflect_singleton_index(numbers[index]), singleton_count);
     }
 #pragma GCC unroll 8
-    for (size_t index = 0; index < count; ++index)
+    for (size_t index = 0; index < count; ++index) {
+      base::prefetch_line(singleton_rows + indexes[index + kPadding]);
       singleton_rows[indexes[index]] = feature_rows[index];
+    }
   }
 }
 
