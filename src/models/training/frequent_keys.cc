@@ -6,6 +6,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/prefetch.h"
 #include "base/vectorize.h"
 
 namespace spotps::models {
@@ -100,8 +101,7 @@ void FrequentKeys::replace_keys(std::span<const uint64_t> keys,
   }
 }
 
-void FrequentKeys::find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids,
-                            Usage* usages) const {
+void FrequentKeys::find_ids(std::span<const uint64_t> keys, Id* ids) const {
   for (size_t begin = 0; begin < keys.size(); begin += kBlockSize) {
     const size_t end = std::min(begin + kBlockSize, keys.size());
     const size_t groups_end = end / kGroupSize * kGroupSize;
@@ -113,10 +113,22 @@ void FrequentKeys::find_ids(std::span<const uint64_t> keys, size_t first_offset,
       look_up_keys(slots_.data(), last_keys.data(), kGroupSize, last_ids.data());
       std::copy_n(last_ids.begin(), keys.size() % kGroupSize, ids + groups_end);
     }
-    const uint64_t occurrence = (first_offset + begin) << 32 | 1;
-#pragma GCC unroll 8
-    for (size_t index = begin; index < end; ++index) usages[ids[index]].bits += occurrence;
   }
+}
+
+void FrequentKeys::count_ids(std::span<const Id> ids, std::vector<Usage>& usages) {
+  constexpr size_t kPrefetchDistance = 1024;
+  usages.assign(kIdLimit, {});
+  Usage* const first_usage = usages.data();
+  const auto count_group = [&](size_t begin, size_t count) {
+    for (const Id id : ids.subspan(begin, count)) first_usage[id].bits += begin << 32 | 1;
+  };
+  size_t begin = 0;
+  for (; begin + kGroupSize <= ids.size(); begin += kGroupSize) {
+    base::prefetch_line(ids.data() + begin + kPrefetchDistance);
+    count_group(begin, kGroupSize);
+  }
+  count_group(begin, ids.size() - begin);
 }
 
 }  // namespace spotps::models

@@ -34,9 +34,11 @@ class FrequentKeys {
   // Returns the key of each ID.
   std::span<const uint64_t> get_keys() const { return keys_; }
 
-  // Stores the ID of keys[i] in ids[i], and adds an occurrence at first_offset + i to that element
-  // of usages.
-  void find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const;
+  // Stores the ID of keys[i] in ids[i].
+  void find_ids(std::span<const uint64_t> keys, Id* ids) const;
+
+  // Sets an element of usages for each ID below kIdLimit.
+  static void count_ids(std::span<const Id> ids, std::vector<Usage>& usages);
 
  private:
   // A slot has a key's upper half, the bits of its hash that the position does not imply, and its

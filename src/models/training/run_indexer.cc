@@ -133,7 +133,6 @@ void RunIndexer::clear_features(PackedFeatures& features) {
   features.ids.clear();
   features.rare_numbers.clear();
   features.rare_offsets.clear();
-  id_usages_.assign(FrequentKeys::kIdLimit, {});
   partitions_.clear();
 }
 
@@ -141,7 +140,7 @@ void RunIndexer::add_rows(std::span<const uint64_t> keys, std::span<const uint32
                           IndexedRun& run) {
   PackedFeatures& features = run.packed_features;
   FrequentKeys::Id* const ids = features.ids.extend(keys.size());
-  dictionary_.find_ids(keys, ids - features.ids.data(), ids, id_usages_.data());
+  dictionary_.find_ids(keys, ids);
   rare_keys_.reset(keys.size());
   rare_keys_.resize(copy_rare_keys(keys, ids, row_begins, features.rare_numbers.size(),
                                    rare_keys_.data(),
@@ -175,6 +174,7 @@ void RunIndexer::finish_run(IndexedRun& run) {
 
 // Sets lists_ and extra_numbers_, and the keys, occurrence_counts and list_key_indexes of run.
 void RunIndexer::list_keys(IndexedRun& run) {
+  FrequentKeys::count_ids(run.packed_features.ids, id_usages_);
   // Two entries make a key a repeated one.
   const std::span<const uint64_t> frequent_keys = dictionary_.get_keys();
   rare_keys_.reset(2 * frequent_keys.size() + pinned_keys_.size());
