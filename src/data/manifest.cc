@@ -26,7 +26,7 @@ constexpr uint64_t kFirstSampleRowCount = 64;
 constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
 // The windows' bytes, with their dictionaries and decoders.
-constexpr uint64_t kWindowMemorySize = 3 * kTotalSampleWindowSize;
+constexpr uint64_t kWindowMemorySize = 5 * kTotalSampleWindowSize;
 
 // Tests whether labels are constant, or differ between consecutive rows by less than half of what
 // independent ones would.
