@@ -11,27 +11,24 @@
 namespace spotps::models {
 
 // Everything about a run that does not depend on the model's parameters, so that an attempt only
-// pulls, trains and pushes. The examples are normalized, and their keys are the repeated list
-// followed by the intercept.
-struct EncodedRun : UnitExamples {
-  Singletons singletons;
+// pulls, trains and pushes. The examples are normalized, and their last key is the intercept.
+struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
-  uint32_t intercept_list_index = 0;  // No feature has this index.
-  std::vector<float> key_scales;      // As normalize_examples returns them.
-  double label_sum = 0;               // Before normalization.
+  std::vector<float> key_scales;  // As normalize_examples returns them.
+  double label_sum = 0;           // Before normalization.
 
   // Returns the memory that the arrays use.
   size_t get_byte_count() const;
 };
 
-// Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes 2 bytes for
-// each feature and up to 40 more for each feature whose key is not a frequent one.
+// Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes up to 16 bytes
+// for each feature whose key is not a frequent one.
 class RunCollector {
  public:
   RunCollector(const pb::JobSpec& spec, const pb::Workload& workload);
 
   // Empties run, keeping its memory.
-  void start_examples(EncodedRun& run);
+  void start_examples(EncodedRun& run, size_t expected_feature_count = 0);
   void append_batch(const data::ExampleBatch& batch, EncodedRun& run);
   // Returns kInvalidArgument if a feature has the intercept's key.
   Status finish_examples(EncodedRun& run);
