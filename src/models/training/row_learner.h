@@ -298,10 +298,11 @@ class RowLearner {
     if (rows.size() <= kOffsetDistance) return;
     unpacker_.prefetch_offsets(rows[kOffsetDistance]);
     unpacker_.prefetch_features(rows[kFeatureDistance]);
+    base::prefetch_line(rows.data() + 2 * kOffsetDistance);
     base::prefetch_line(&examples_.labels[row.index]);
-    if (kHasFactors && model_.row_scalars != nullptr) {
-      base::prefetch_line(get_row_factor_sums(row));
-    }
+    if (model_.row_scalars == nullptr) return;
+    base::prefetch_line(&model_.row_scalars[row.index]);
+    if (kHasFactors) base::prefetch_line(get_row_factor_sums(row));
   }
 
   void prefetch_key(size_t key) const {
