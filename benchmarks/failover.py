@@ -91,6 +91,7 @@ class Benchmark:
                 [SPOTPS_BINARY, "train", "--model=integer", "--clocks=1000000000",
                  f"--keys={key_count}", f"--keys-per-unit={arguments.keys_per_unit}",
                  f"--workers={arguments.workers}", f"--servers={arguments.servers}",
+                 f"--partitions={2 * arguments.workers}",
                  f"--compute-time-ms={0 if arguments.load == 1 else 1000}",
                  f"--restart-delay-ms={1000 * RESTART_DELAY_SECONDS}",
                  f"--output={directory / 'out'}"], stderr=log_file,

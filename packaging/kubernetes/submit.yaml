@@ -24,7 +24,6 @@ spec:
             - --format=criteo
             - --model=lr
             - --servers=24
-            - --workers=800
             - --output=/data/out
           envFrom: [{configMapRef: {name: spotps}}]
           resources:

@@ -70,7 +70,7 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
 }
 
 void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
-  group.add_count("--workers", options.worker_count, "Workers in the fleet")->capture_default_str();
+  group.add_count("--workers", options.worker_count, "Workers that `train` starts; no plan depends on it")->capture_default_str();
   group.add_count("--servers", options.server_count, "Servers at the start")->capture_default_str();
   group.add_count("--staleness", options.staleness_bound, "Staleness bound, in clocks")
       ->capture_default_str();

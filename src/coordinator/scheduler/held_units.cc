@@ -106,7 +106,7 @@ void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
       return !range.is_fetched() && read.units.overlaps({range.begin(), range.end()});
     };
     if (std::ranges::none_of(input.unprepared_ranges(), is_fetching)) finish_fetch(worker, read);
-    if (read.is_timed && worker.ready_runs.overlaps(read.units))
+    if (worker.ready_runs.overlaps(read.units))
       timing_.record_partial_read(read, now_);
     if (!worker.is_waiting_for_memory || !worker.unprepared_units.overlaps(read.units)) continue;
     read.started_at = now_;

@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint32_t kShardsPerServer = 6;
 constexpr uint32_t kMinShardCount = 24;
+constexpr uint32_t kDefaultPartitionCount = 8;
 constexpr int64_t kDefaultClockCount = 100;
 constexpr uint64_t kDefaultKeyCount = 1'000'000;
 constexpr uint32_t kDefaultKeysPerUnit = 1000;
@@ -39,7 +40,7 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
   spec.set_max_bad_row_count(options.input.max_bad_row_count);
   spec.set_compute_time_ms(options.compute_time_ms);
   spec.mutable_scheduling()->set_policy(options.policy);
-  spec.set_partition_count(options.partition_count.value_or(get_fleet_partition_count(options)));
+  spec.set_partition_count(options.partition_count.value_or(kDefaultPartitionCount));
   spec.set_clock_count(options.clock_count.value_or(kDefaultClockCount));
   return spec;
 }
@@ -84,7 +85,7 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
     pb::IntegerFormula& formula = *workload.mutable_integer_formula();
     formula.set_key_count(options.key_count.value_or(kDefaultKeyCount));
     formula.set_keys_per_unit(options.keys_per_unit.value_or(kDefaultKeysPerUnit));
-    plan_formula_runs(options, formula.keys_per_unit(), spec);
+    plan_formula_runs(formula.keys_per_unit(), spec);
   }
   spec.set_workload(workload.SerializeAsString());
   for (const auto& [name, value] : describe_job_settings(options, workload)) {

@@ -13,8 +13,6 @@ namespace spotps::submit {
 namespace {
 
 // These balance a unit's fixed costs against a worker's memory; the model hardly depends on them.
-constexpr uint32_t kPartitionsPerWorker = 2;
-constexpr uint32_t kMinPartitionCount = 8;
 constexpr uint32_t kMaxPlannedPartitionCount = 20'000;  // Enough for any fleet.
 constexpr double kMinIntegerRowCount = 256;
 constexpr double kMinPlannedRowCount = 4096;
@@ -63,13 +61,13 @@ double get_min_pass_row_count(const JobOptions& options, const pb::Workload& wor
                            : std::min(kMinPlannedRowCount, get_max_row_count(workload));
 }
 
-uint32_t get_fleet_partition_count(const JobOptions& options) {
-  return std::max(kPartitionsPerWorker * options.worker_count, kMinPartitionCount);
-}
-
-void plan_formula_runs(const JobOptions& options, uint32_t keys_per_unit, pb::JobSpec& spec) {
+void plan_formula_runs(uint32_t keys_per_unit, pb::JobSpec& spec) {
+  // A narrower clock has no more units than a fleet can use at once.
+  constexpr uint32_t kMinPartitionCount = 256;
+  constexpr uint32_t kMinRunsPerClock = 8;
+  if (spec.partition_count() < kMinPartitionCount) return;
   spec.mutable_scheduling()->set_max_run_length(
-      std::min(spec.partition_count() / get_fleet_partition_count(options),
+      std::min(spec.partition_count() / kMinRunsPerClock,
                static_cast<uint32_t>(kMaxPlannedFeatureCount / keys_per_unit)));
 }
 

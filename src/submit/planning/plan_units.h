@@ -13,10 +13,7 @@ double get_min_pass_row_count(const JobOptions& options, const pb::Workload& wor
 Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder order,
                   pb::Workload& workload, pb::JobSpec& spec);
 
-// Returns the partition count that keeps options.worker_count workers busy.
-uint32_t get_fleet_partition_count(const JobOptions& options);
-
-// Lets an integer job without input merge the partitions that its fleet does not need into runs.
-void plan_formula_runs(const JobOptions& options, uint32_t keys_per_unit, pb::JobSpec& spec);
+// Lets an integer job without input merge its units into runs.
+void plan_formula_runs(uint32_t keys_per_unit, pb::JobSpec& spec);
 
 }  // namespace spotps::submit
