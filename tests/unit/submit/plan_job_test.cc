@@ -137,6 +137,20 @@ TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
   EXPECT_GT(plan.spec.scheduling().taper_fraction(), 0);
 }
 
+TEST(PlanJobTest, JobWithoutInputDoesNotDependOnTheWorkerCount) {
+  for (const std::optional<uint32_t> partition_count : {std::optional<uint32_t>(), {2000}}) {
+    const auto get_spec_text = [&](uint32_t worker_count) {
+      JobOptions options{.worker_count = worker_count};
+      options.model = "integer";
+      options.partition_count = partition_count;
+      pb::JobSpec spec = *plan_job(options, "");
+      spec.clear_job_id();
+      return spec.DebugString();
+    };
+    EXPECT_EQ(get_spec_text(1), get_spec_text(800));
+  }
+}
+
 TEST(PlanJobTest, SettingsIgnoreTheFleetAndIncludeTheInput) {
   const auto get_settings = [](const char* parameters, const JobOptions& options) {
     const Plan plan = make_plan(parameters, options);
