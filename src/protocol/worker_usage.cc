@@ -12,6 +12,7 @@ void add_usage(const pb::WorkerUsage& added, pb::WorkerUsage& totals, double fac
   totals.set_commit_seconds(totals.commit_seconds() + factor * added.commit_seconds());
   totals.set_waiting_seconds(totals.waiting_seconds() + factor * added.waiting_seconds());
   totals.set_cpu_seconds(totals.cpu_seconds() + factor * added.cpu_seconds());
+  totals.set_busy_seconds(totals.busy_seconds() + factor * added.busy_seconds());
   totals.set_sent_bytes(totals.sent_bytes() + std::llround(factor * added.sent_bytes()));
   totals.set_received_bytes(totals.received_bytes() +
                             std::llround(factor * added.received_bytes()));

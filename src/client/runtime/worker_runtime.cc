@@ -9,6 +9,7 @@
 #include <ctime>
 #include <utility>
 
+#include "base/background_threads.h"
 #include "base/environment.h"
 #include "client/heap_thresholds.h"
 #include "client/spot_notice/notice_poller.h"
@@ -316,6 +317,9 @@ void WorkerRuntime::handle_joined() {
         loop_, compute_time, speed_directory.empty() ? "" : speed_directory + "/" + options_.name,
         [this] { serve_waiters(); });
   }
+  if (std::cmp_greater_equal(options_.core_count, base::get_cpu_count())) {
+    load_meter_.emplace(base::get_cpu_count());
+  }
   // The time before the join is not the job's.
   pb::WorkerUsage discarded_usage;
   take_usage(discarded_usage);
@@ -390,6 +394,9 @@ void WorkerRuntime::take_usage(pb::WorkerUsage& usage) {
   activity_meter_.take_seconds(usage);
   const base::Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   usage.set_cpu_seconds(base::to_seconds(cpu_time - std::exchange(reported_cpu_time_, cpu_time)));
+  if (!load_meter_) return;
+  const double busy_seconds = load_meter_->measure_busy_seconds();
+  usage.set_busy_seconds(busy_seconds - std::exchange(reported_busy_seconds_, busy_seconds));
 }
 
 }  // namespace spotps::client

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/cpu_load_meter.h"
 #include "client/job_layout.h"
 #include "client/runtime/activity_meter.h"
 #include "client/runtime/completion.h"
@@ -119,6 +120,8 @@ class WorkerRuntime {
   LoadHandler load_handler_;
   bool is_draining_ = false;
   Status interrupt_status_;
+  std::optional<base::CpuLoadMeter> load_meter_;  // Unset if the worker shares its machine.
+  double reported_busy_seconds_ = 0;
   base::Duration reported_cpu_time_{};
 };
 

@@ -25,7 +25,7 @@ void UtilizationMeter::add_interval(Constraint constraint, base::Duration durati
 void UtilizationMeter::add_usage(const pb::WorkerUsage& usage, uint32_t core_count) {
   const double seconds = protocol::sum_activity_seconds(usage);
   const double busy_seconds =
-      std::min(std::max(usage.cpu_seconds() / core_count, usage.compute_seconds()), seconds);
+      std::min(std::max({usage.cpu_seconds() / core_count, usage.busy_seconds(), usage.compute_seconds()}), seconds);
   if (!std::isfinite(seconds) || !(busy_seconds >= 0)) return;
   busy_seconds_ += busy_seconds;
   worker_seconds_ += seconds;

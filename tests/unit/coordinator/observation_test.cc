@@ -93,6 +93,11 @@ TEST(UtilizationMeterTest, CountsTheWorkersThatTheBusyTimeNeeds) {
   usage.set_cpu_seconds(2);
   meter.add_usage(usage, /*core_count=*/8);
   EXPECT_EQ(meter.estimate_useful_worker_count(160), 50);
+  // The kernel's network code takes half of each core.
+  usage.set_busy_seconds(0.5);
+  meter = {};
+  meter.add_usage(usage, /*core_count=*/8);
+  EXPECT_EQ(meter.estimate_useful_worker_count(160), 100);
 }
 
 TEST(EventLogTest, KeepsTheLatestRestartsBetweenUpdates) {
