@@ -117,5 +117,4 @@ next change.
 | The same at 90769cf, where a report also lists an aborted run behind 64 older ones | Three of six passed. Two had a hung read that was not repeated within 13 s, and shuffled input stalled for 10.7 s. |
 | `build/split_ablations`, before and at 33eef35 | 46 of 54 times are equal, and the others differ by -2.0 to +0.9 s |
 
-The remaining misses are open. The first of those reads hung during a warm start, the coordinator fell silent before the read's timeout,
-and two more failovers followed. A successor knows neither a read's age nor that it was moved, which may be the cause.
+[late-reads.md](late-reads.md) has the causes of those misses, and [one-core-workers.md](one-core-workers.md) later changes.
