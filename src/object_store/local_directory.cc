@@ -61,7 +61,7 @@ class LocalWriter final : public FileWriter {
   const std::string path_;
   std::unique_ptr<base::File> file_;
   std::unique_ptr<base::File> direct_file_;
-  base::AlignedBuffer buffer_{size_t{1} << 20};
+  base::AlignedBuffer buffer_{base::kHugePageBytes};  // Small pages halve the rate of direct I/O.
   size_t buffered_size_ = 0;
   uint64_t written_size_ = 0;
 };

@@ -147,6 +147,7 @@ class ShardExporter {
       ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
       const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
       if (!reply.payload.empty()) {
+        RETURN_IF_ERROR(writer.finish_tables_before(chunk.table()));
         RETURN_IF_ERROR(writer.append_records(chunk.table(), reply.payload.span()));
         byte_counts[chunk.table()] += reply.payload.size();
       }

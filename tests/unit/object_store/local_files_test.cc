@@ -123,7 +123,7 @@ TEST_F(LocalFilesTest, ASampledFileNeedsItsModificationTime) {
 
 TEST_F(LocalFilesTest, WriterKeepsEveryByteAroundItsBufferSize) {
   const auto directory = make_local_directory(fs::path(create_file("part", 0)).parent_path());
-  for (const size_t size : {6, (1 << 20) - 1, 1 << 20, (1 << 20) + 1, (3 << 20) + 5000}) {
+  for (const size_t size : {6, (2 << 20) - 1, 2 << 20, (2 << 20) + 1, (4 << 20) + 5000}) {
     std::string contents(size, '\0');
     for (size_t offset = 0; offset < size; ++offset)
       contents[offset] = static_cast<char>(offset % 251);
