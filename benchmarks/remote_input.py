@@ -64,7 +64,8 @@ def main() -> None:
                 training_size = sum(size for request_time, size in store.requests
                                     if begin_time <= request_time <= end_time)
                 print(f"{input_format}, {order}: local {local_seconds:.1f} s, remote "
-                      f"{seconds:.1f} s, {len(store.requests)} requests; training read "
+                      f"{seconds:.1f} s (target {1.5 * local_seconds + 2:.1f}), "
+                      f"{len(store.requests)} requests; training read "
                       f"{training_size / sum(map(len, objects)):.2f} times the stored bytes, and "
                       f"samples {(total_size - training_size) / 1e6:.0f} MB", flush=True)
 

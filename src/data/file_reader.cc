@@ -66,11 +66,15 @@ Result<bool> inspect_file(OpenFile& file) {
 
 }  // namespace
 
+object_store::ByteRange get_footer_range(const pb::InputFile& file) {
+  return {file.byte_count() - std::min(file.byte_count(), kFooterSize), file.byte_count()};
+}
+
 void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& source) {
   const uint64_t size = file.byte_count();
   std::vector<object_store::ByteRange> ranges;
   if (file.is_uninspected()) ranges.push_back({0, kHeaderSize});
-  if (!is_text_file(file)) ranges.push_back({size - std::min(size, kFooterSize), size});
+  if (!is_text_file(file)) ranges.push_back(get_footer_range(file));
   if (!ranges.empty() && size <= kMaxSingleRequestFileSize) ranges = {{0, size}};
   source.prefetch_ranges(std::move(ranges));
 }

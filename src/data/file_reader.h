@@ -43,6 +43,9 @@ class FileReader {
   virtual void set_seek_hint(const SeekHint& /*hint*/) {}
 };
 
+// Returns the last bytes of a Parquet or binary file, which usually include its metadata.
+object_store::ByteRange get_footer_range(const pb::InputFile& file);
+
 // Starts to fetch the bytes that open_file_reader will read.
 void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& source);
 

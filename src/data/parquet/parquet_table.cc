@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "data/file_reader.h"
 #include "data/parquet/module_loader.h"
 
 namespace spotps::data {
@@ -27,6 +28,7 @@ Result<std::unique_ptr<ParquetTable>> ParquetTable::open(const pb::InputFile& fi
                       object_store::redact_location(file.location()), module.status().message());
   }
 
+  source.prefetch_ranges({get_footer_range(file)});
   std::unique_ptr<ParquetTable> table(new ParquetTable(file, source));
   Result<std::unique_ptr<ParquetFile>> parquet_file = (*module)->open_file(
       file.byte_count(), std::bind_front(&ParquetTable::read_bytes, table.get()));
