@@ -174,6 +174,17 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return tasks_.empty() && !streams_.empty();
   }
 
+  std::vector<UnitRange> list_fetched_ranges() {
+    const std::lock_guard lock(mutex_);
+    std::vector<UnitRange> ranges;
+    for (const std::shared_ptr<Stream>& stream : streams_) {
+      if (!stream->traits.is_remote || !stream->source) continue;
+      if (!stream->buffer || !stream->buffer->buffer->is_fetching())
+        ranges.push_back(stream->units);
+    }
+    return ranges;
+  }
+
  private:
   // The functions up to open_source require mutex_.
 
@@ -232,7 +243,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
       if (stream->is_busy) continue;
-      const size_t task_count = std::ranges::count(tasks_, !stream->source, &Task::is_opening);
+      // An opening can take seconds, so one of later units does not delay this stream.
+      const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
+        return stream->source ? !task.is_opening()
+                              : task.is_opening() && task.units.begin <= stream->units.begin;
+      });
       // The scan of a shuffled split has threads of its own.
       const bool starts_scan = !stream->source && stream->traits.has_parallel_scans();
       if (task_count >= (starts_scan ? 1 : options_.thread_count)) continue;
@@ -518,5 +533,9 @@ void InputPipeline::remove_units(UnitRange units) {
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 
 bool InputPipeline::is_waiting_for_memory() const { return state_->is_waiting_for_memory(); }
+
+std::vector<UnitRange> InputPipeline::list_fetched_ranges() const {
+  return state_->list_fetched_ranges();
+}
 
 }  // namespace spotps::models
