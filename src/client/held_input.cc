@@ -31,7 +31,10 @@ bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint no
   for (const auto& range : update.revoked_ranges()) release_units({range.begin(), range.end()});
   if (unprepared_units_.empty()) progress_time_ = now;
   for (const auto& assignment : update.assignments()) {
-    add_assignment({{assignment.begin(), assignment.end()}, assignment.run_length()}, now);
+    add_assignment({{assignment.begin(), assignment.end()},
+                    assignment.run_length(),
+                    {assignment.seek_hint().begin(), assignment.seek_hint().end()}},
+                   now);
   }
   return true;
 }
@@ -45,7 +48,7 @@ void HeldInput::add_assignment(const Assignment& assignment, base::TimePoint now
   for (const auto& [end, entry] : runs_) new_units.erase(entry.units);
   for (const auto& [end, entry] : new_units) {
     unprepared_units_.insert(entry.units, entry.value);
-    callbacks_.on_assigned({entry.units, assignment.run_length});
+    callbacks_.on_assigned({entry.units, assignment.run_length, assignment.seek_hint});
   }
 }
 
@@ -65,6 +68,12 @@ std::vector<protocol::UnitRange> HeldInput::list_unprepared_ranges(uint64_t assi
     if (entry.value.assignment_id == assignment_id) ranges.push_back(entry.units);
   }
   return ranges;
+}
+
+void HeldInput::add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint) {
+  pb::HeldUnits::SeekHint& entry = *seek_hints_.Add();
+  entry.set_unit_index(index);
+  entry.mutable_words()->Assign(hint.begin(), hint.end());
 }
 
 bool HeldInput::fail_read(protocol::UnitIndex index) {
@@ -103,6 +112,7 @@ void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
   pb::HeldUnits& input = *report.mutable_input();
   input.set_sequence(sequence_);
   input.set_read_depth(callbacks_.read_depth);
+  *input.mutable_seek_hints() = std::exchange(seek_hints_, {});
   for (const auto& [end, run] : runs_) {
     merge_range(run.units, *input.mutable_prepared_bounds());
     // The first run of a range may repeat an aborted attempt, and is then granted before older

@@ -15,6 +15,7 @@ namespace spotps::client {
 struct Assignment {
   protocol::UnitRange units;
   uint32_t run_length = 1;  // The most units in a run. A run also ends with its clock.
+  std::vector<uint64_t> seek_hint = {};
 };
 
 // What a reader has prepared for a run. It serves one attempt at a time, but possibly several.
@@ -67,6 +68,9 @@ class HeldInput {
   // Releases the units instead, unless all of them are assigned and unprepared.
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
 
+  // Adds hint to the next report.
+  void add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint);
+
   // Releases the unprepared units of the assignment of index. Returns false if index is not one.
   bool fail_read(protocol::UnitIndex index);
 
@@ -90,6 +94,7 @@ class HeldInput {
   protocol::RangeMap<HeldRead> unprepared_units_;
   uint64_t assignment_count_ = 0;
   protocol::RangeMap<HeldRun> runs_;
+  google::protobuf::RepeatedPtrField<pb::HeldUnits::SeekHint> seek_hints_;
   uint64_t progress_counter_ = 0;
   base::TimePoint progress_time_;
 };

@@ -86,6 +86,9 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void start_input(InputCallbacks callbacks);
   void stop_input();
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint) {
+    input_.add_seek_hint(index, hint);
+  }
   void fail_read(protocol::UnitIndex index, std::string reason, pb::FailureKind kind);
   void release_units(protocol::UnitRange units);
 

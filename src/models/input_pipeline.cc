@@ -27,6 +27,7 @@ constexpr uint64_t kBuilderEntrySize = 24;
 constexpr uint64_t kPreparedEntrySize = 8;
 constexpr uint64_t kShuffledEntrySize = 10;
 constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
+constexpr size_t kMaxRetainedBufferCount = 2;
 // A unit cannot be divided, so it may exceed the budget.
 constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
 
@@ -54,6 +55,8 @@ struct InputTraits {
         is_remote(data::has_remote_files(input.get_manifest())),
         has_free_seeks(data::has_free_seeks(input.get_manifest())),
         is_sequential(!input.is_shuffled() && data::has_compressed_files(input.get_manifest())),
+        has_overlapping_parts(input.is_shuffled() ||
+                              data::get_mean_segment_length(input.get_manifest()) > 1),
         stored_entry_size(data::get_bytes_per_position(input.get_manifest()) *
                           input.get_manifest().position_count() /
                           (input.get_manifest().estimated_row_count() + 1) /
@@ -75,11 +78,13 @@ struct InputTraits {
   const bool is_remote;
   const bool has_free_seeks;
   const bool is_sequential;
+  const bool has_overlapping_parts;  // The parts of a split need some of the same bytes.
   const double stored_entry_size;
 };
 
 // The fetched bytes that the streams of a split share.
 struct SplitBuffer {
+  UnitRange split;
   std::shared_ptr<object_store::ReadBuffer> buffer;
   MemoryReservation memory;
 };
@@ -90,6 +95,7 @@ struct Stream {
   UnitRange units;  // Those that no task has taken.
   uint64_t run_length;
   MemoryReservation memory;  // Of source.
+  data::SeekHint seek_hint;
   std::shared_ptr<SplitBuffer> buffer = nullptr;
   std::optional<UnitSource> source = std::nullopt;
   bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
@@ -127,9 +133,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
             budget_ / 3 / (kBuilderEntrySize + kPreparedEntrySize), 1, kMaxRunEntryCount)),
         entry_limit_(max_entry_count_) {}
 
-  void add_split(UnitRange units, uint64_t run_length) {
+  void add_split(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
     const std::lock_guard lock(mutex_);
-    add_streams(units, run_length);
+    add_streams(units, run_length, seek_hint);
     start_tasks();
   }
 
@@ -151,6 +157,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       if (task.is_cancelled && task.stream && task.stream->buffer &&
           !is_needed(*task.stream->buffer)) {
         task.stream->buffer->buffer->cancel_reads();
+        std::erase(retained_buffers_, task.stream->buffer);
       }
     }
     start_tasks();
@@ -162,6 +169,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mutex_);
     tasks_.clear();
     streams_.clear();
+    retained_buffers_.clear();
     idle_builders_.clear();
   }
 
@@ -188,20 +196,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
  private:
   // The functions up to open_source require mutex_.
 
-  void add_streams(UnitRange units, uint64_t run_length) {
+  void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint = {}) {
     for (const InputTraits& traits : inputs_) {
       const auto [begin, end] = traits.input.get_units();
       if (!ranges_overlap(units, {begin, end})) continue;
       streams_.emplace_back(new Stream{traits,
                                        {std::max(units.begin, begin), std::min(units.end, end)},
                                        run_length,
-                                       MemoryReservation(used_size_)});
+                                       MemoryReservation(used_size_),
+                                       seek_hint});
     }
   }
 
   // Moves the units from first_unit to a new stream, which shares what stream has read.
   void divide_stream(Stream& stream, uint64_t first_unit) {
-    add_streams({first_unit, std::exchange(stream.units.end, first_unit)}, stream.run_length);
+    add_streams({first_unit, std::exchange(stream.units.end, first_unit)}, stream.run_length,
+                stream.seek_hint);
     Stream& tail = *streams_.back();
     if (!stream.traits.input.is_shuffled()) {
       tail.buffer = stream.buffer;
@@ -290,6 +300,26 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
             std::clamp(run.begin + run_count * run.get_length(), run.end, stream.units.end)};
   }
 
+  uint64_t get_buffer_capacity() const { return std::min(budget_ / 4, kMaxBufferCapacity); }
+
+  uint64_t estimate_buffer_size(const InputTraits& traits, UnitRange split) const {
+    return std::min<uint64_t>(get_buffer_capacity(),
+                              traits.estimate_entry_count(split) * traits.stored_entry_size);
+  }
+
+  std::shared_ptr<SplitBuffer> make_buffer(const InputTraits& traits, UnitRange split,
+                                           UnitRange units) {
+    std::shared_ptr<SplitBuffer> buffer(
+        new SplitBuffer{split,
+                        std::make_shared<object_store::ReadBuffer>(get_buffer_capacity(),
+                                                                   kRetryTimeout, units.begin),
+                        MemoryReservation(used_size_)});
+    buffer->memory.set_size(estimate_buffer_size(traits, split));
+    if (units != split && traits.has_overlapping_parts) retained_buffers_.push_back(buffer);
+    if (retained_buffers_.size() > kMaxRetainedBufferCount) retained_buffers_.pop_front();
+    return buffer;
+  }
+
   bool try_start_opening(const std::shared_ptr<Stream>& stream) {
     const InputTraits& traits = stream->traits;
     const UnitRange units = choose_source_units(*stream);
@@ -299,11 +329,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
         budget_ / 8 / (reader_size + 1), 1,
         traits.has_parallel_scans() ? options_.thread_count + traits.is_remote : 1);
     const uint64_t scan_size = traits.input.is_shuffled() ? scan_thread_count * reader_size : 0;
-    const uint64_t buffer_capacity = std::min(budget_ / 4, kMaxBufferCapacity);
+    const UnitRange split = traits.input.find_split(units.begin);
+    const auto retained = std::ranges::find(retained_buffers_, split, &SplitBuffer::split);
+    if (!stream->buffer && retained != retained_buffers_.end()) stream->buffer = *retained;
     const bool needs_buffer = traits.is_remote && !stream->buffer;
-    const uint64_t buffer_size =
-        std::min<uint64_t>(needs_buffer ? buffer_capacity : 0,
-                           traits.estimate_entry_count(units) * traits.stored_entry_size);
+    const uint64_t buffer_size = needs_buffer ? estimate_buffer_size(traits, split) : 0;
     // Sources must leave room for a run.
     const bool has_builder =
         !idle_builders_.empty() || !std::ranges::all_of(tasks_, &Task::is_opening);
@@ -315,12 +345,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
     if (units.end < stream->units.end) divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
-    if (needs_buffer) {
-      stream->buffer.reset(new SplitBuffer{
-          std::make_shared<object_store::ReadBuffer>(buffer_capacity, kRetryTimeout, units.begin),
-          MemoryReservation(used_size_)});
-      stream->buffer->memory.set_size(buffer_size);
-    }
+    if (needs_buffer) stream->buffer = make_buffer(traits, split, units);
     const data::RangeScanOptions options = {
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};
@@ -374,6 +399,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     while (used_size_ + byte_count > budget_ && idle_builders_.size() > 1) {
       idle_builders_.erase(idle_builders_.begin());
     }
+    if (used_size_ + byte_count > budget_) {
+      std::erase_if(retained_buffers_, [](const auto& buffer) { return buffer.use_count() == 1; });
+    }
     if (used_size_ + byte_count <= budget_) return true;
     const uint64_t unit = stream.units.begin;
     return &stream == streams_.front().get() && std::ranges::none_of(tasks_, [&](const Task& task) {
@@ -393,7 +421,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   void open_source(Task& task, UnitRange units, data::RangeScanOptions options) {
     Stream& stream = *task.stream;
     options.check_progress = [&] { return check_progress(task); };
-    Result<UnitSource> source = UnitSource::open(stream.traits.input, units, std::move(options));
+    Result<UnitSource> source =
+        UnitSource::open(stream.traits.input, units, std::move(options), stream.seek_hint);
     const Status status = source.status();
     if (status.ok()) {
       const std::lock_guard lock(mutex_);
@@ -408,6 +437,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     if (!task.builder->builder) task.builder->builder = options_.make_builder();
     uint64_t end_unit = task.units.begin;
     const Result<uint64_t> entry_count = read_rows(task, end_unit);
+    if (entry_count.ok()) report_seek_hint(*task.stream, end_unit);
     release_stream(task, end_unit, entry_count.ok());
     Result<PreparedRun> run =
         entry_count.ok() ? task.builder->builder->finish_run(task.units) : entry_count.status();
@@ -430,6 +460,12 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     spdlog::debug("prepared units [{}, {}); {} bytes of input memory are in use", units.begin,
                   units.end, used_size_.load());
     options_.on_ready(units, std::move(examples));
+  }
+
+  void report_seek_hint(const Stream& stream, uint64_t end_unit) {
+    if (const std::lock_guard lock(mutex_); end_unit < stream.units.end) return;
+    data::SeekHint hint = stream.source->get_seek_hint();
+    if (!hint.empty()) options_.on_seek_hint(end_unit, std::move(hint));
   }
 
   // Advances end_unit past each unit that it has read. Returns the number of entries.
@@ -509,6 +545,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
+  // Of the latest splits that were read in part.
+  std::list<std::shared_ptr<SplitBuffer>> retained_buffers_;
   std::list<Task> tasks_;
   std::vector<std::unique_ptr<PooledBuilder>> idle_builders_;
   std::multiset<uint64_t> ready_units_;  // The first of each prepared run.
@@ -520,9 +558,10 @@ InputPipeline::InputPipeline(PipelineOptions options)
 
 InputPipeline::~InputPipeline() { state_->shut_down(); }
 
-void InputPipeline::add_split(UnitRange units, uint64_t run_length) {
+void InputPipeline::add_split(UnitRange units, uint64_t run_length,
+                              const data::SeekHint& seek_hint) {
   spdlog::debug("reading units [{}, {}) in runs of {}", units.begin, units.end, run_length);
-  state_->add_split(units, run_length);
+  state_->add_split(units, run_length, seek_hint);
 }
 
 void InputPipeline::remove_units(UnitRange units) {

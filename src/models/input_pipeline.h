@@ -20,6 +20,8 @@ struct PipelineOptions {
   // last reference is dropped. A failure abandons the later units of the same split.
   std::function<void(UnitRange units, std::shared_ptr<void> examples)> on_ready;
   std::function<void(uint64_t unit, const Status& error)> on_failure;
+  // A read has ended before unit. Precedes on_ready for its last run.
+  std::function<void(uint64_t unit, data::SeekHint hint)> on_seek_hint = [](auto&&...) {};
   std::function<void(bool is_active)> on_activity = [](bool) {};
 };
 
@@ -33,7 +35,7 @@ class InputPipeline {
   ~InputPipeline();
 
   // Runs have at most run_length units of one clock, and fewer if their rows are too many.
-  void add_split(UnitRange units, uint64_t run_length);
+  void add_split(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint = {});
   void remove_units(UnitRange units);
 
   // Returns a number that grows while rows are decoded, or requests receive bytes or responses.

@@ -122,6 +122,11 @@ uint64_t UnitLocator::get_work_offset(uint64_t unit) const {
                          section_units_[index + 1] - section_units_[index]);
 }
 
+UnitRange UnitLocator::find_section(uint64_t unit) const {
+  const size_t index = find_interval(section_units_, unit);
+  return {section_units_[index], section_units_[index + 1]};
+}
+
 std::vector<PositionRange> UnitLocator::list_ranges(UnitRange units) const {
   std::vector<PositionRange> ranges;
   order_.append_ranges({get_work_offset(units.begin), get_work_offset(units.end)}, ranges);

@@ -55,6 +55,9 @@ class UnitLocator {
   // units.end <= get_unit_count().
   std::vector<PositionRange> list_ranges(UnitRange units) const;
 
+  // Returns the units of the section of unit. Requires unit < get_unit_count().
+  UnitRange find_section(uint64_t unit) const;
+
  private:
   uint64_t get_work_offset(uint64_t unit) const;
 

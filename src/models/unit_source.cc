@@ -18,7 +18,8 @@ UnitInput::UnitInput(const pb::Manifest& manifest, const pb::UnitLayout& layout,
                                  1.0)) {}
 
 Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
-                                    data::RangeScanOptions options) {
+                                    data::RangeScanOptions options,
+                                    const data::SeekHint& seek_hint) {
   UnitSource source(input, units);
   options.reader = input.get_reader_options();
   if (!input.is_shuffled()) {
@@ -26,6 +27,7 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
         data::make_example_reader(input.get_manifest(), options.reader, options.buffer);
     std::vector<PositionRange> ranges = input.list_ranges(units);
     std::ranges::sort(ranges, {}, &PositionRange::begin);
+    source.reader_->set_seek_hint(seek_hint);
     source.reader_->prefetch_ranges(ranges);
     if (ranges.empty() || !options.buffer) return source;
     const auto ignore_batch = [](const data::ExampleBatch&) { return Status(); };
@@ -56,6 +58,7 @@ Status UnitSource::read_unit(uint64_t unit, data::BatchCallback callback) {
   if (reader_) {
     for (const PositionRange& range : input_->list_ranges({unit, unit + 1})) {
       RETURN_IF_ERROR(reader_->read_range(range.begin, range.end, callback));
+      end_position_ = range.end;
     }
     return {};
   }

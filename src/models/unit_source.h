@@ -25,6 +25,11 @@ class UnitInput {
     return locator_.list_ranges({units.begin - first_unit_, units.end - first_unit_});
   }
 
+  UnitRange find_split(uint64_t unit) const {
+    const auto [begin, end] = locator_.find_section(unit - first_unit_);
+    return {first_unit_ + begin, first_unit_ + end};
+  }
+
   // Returns the expected number of features and rows in a unit, at least 1.
   double get_mean_entry_count() const { return mean_entry_count_; }
 
@@ -46,10 +51,16 @@ class UnitSource {
   // Blocks until the first rows are fetched, or shuffled units are scanned. input must outlive the
   // source.
   static Result<UnitSource> open(const UnitInput& input, UnitRange units,
-                                 data::RangeScanOptions options = {});
+                                 data::RangeScanOptions options = {},
+                                 const data::SeekHint& seek_hint = {});
 
   // Frees the rows of a shuffled unit. Fails as ExampleReader::read_range does.
   Status read_unit(uint64_t unit, data::BatchCallback callback);
+
+  // Returns a hint for the units after the last that was read.
+  data::SeekHint get_seek_hint() const {
+    return reader_ ? reader_->get_seek_hint(end_position_) : data::SeekHint();
+  }
 
   // Returns a source with which another thread can read other units. Requires shuffled input.
   UnitSource share_rows() const;
@@ -59,6 +70,7 @@ class UnitSource {
 
   const UnitInput* input_;
   UnitRange units_;
+  uint64_t end_position_ = 0;  // Of the last range that reader_ has read.
   // One of these two is set.
   std::unique_ptr<data::ExampleReader> reader_;
   std::shared_ptr<std::vector<std::vector<data::StoredBatch>>> batches_by_unit_;

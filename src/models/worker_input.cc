@@ -47,7 +47,8 @@ class WorkerInput {
          .read_depth = options.core_count + 1,
          .on_assigned =
              [this](const client::Assignment& assignment) {
-               pipeline_.add_split(convert_range(assignment.units), assignment.run_length);
+               pipeline_.add_split(convert_range(assignment.units), assignment.run_length,
+                                   assignment.seek_hint);
              },
          .on_revoked =
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
@@ -87,6 +88,9 @@ class WorkerInput {
     };
     options.on_failure = [this](uint64_t unit, const Status& error) {
       runtime_->fail_read(static_cast<protocol::UnitIndex>(unit), error);
+    };
+    options.on_seek_hint = [this](uint64_t unit, data::SeekHint hint) {
+      runtime_->add_seek_hint(static_cast<protocol::UnitIndex>(unit), std::move(hint));
     };
     options.on_activity = [this](bool is_active) {
       client::ActivityMeter& meter = runtime_->get_activity_meter();

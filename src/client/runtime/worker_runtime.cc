@@ -102,6 +102,10 @@ void WorkerRuntime::add_ready_run(protocol::UnitRange units, PreparedRun prepare
   });
 }
 
+void WorkerRuntime::add_seek_hint(protocol::UnitIndex index, std::vector<uint64_t> hint) {
+  loop_.post([this, index, hint = std::move(hint)] { session_->add_seek_hint(index, hint); });
+}
+
 void WorkerRuntime::fail_read(protocol::UnitIndex index, const Status& error) {
   loop_.post([=, this] { session_->fail_read(index, error.message(), classify_failure(error)); });
 }

@@ -50,6 +50,7 @@ class WorkerRuntime {
   // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
   void start_input(InputCallbacks callbacks);
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void add_seek_hint(protocol::UnitIndex index, std::vector<uint64_t> hint);
   void fail_read(protocol::UnitIndex index, const Status& error);
   void release_units(protocol::UnitRange units);
   // Blocks until no callback can run, and only granted attempts hold prepared runs.

@@ -125,6 +125,28 @@ std::optional<protocol::UnitRange> Scheduler::find_overdue_units(const WorkerSta
   return std::nullopt;
 }
 
+// Returns whether a worker is reading the unit before index, in the same split.
+bool Scheduler::follows_read(UnitIndex index) const {
+  const auto* entry = open_units_.get_assignees().find(index - 1);
+  return entry != nullptr && entry->value != kNoWorker && find_split_end(index - 1) != index &&
+         workers_.at(entry->value).find_read({index - 1, index}) != nullptr;
+}
+
+// Returns the unassigned units, from units on, whose first part to read next. A part is cheapest
+// with the seek hint of the previous one, so the parts of the next few splits take turns.
+protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
+  static const double XF = getenv("XF") ? atof(getenv("XF")) : 0.25;
+  const UnitIndex end = units.begin + (get_window_end(get_oldest_index()) - units.begin) * XF;
+  for (UnitIndex index = units.begin; index < end; index = find_split_end(index).value_or(end)) {
+    const auto* entry = open_units_.get_ranges(kNoWorker).find_next(index);
+    if (entry == nullptr) break;
+    index = std::max(index, entry->units.begin);
+    if (index < end && !entry->value.is_retry && !follows_read(index))
+      return {index, entry->units.end};
+  }
+  return units;
+}
+
 // Returns the unassigned units to read next, from units on, so that reads finish in about the
 // input's order: a long split starts early, and a slow reader gets a late one or none.
 std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& worker,
@@ -132,9 +154,8 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
   if (!find_split_end(units.begin) || fixed_assignment_) return units;
   const int64_t mean_length = std::max<int64_t>(split_ends_.back() / std::ssize(split_ends_), 1);
   const base::Duration compute_time = mean_length * timing_.get_typical_compute_time();
-  if (!options_.enable_read_ordering ||
-      compute_time > worker.pipeline_depth * timing_.get_read_time())
-    return units;
+  if (!options_.enable_read_ordering) return units;
+  if (compute_time > worker.pipeline_depth * timing_.get_read_time()) return choose_part(units);
 
   const double time_ratio = std::max(timing_.get_read_time_ratio(worker, now_), 1.0);
   const bool is_slow = time_ratio > kMaxNormalReadTimeRatio;
@@ -255,6 +276,7 @@ void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t ru
   assignment.set_begin(units.begin);
   assignment.set_end(units.end);
   assignment.set_run_length(run_length);
+  seek_hints_.attach_nearest_hint(assignment);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
     worker.reads.push_back(

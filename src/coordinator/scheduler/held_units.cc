@@ -29,6 +29,7 @@ void add_ranges(const google::protobuf::RepeatedField<int64_t>& bounds,
 // The report is the truth about what the worker holds. Assignments follow it in both directions,
 // which covers releases, lost messages and a failover.
 void Scheduler::update_held_units(WorkerState& worker, const pb::HeldUnits& input) {
+  seek_hints_.add_hints(input, {get_oldest_index(), numbering_.get_clock_begin(clock_count_)});
   if (input.sequence() != worker.input_sequence) {
     // The report predates the last update, or that was lost.
     if (!worker.input_sent_at || now_ - *worker.input_sent_at >= rpc::kWorkerHeartbeatInterval) {

@@ -16,7 +16,7 @@ constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
 constexpr int kMinComputeToReadRatio = 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
-constexpr double kPartsPerWorker = 4;
+const double kPartsPerWorker = getenv("XP") ? atof(getenv("XP")) : 4;
 
 }  // namespace
 

@@ -15,6 +15,7 @@
 #include "coordinator/scheduler/failure_policy.h"
 #include "coordinator/scheduler/fixed_assignment.h"
 #include "coordinator/scheduler/open_units.h"
+#include "coordinator/scheduler/seek_hints.h"
 #include "coordinator/scheduler/timing_model.h"
 #include "coordinator/scheduler/utilization_meter.h"
 #include "coordinator/scheduler/worker_queue.h"
@@ -181,6 +182,8 @@ class Scheduler {
   bool is_overdue(UnitRange units, const RetryState& retry) const;
   void update_overdue_units();
   std::optional<UnitRange> find_overdue_units(const WorkerState& worker);
+  bool follows_read(UnitIndex index) const;
+  UnitRange choose_part(UnitRange units) const;
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
@@ -257,6 +260,7 @@ class Scheduler {
 
   // The units without a winner. Each is in exactly one of open_units_ and runs_.
   protocol::RangeSet uncommitted_units_;
+  SeekHints seek_hints_;
   OpenUnits open_units_;
   protocol::RangeMap<RunState> runs_;
   uint64_t in_flight_unit_count_ = 0;  // In all of runs_.

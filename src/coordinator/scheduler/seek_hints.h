@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/messages.pb.h"
+#include "protocol/unit_range.h"
+
+namespace spotps::coordinator {
+
+// Relays a hint from the reader of one part of a split to the readers of its later parts.
+class SeekHints {
+ public:
+  // Keeps only the hints that can be the nearest for one of uncommitted_units.
+  void add_hints(const pb::HeldUnits& input, protocol::UnitRange uncommitted_units) {
+    for (const pb::HeldUnits::SeekHint& hint : input.seek_hints()) {
+      if (hint.unit_index() < uncommitted_units.end) hints_[hint.unit_index()] = hint.words();
+    }
+    while (hints_.size() > 1 && std::next(hints_.begin())->first <= uncommitted_units.begin) {
+      hints_.erase(hints_.begin());
+    }
+  }
+
+  // A reader ignores the hint of another split.
+  void attach_nearest_hint(pb::WorkerUpdate::Range& assignment) const {
+    const auto next = hints_.upper_bound(assignment.begin());
+    if (next != hints_.begin()) *assignment.mutable_seek_hint() = std::prev(next)->second;
+  }
+
+ private:
+  std::map<protocol::UnitIndex, google::protobuf::RepeatedField<uint64_t>> hints_;
+};
+
+}  // namespace spotps::coordinator
