@@ -255,11 +255,13 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   send_assignment(worker, units, run_length);
 }
 
-// The same read serves the rest of the split if that is unassigned, as after a worker's silence.
+// The same read serves the rest of the part if that is unassigned, as after a worker's silence.
 void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
   const bool has_full_length = run.size() >= runs_.at(run.begin).retry.run_length;
-  const UnitIndex end =
+  UnitIndex end =
       has_full_length ? find_read_end(worker, run, /*is_retried_singly=*/false) : run.end;
+  const int64_t part_length = std::max(choose_part_length(worker, run.begin), run.size());
+  if (end - run.begin >= 2 * part_length) end = run.begin + part_length;
   set_assignee(worker, {run.end, end}, run.size());
   send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size());
 }

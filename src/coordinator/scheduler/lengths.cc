@@ -14,7 +14,7 @@ constexpr double kMaxLengthRatio = 16;
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
 constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
-constexpr int kMinComputeToReadRatio = 3;
+const int kMinComputeToReadRatio = getenv("XR") ? atoi(getenv("XR")) : 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
 const double kPartsPerWorker = getenv("XP") ? atof(getenv("XP")) : 4;
 
