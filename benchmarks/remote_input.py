@@ -3,7 +3,7 @@
 slow_store.py describes the store. Further options go to `train`.
 """
 
-import itertools
+import contextlib
 import json
 import os
 import sys
@@ -37,6 +37,20 @@ def time_training(location: object, directory: Path, row_count: int,
     return seconds, min(event_times), max(event_times)
 
 
+def compare_with_local_text(store: SlowStore, path: Path, row_count: int,
+                            options: list[object]) -> str:
+    local_seconds, _, _ = time_training(path, path.parent, row_count, options)
+    seconds, begin_time, end_time = time_training(STORE_LOCATION, path.parent, row_count, options)
+    requests = store.take_requests()
+    training_size = sum(size for request_time, size in requests
+                        if begin_time <= request_time <= end_time)
+    sample_size = sum(size for _, size in requests) - training_size
+    return (f"local {local_seconds:.1f} s, remote {seconds:.1f} s (target "
+            f"{1.5 * local_seconds + 2:.1f}), {len(requests)} requests; read "
+            f"{training_size / store.byte_count:.2f} times, and {sample_size / 1e6:.0f} MB of "
+            "samples")
+
+
 def main() -> None:
     parser = make_parser(__doc__, "for temporary files", worker_count=4, server_count=2)
     parser.add_argument("--rows", type=int, default=4_000_000)
@@ -45,29 +59,20 @@ def main() -> None:
     parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
     arguments, train_options = parser.parse_known_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
-    store = SlowStore()
-    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory, store.server:
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         path = Path(directory, "clicks.tsv")
-        for order, input_format in itertools.product(arguments.orders, arguments.formats):
+        for order in arguments.orders:
             text = run_command(SPOTPS_BINARY, "generate", "--rows", arguments.rows,
                                *(["--sorted-by-label"] if order == "sorted" else []))
             path.write_bytes(text)
-            store.replace_objects(objects := encode_objects(text, input_format, arguments.rows))
             options = ["--workers", arguments.workers, "--servers", arguments.servers, "--order",
                        "time" if order == "time" else "shuffle", *train_options]
-            for _ in range(arguments.repeats):
-                local_seconds, _, _ = time_training(path, path.parent, arguments.rows, options)
-                store.requests.clear()
-                seconds, begin_time, end_time = time_training(STORE_LOCATION, path.parent,
-                                                              arguments.rows, options)
-                total_size = sum(size for _, size in store.requests)
-                training_size = sum(size for request_time, size in store.requests
-                                    if begin_time <= request_time <= end_time)
-                print(f"{input_format}, {order}: local {local_seconds:.1f} s, remote "
-                      f"{seconds:.1f} s (target {1.5 * local_seconds + 2:.1f}), "
-                      f"{len(store.requests)} requests; training read "
-                      f"{training_size / sum(map(len, objects)):.2f} times the stored bytes, and "
-                      f"samples {(total_size - training_size) / 1e6:.0f} MB", flush=True)
+            for input_format in arguments.formats:
+                objects = encode_objects(text, input_format, arguments.rows)
+                with contextlib.closing(SlowStore(objects)) as store:
+                    for _ in range(arguments.repeats):
+                        result = compare_with_local_text(store, path, arguments.rows, options)
+                        print(f"{input_format}, {order}: {result}", flush=True)
 
 
 if __name__ == "__main__":

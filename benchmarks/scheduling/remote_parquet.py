@@ -19,15 +19,14 @@ class RemoteParquet:
         self._text_path = scratch_directory / "clicks.tsv"
         self._text_path.write_bytes(
             text := run_command(binary, "generate", "--rows", FILE_ROW_COUNT))
-        objects = file_count * encode_objects(text, "parquet", FILE_ROW_COUNT)
-        self._byte_count = sum(map(len, objects))
-        self._store = SlowStore()
-        self._store.replace_objects(objects)
+        self._store = SlowStore(file_count * encode_objects(text, "parquet", FILE_ROW_COUNT))
 
-    def print_reads(self) -> None:
-        byte_count = sum(size for _, size in self._store.requests)
-        print(f"read {byte_count / self._byte_count:.2f} times the input, the sample included, in "
-              f"{len(self._store.requests)} requests")
+    def close_store(self) -> None:
+        """Also prints how much was read."""
+        self._store.close()
+        sizes = [size for _, size in self._store.take_requests()]
+        print(f"read {sum(sizes) / self._store.byte_count:.2f} times the input, the sample "
+              f"included, in {len(sizes)} requests")
 
     def check_counts(self, output_directory: Path) -> None:
         """Exits unless the model's counts are file_count times those of one file's text."""

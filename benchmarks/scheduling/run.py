@@ -108,7 +108,7 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
     run = json.loads((results_directory / "faults.json").read_text())
     print_resource_table(samples, run["start_time"], run["end_time"])
     if remote_input:
-        remote_input.print_reads()
+        remote_input.close_store()
         remote_input.check_counts(output_directory)
         return
     subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools" / "check_integer_sums.py",

@@ -23,6 +23,8 @@ namespace {
 
 // Small, because make_manifest reads only the first line of each file.
 constexpr size_t kFirstReadSize = 16 << 10;
+// The first line of a compressed file needs its whole first block.
+constexpr size_t kMaxFirstBlockSize = 256 << 10;
 
 class GzipDecompressor final : public ByteStream::Decompressor {
  public:
@@ -108,6 +110,7 @@ Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file,
   std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
   RETURN_IF_ERROR(stream->refill_input());
   stream->decompressor_ = select_decompressor(stream->input_);
+  if (stream->is_compressed()) source.prefetch_ranges({{0, kMaxFirstBlockSize}});
   return stream;
 }
 

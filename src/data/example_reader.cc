@@ -12,9 +12,9 @@
 namespace spotps::data {
 namespace {
 
-// Announced remote files are opened together, so that their round trips overlap, up to these
-// limits.
-constexpr size_t kMaxOpenFileCount = 256;
+// Announced remote files are opened ahead, so that their round trips overlap with each other and
+// with decoding, up to these limits. Headers are requested twice as far ahead.
+constexpr size_t kMaxOpenFileCount = 128;
 constexpr uint64_t kMaxOpenByteCount = 32 << 20;
 
 class MultiFileReader final : public ExampleReader {
@@ -59,8 +59,10 @@ class MultiFileReader final : public ExampleReader {
 
   struct AnnouncedFile {
     std::vector<PositionRange> ranges;
+    std::optional<Source> source;  // Moves to reader.
     std::optional<Result<std::unique_ptr<FileReader>>> reader;
   };
+  using AnnouncedFiles = std::map<int, AnnouncedFile>;  // By file index.
 
   // Calls visit for each non-empty part of range, counted from its file's first position.
   Status visit_files(PositionRange range,
@@ -83,31 +85,40 @@ class MultiFileReader final : public ExampleReader {
       ASSIGN_OR_RETURN(file_reader_, open_reader(file_index, open_source(file_index), {}));
       return {};
     }
-    if (!announced->second.reader) open_announced_files(file_index);
+    open_announced_files(announced);
     AnnouncedFile file = std::move(announced_files_.extract(announced).mapped());
     SPOTPS_CHECK(file.reader);
     ASSIGN_OR_RETURN(file_reader_, *std::move(file.reader));
     return {};
   }
 
-  void open_announced_files(int first_file_index) {
-    std::vector<std::pair<int, Source>> sources;
-    double byte_count = 0;
-    for (auto entry = announced_files_.find(first_file_index);
-         entry != announced_files_.end() && sources.size() < kMaxOpenFileCount &&
-         byte_count < kMaxOpenByteCount;
-         ++entry) {
-      const auto& [file_index, announced] = *entry;
-      sources.emplace_back(file_index, open_source(file_index));
+  // Returns the end of the files from entry that may be open together.
+  AnnouncedFiles::iterator find_window_end(AnnouncedFiles::iterator entry) const {
+    uint64_t byte_count = 0;
+    for (size_t count = 0; entry != announced_files_.end() && count < kMaxOpenFileCount &&
+                           byte_count < kMaxOpenByteCount;
+         ++entry, ++count) {
+      const std::vector<PositionRange>& ranges = entry->second.ranges;
       // An open Parquet file holds its footer, which grows with the file.
-      const pb::InputFile& file = manifest_.files(file_index);
-      byte_count += is_text_file(file) ? announced.ranges.back().end - announced.ranges[0].begin
-                                       : file.byte_count();
+      const pb::InputFile& file = manifest_.files(entry->first);
+      byte_count += is_text_file(file) ? ranges.back().end - ranges[0].begin : file.byte_count();
     }
-    for (auto& [file_index, source] : sources) {
-      AnnouncedFile& announced = announced_files_[file_index];
-      announced.reader = open_reader(file_index, std::move(source), announced.ranges);
-      if (!announced.reader->ok()) break;
+    return entry;
+  }
+
+  void open_announced_files(AnnouncedFiles::iterator first) {
+    const auto reader_end = find_window_end(std::next(first));
+    for (auto entry = first, end = find_window_end(reader_end); entry != end; ++entry) {
+      auto& [file_index, file] = *entry;
+      if (!file.source) file.source = open_source(file_index);
+    }
+    for (auto entry = first; entry != reader_end; ++entry) {
+      auto& [file_index, file] = *entry;
+      // Opening a reader waits for the header, in order to request the rest.
+      if (entry != first && is_fetched_with_header(manifest_.files(file_index))) continue;
+      SPOTPS_CHECK(file.source);
+      if (!file.reader) file.reader = open_reader(file_index, *std::move(file.source), file.ranges);
+      if (!file.reader->ok()) break;
     }
   }
 
@@ -139,7 +150,7 @@ class MultiFileReader final : public ExampleReader {
   SeekHint seek_hint_;
   int file_index_ = 0;
   std::unique_ptr<FileReader> file_reader_;
-  std::map<int, AnnouncedFile> announced_files_;  // By file index.
+  AnnouncedFiles announced_files_;
 };
 
 // Gives each non-click the weight of the non-clicks that it stands for.

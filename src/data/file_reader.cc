@@ -70,12 +70,16 @@ object_store::ByteRange get_footer_range(const pb::InputFile& file) {
   return {file.byte_count() - std::min(file.byte_count(), kFooterSize), file.byte_count()};
 }
 
+bool is_fetched_with_header(const pb::InputFile& file) {
+  return (file.is_uninspected() || !is_text_file(file)) &&
+         file.byte_count() <= kMaxSingleRequestFileSize;
+}
+
 void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& source) {
-  const uint64_t size = file.byte_count();
   std::vector<object_store::ByteRange> ranges;
   if (file.is_uninspected()) ranges.push_back({0, kHeaderSize});
   if (!is_text_file(file)) ranges.push_back(get_footer_range(file));
-  if (!ranges.empty() && size <= kMaxSingleRequestFileSize) ranges = {{0, size}};
+  if (is_fetched_with_header(file)) ranges = {{0, file.byte_count()}};
   source.prefetch_ranges(std::move(ranges));
 }
 

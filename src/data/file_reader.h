@@ -48,6 +48,8 @@ object_store::ByteRange get_footer_range(const pb::InputFile& file);
 
 // Starts to fetch the bytes that open_file_reader will read.
 void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& source);
+// Returns whether those are the whole file.
+bool is_fetched_with_header(const pb::InputFile& file);
 
 // Opens a file that has positions. If the planner has not inspected it, reads its header and checks
 // it against the schema. manifest must outlive the reader.

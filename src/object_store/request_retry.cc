@@ -43,7 +43,7 @@ struct HostState {
   void record_timing(const HttpAttempt& attempt) {
     if (attempt.byte_count == 0 || attempt.response.status_code >= 429) return;
     const double latency = mean_latency_seconds;
-    mean_latency_seconds = latency + (attempt.first_byte_latency.count() - latency) / 8;
+    mean_latency_seconds = latency + (attempt.first_byte_latency.count() - latency) / std::min<uint64_t>(++response_count, 8);
     if (attempt.byte_count < kMinRateSampleBytes && !attempt.is_slow) return;
     const double mean = mean_bytes_per_second;
     mean_bytes_per_second = mean + (attempt.byte_count / attempt.duration.count() - mean) / 4;
@@ -56,6 +56,7 @@ struct HostState {
   }
 
   RequestLimiter limiter;
+  std::atomic<uint64_t> response_count = 0;
   std::atomic<double> mean_latency_seconds = 0.25;
   std::atomic<double> mean_bytes_per_second = 8 << 20;
   std::atomic<SteadyClock::time_point> next_warning_time;
