@@ -43,7 +43,8 @@ struct HostState {
   void record_timing(const HttpAttempt& attempt) {
     if (attempt.byte_count == 0 || attempt.response.status_code >= 429) return;
     const double latency = mean_latency_seconds;
-    mean_latency_seconds = latency + (attempt.first_byte_latency.count() - latency) / std::min<uint64_t>(++response_count, 8);
+    mean_latency_seconds = latency + (attempt.first_byte_latency.count() - latency) /
+                                         std::min<uint64_t>(++response_count, 8);
     if (attempt.byte_count < kMinRateSampleBytes && !attempt.is_slow) return;
     const double mean = mean_bytes_per_second;
     mean_bytes_per_second = mean + (attempt.byte_count / attempt.duration.count() - mean) / 4;

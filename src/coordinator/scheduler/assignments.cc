@@ -210,13 +210,13 @@ void Scheduler::assign_units() {
 }
 
 // Extends units, within their split, over the unassigned ranges that follow. A lost worker leaves
-// several, which one read serves.
+// several, which one read serves. A retry may be assigned whole, so it takes no other units.
 protocol::UnitIndex Scheduler::find_read_end(const WorkerState& worker, UnitRange units,
-                                             bool is_retried_singly) {
+                                             const RetryState& retry) {
   const UnitIndex split_end = find_split_end(units.begin).value_or(units.end);
   while (const auto* next = open_units_.get_ranges(kNoWorker).find(units.end)) {
-    if (units.end >= split_end || fixed_assignment_ ||
-        next->value.is_retried_singly != is_retried_singly ||
+    if (units.end >= split_end || fixed_assignment_ || (retry.is_retry && !next->value.is_retry) ||
+        next->value.is_retried_singly != retry.is_retried_singly ||
         failure_policy_.has_suspect(next->units) ||
         !accepts_units(worker, next->units, next->value)) {
       break;
@@ -234,8 +234,8 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   const bool is_suspect = first_retry.is_retry && failure_policy_.has_suspect(units);
   const std::optional<UnitIndex> split_end = find_split_end(units.begin);
   if (split_end) {
-    units.end = is_suspect ? std::min(units.end, *split_end)
-                           : find_read_end(worker, units, is_retried_singly);
+    units.end =
+        is_suspect ? std::min(units.end, *split_end) : find_read_end(worker, units, first_retry);
     const int64_t part_count = units.size() / choose_part_length(worker, units.begin);
     const UnitIndex part_end = units.begin + units.size() / std::max<int64_t>(part_count, 1);
     // Overdue parts would all be read at once, and delay each other.
@@ -255,13 +255,10 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   send_assignment(worker, units, run_length);
 }
 
-// The same read serves the rest of the part if that is unassigned, as after a worker's silence.
+// The same read serves the interrupted units that follow, as after a worker's silence.
 void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
   const bool has_full_length = run.size() >= runs_.at(run.begin).retry.run_length;
-  UnitIndex end =
-      has_full_length ? find_read_end(worker, run, /*is_retried_singly=*/false) : run.end;
-  const int64_t part_length = std::max(choose_part_length(worker, run.begin), run.size());
-  if (end - run.begin >= 2 * part_length) end = run.begin + part_length;
+  const UnitIndex end = has_full_length ? find_read_end(worker, run, {.is_retry = true}) : run.end;
   set_assignee(worker, {run.end, end}, run.size());
   send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size());
 }

@@ -13,10 +13,10 @@ constexpr double kMaxLengthRatio = 16;
 // Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
-constexpr base::Duration kMinPartTime = std::chrono::milliseconds(500);
-const int kMinComputeToReadRatio = getenv("XR") ? atoi(getenv("XR")) : 3;
+constexpr base::Duration kMinPartTime = std::chrono::seconds(2);
+constexpr int kMinComputeToReadRatio = 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
-const double kPartsPerWorker = getenv("XP") ? atof(getenv("XP")) : 4;
+const double kPartsPerWorker = getenv("XP") ? atof(getenv("XP")) : 2;
 
 }  // namespace
 
@@ -89,7 +89,8 @@ int64_t Scheduler::choose_run_length(const WorkerState& worker, UnitIndex index)
 }
 
 // Returns the least length of an assignment that cuts a split: the worker's share of the window,
-// unless it would compute that in little more time than a read takes.
+// unless it would compute that in less time than a read takes. Toward the job's end, parts shrink
+// for as long as they are worth a read.
 int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index) const {
   const double unit_seconds =
       base::to_seconds(timing_.get_expected_time(worker)) / worker.pipeline_depth;
@@ -98,12 +99,14 @@ int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index
                                     base::to_seconds(timing_.get_expected_time(worker)),
                                 1.0);
   const double share = speed / (kPartsPerWorker * trainer_count_);
-  const double min_seconds =
-      base::to_seconds(std::max(kMinPartTime, kMinComputeToReadRatio * timing_.get_read_time()));
+  const double read_length = base::to_seconds(timing_.get_read_time()) / unit_seconds;
+  const double length = std::max({share * static_cast<double>(get_window_end(index) - index),
+                                  base::to_seconds(kMinPartTime) / unit_seconds,
+                                  kMinComputeToReadRatio * read_length});
+  const double max_length =
+      share * (staleness_bound_ + 1.0) * static_cast<double>(numbering_.get_clock_begin(1));
   return static_cast<int64_t>(
-      std::clamp<double>(std::max(share * static_cast<double>(get_window_end(index) - index),
-                                  min_seconds / unit_seconds),
-                         1, INT32_MAX));
+      std::clamp<double>(std::max(std::min(length, max_length), read_length), 1, INT32_MAX));
 }
 
 // Returns nullopt if the unit is in no listed split.

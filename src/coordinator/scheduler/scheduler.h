@@ -188,7 +188,7 @@ class Scheduler {
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
   void assign_backup(WorkerState& worker, UnitRange run);
-  UnitIndex find_read_end(const WorkerState& worker, UnitRange units, bool is_retried_singly);
+  UnitIndex find_read_end(const WorkerState& worker, UnitRange units, const RetryState& retry);
   void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
   void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length);
   void send_revocation(WorkerState& worker, UnitRange units);

@@ -163,17 +163,44 @@ TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   EXPECT_GE(slow_worker.committed_unit_count, kMeasuredUnitCount);
 }
 
-TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
+FleetOptions make_heavy_model_options(uint32_t partition_count) {
   FleetOptions options{.worker_count = 64,
-                       .partition_count = 1000,
-                       .clock_count = 24,
+                       .partition_count = partition_count,
+                       .clock_count = 24'000 / partition_count,
                        .get_unit_time = [](protocol::UnitId) { return 100ms; },
                        .uses_cpu = false,
                        .connection_units_per_second = 20'000,
                        .prepare_time = 100us};
   options.scheduling.set_prepares_runs(true);
   options.scheduling.mutable_split_unit_counts()->Resize(4, 6000);
+  return options;
+}
+
+TEST(SplitsTest, PartsAreShortEnoughForAllWorkersToFitIntoTheWindow) {
+  FleetSimulation fleet(make_heavy_model_options(120));
+  fleet.run_for(10s);
+  fleet.take_measurements();
+  fleet.run_for(20s);
+  EXPECT_GT(fleet.take_measurements().efficiency, 0.9);
+}
+
+TEST(SplitsTest, RetryOfALostPartDoesNotTakeTheRestOfItsSplit) {
+  FleetOptions options = make_heavy_model_options(1000);
+  options.compute_time_ms = 100;
   FleetSimulation fleet(options);
+  fleet.run_for(5s);
+  fleet.on_read = [](Worker&, UnitRange units) { EXPECT_LT(units.size(), 200); };
+  for (size_t index = 0; index < 16; ++index) {
+    fleet.get_worker(index).hangs_read = [](UnitRange) { return true; };
+    fleet.get_worker(16 + index).is_silent = true;
+    fleet.run_for(1s);
+  }
+  fleet.run_for(120s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
+TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
+  FleetSimulation fleet(make_heavy_model_options(1000));
   fleet.run_for(3s);
   fleet.take_measurements();
   fleet.run_for(60s);
