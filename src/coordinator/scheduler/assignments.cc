@@ -151,11 +151,10 @@ protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
 // input's order: a long split starts early, and a slow reader gets a late one or none.
 std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& worker,
                                                            UnitRange units) const {
-  if (!find_split_end(units.begin) || fixed_assignment_) return units;
-  const int64_t mean_length = std::max<int64_t>(split_ends_.back() / std::ssize(split_ends_), 1);
-  const base::Duration compute_time = mean_length * timing_.get_typical_compute_time();
-  if (!options_.enable_read_ordering) return units;
-  if (compute_time > worker.pipeline_depth * timing_.get_read_time()) return choose_part(units);
+  if (!find_split_end(units.begin) || fixed_assignment_ || !options_.enable_read_ordering)
+    return units;
+  if (is_compute_bound(worker)) return choose_part(units);
+  const int64_t mean_length = get_mean_split_length();
 
   const double time_ratio = std::max(timing_.get_read_time_ratio(worker, now_), 1.0);
   const bool is_slow = time_ratio > kMaxNormalReadTimeRatio;

@@ -109,6 +109,18 @@ int64_t Scheduler::choose_part_length(const WorkerState& worker, UnitIndex index
       std::clamp<double>(std::max(std::min(length, max_length), read_length), 1, INT32_MAX));
 }
 
+// Returns 0 if no split is listed.
+int64_t Scheduler::get_mean_split_length() const {
+  return split_ends_.empty() ? 0
+                             : std::max<int64_t>(split_ends_.back() / std::ssize(split_ends_), 1);
+}
+
+// Returns whether the worker takes longer to compute a listed split than to read it.
+bool Scheduler::is_compute_bound(const WorkerState& worker) const {
+  return get_mean_split_length() * timing_.get_typical_compute_time() >
+         worker.pipeline_depth * timing_.get_read_time();
+}
+
 // Returns nullopt if the unit is in no listed split.
 std::optional<protocol::UnitIndex> Scheduler::find_split_end(UnitIndex index) const {
   const auto end = std::ranges::upper_bound(split_ends_, index);

@@ -207,6 +207,8 @@ class Scheduler {
   UnitIndex get_window_end(UnitIndex oldest_index) const;
   int64_t choose_run_length(const WorkerState& worker, UnitIndex index) const;
   int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
+  int64_t get_mean_split_length() const;
+  bool is_compute_bound(const WorkerState& worker) const;
   std::optional<UnitIndex> find_split_end(UnitIndex index) const;
 
   // stragglers.cc: failure detection, moves, recalls and backups.
