@@ -3,6 +3,7 @@
 import gzip
 import itertools
 import random
+import signal
 import string
 import subprocess
 import sys
@@ -138,6 +139,28 @@ def test_parquet_metadata_is_not_held_once_for_each_thread(
     assert wait_for_peak_memory(worker) < 512 * MIB
     train.wait_for_success()
     assert train.read_report()["example_count"] == row_count
+
+
+def test_the_parts_of_a_row_group_share_bytes_and_page_locations(
+        server, start_job, write_files, tmp_path):  # noqa: F811
+    generator = random.Random(1)
+    users = generator.choices([generator.getrandbits(60) for _ in range(1000)], k=400_000)
+    write_files((tmp_path / "table", {"label": [user % 2 for user in users], "user": users},
+                 {"use_dictionary": False, "compression": "none", "data_page_size": 32 << 10}))
+    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    train = start_job("--partitions", 8, "--unit-size", 2000, "--compute-time-ms", 25)
+    (worker,) = train.start_workers(1)
+    train.wait_for_status(lambda status: status["min_clock"] >= 12)
+    worker.send_signal(signal.SIGTERM)
+    worker.wait_for_exit()
+    assert get_read_ratio(server) <= 1.1
+    server.requests.clear()
+    train.start_workers(1)
+    train.wait_for_success()
+    assert get_read_ratio(server) <= 0.7
+    (counts,) = train.read_export().values()
+    assert sorted(counts.values()) == sorted(
+        count_keys([(user % 2, user) for user in users]).values())
 
 
 def test_shuffled_text_needs_few_requests_of_a_throttled_store(server, start_job):

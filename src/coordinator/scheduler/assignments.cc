@@ -145,10 +145,9 @@ bool Scheduler::follows_read(UnitIndex index) const {
 }
 
 // Returns the unassigned units, from units on, whose first part to read next. A part is cheapest
-// with the seek hint of the previous one, so the parts of the next few splits take turns.
+// with the seek hint of the previous one, so the splits in a quarter of the window alternate.
 protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
-  static const double XF = getenv("XF") ? atof(getenv("XF")) : 0.25;
-  const UnitIndex end = units.begin + (get_window_end(get_oldest_index()) - units.begin) * XF;
+  const UnitIndex end = units.begin + (get_window_end(get_oldest_index()) - units.begin) / 4;
   for (UnitIndex index = units.begin; index < end; index = find_split_end(index).value_or(end)) {
     const auto* entry = open_units_.get_ranges(kNoWorker).find_next(index);
     if (entry == nullptr) break;

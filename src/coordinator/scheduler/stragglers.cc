@@ -239,7 +239,7 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
           (timing_.get_read_time(read->units.size()) + kSuspicionTimeout) * backoff_factor;
   const bool is_read_late = prediction.misses_deadline && prediction.remaining_time > read_time;
   // Any other worker would finish a slow worker's part sooner, although it is cut to its speed.
-  const base::Duration time_to_block = !is_read_slow && is_compute_bound(worker) && !getenv("XB")
+  const base::Duration time_to_block = !is_read_slow && is_compute_bound(worker)
                                            ? estimate_time_to_block(units.begin)
                                            : base::Duration{0};
   if (!is_about_to_block && !is_read_late &&
