@@ -16,7 +16,7 @@ constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 constexpr base::Duration kMinPartTime = std::chrono::seconds(2);
 constexpr int kMinComputeToReadRatio = 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
-constexpr double kPartsPerWorker = 2;
+constexpr double kPartsPerWorker = 3;
 
 }  // namespace
 

@@ -234,6 +234,8 @@ class Scheduler {
                             const Prediction& prediction);
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
+  base::Duration estimate_time_to_idle(UnitIndex index) const;
+  base::Duration estimate_fleet_time(int64_t unit_count) const;
   bool has_idle_worker() const;
   bool has_unblocked_worker();
   void check_for_hung_attempts();

@@ -238,14 +238,13 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
       now_ - read->started_at >
           (timing_.get_read_time(read->units.size()) + kSuspicionTimeout) * backoff_factor;
   const bool is_read_late = prediction.misses_deadline && prediction.remaining_time > read_time;
-  // Any other worker would finish a slow worker's part sooner, although it is cut to its speed.
-  const base::Duration time_to_block = !is_read_slow && is_compute_bound(worker)
-                                           ? estimate_time_to_block(units.begin)
-                                           : base::Duration{0};
   if (!is_about_to_block && !is_read_late &&
-      !needs_backup(prediction, time_to_block, move_time * backoff_factor)) {
+      !needs_backup(prediction, base::Duration{0}, move_time * backoff_factor)) {
     return;
   }
+  // A slow worker's part is cut to its speed, although any other worker would finish it sooner.
+  if (!is_read_slow && is_compute_bound(worker) && backlog < estimate_time_to_idle(units.begin))
+    return;
   if (!is_read_slow && units.size() >= 2 * part_length) {
     // The split was assigned before the compute time or the fleet's size was known. A read that
     // has no ready run may be hung, and then moves whole.
@@ -266,7 +265,21 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
 // Returns the time for which the fleet has other work while the unit is uncommitted.
 base::Duration Scheduler::estimate_time_to_block(UnitIndex index) const {
   const auto granted_count = static_cast<int64_t>(committed_unit_count_ + in_flight_unit_count_);
-  const double seconds = static_cast<double>(get_window_end(index) - granted_count) *
+  return estimate_fleet_time(get_window_end(index) - granted_count);
+}
+
+// Returns the time for which workers can get other assignments while the unit is uncommitted.
+base::Duration Scheduler::estimate_time_to_idle(UnitIndex index) const {
+  int64_t unit_count = 0;
+  for (const UnitRange units :
+       open_units_.get_ranges(kNoWorker).list_overlaps({0, get_window_end(index)})) {
+    unit_count += units.size();
+  }
+  return estimate_fleet_time(unit_count);
+}
+
+base::Duration Scheduler::estimate_fleet_time(int64_t unit_count) const {
+  const double seconds = static_cast<double>(unit_count) *
                          base::to_seconds(timing_.get_typical_compute_time()) /
                          static_cast<double>(std::max<uint64_t>(slot_count_, 1));
   constexpr double kMaxSeconds = 1e9;  // Prevents an overflow.

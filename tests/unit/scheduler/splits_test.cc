@@ -237,6 +237,22 @@ TEST(SplitsTest, RetryOfALostPartDoesNotTakeTheRestOfItsSplit) {
   EXPECT_TRUE(fleet.is_complete());
 }
 
+TEST(SplitsTest, SlowWorkerKeepsAPartThatIsCutToItsSpeed) {
+  FleetOptions options = make_heavy_model_options(1000);
+  options.worker_count = 16;
+  FleetSimulation fleet(options);
+  fleet.get_worker(0).speed = 0.3;
+  fleet.run_for(40s);
+  protocol::RangeSet read_units;
+  fleet.on_read = [&](Worker&, UnitRange units) {
+    ASSERT_FALSE(read_units.overlaps(units));
+    read_units.insert(units);
+  };
+  fleet.take_measurements();
+  fleet.run_for(60s);
+  EXPECT_GT(fleet.take_measurements().efficiency, 0.97);
+}
+
 TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
   FleetSimulation fleet(make_heavy_model_options(1000));
   fleet.run_for(3s);
