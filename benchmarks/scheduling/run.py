@@ -56,9 +56,8 @@ EXPERIMENTS = {
     "bound-0": Experiment("no-faults", 70, staleness_bound=0),
     "heavy-tail": Experiment("heavy-tail", 55),
     "soak": Experiment("soak", 480, worker_count=970),
-    "remote-night": Experiment("night", file_count=50, worker_count=200, server_count=4,
-                               compute_time_ms=500),
-    "remote-revocations": Experiment("remote-revocations", file_count=22, worker_count=200,
+    "remote-night": Experiment("night", file_count=50, worker_count=100, server_count=4),
+    "remote-revocations": Experiment("remote-revocations", file_count=12, worker_count=100,
                                      server_count=4),
 }
 COMPARED_EXPERIMENTS = ["night", "night-fixed-partitions", "night-barrier"]
