@@ -27,8 +27,9 @@ constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
 // A group is split when it has twice as many.
 constexpr size_t kMinGroupPageCount = 3;
-// Uniform hashes never fill this many consecutive slots.
-constexpr size_t kMaxProbeSlotCount = 1024;
+constexpr size_t kMaxInsertionCount = 128;
+// With uniform hashes, few insertions pass this many buckets.
+constexpr size_t kMaxShiftedBucketCount = 64;
 // Merging this many records into a group is faster than shifting a page for each of them.
 constexpr size_t kMinMergedRecordCount = 32;
 
@@ -53,22 +54,21 @@ auto visit_record_type(size_t record_bytes, Visitor visit) {
   }
 }
 
-// Returns pointer + count if bound < hash, and else pointer. GCC would use a branch, which is
-// unpredictable.
+// Returns bound < hash ? pointer : alternative. GCC would use a branch, which is unpredictable.
 template <typename Value>
-Value* skip_if_below(Value* pointer, size_t count, uint64_t bound, uint64_t hash) {
+Value* select_if_below(Value* pointer, Value* alternative, uint64_t bound, uint64_t hash) {
 #ifdef __x86_64__
-  asm("cmp %3, %2; cmovb %1, %0" : "+r"(pointer) : "r"(pointer + count), "rm"(bound), "r"(hash));
-  return pointer;
+  asm("cmp %3, %2; cmovb %1, %0" : "+r"(alternative) : "r"(pointer), "rm"(bound), "r"(hash));
+  return alternative;
 #else
-  return pointer + count * (bound < hash);
+  return bound < hash ? pointer : alternative;
 #endif
 }
 
 // Skips count slots if all of them are below hash.
 template <typename Record>
 Record* skip_lower_slots(Record* slot, size_t count, uint64_t hash) {
-  return skip_if_below(slot, count, slot[count - 1].hash, hash);
+  return select_if_below(slot + count, slot, slot[count - 1].hash, hash);
 }
 
 uint64_t multiply_high(uint64_t left, uint64_t right) {
@@ -174,10 +174,68 @@ Record* find_lower_bound(Record* slot, Record* end, uint64_t hash) {
   return std::partition_point(slot, end, [=](const Record& record) { return record.hash < hash; });
 }
 
+template <typename Record>
+struct Insertion {
+  Record* bucket;
+  Record* last_bucket;  // Of the page.
+  Record record;
+};
+
+// Keeps the lowest of bucket's records and added in bucket, and stores the highest in displaced,
+// which may alias added.
+template <typename Record>
+void insert_into_bucket(Record* bucket, const Record& added, Record& displaced) {
+  const uint64_t hash = added.hash;
+  // GCC would split a Record into two stores, which cannot be forwarded to one load.
+  const auto bytes = std::bit_cast<std::array<std::byte, sizeof(Record)>>(added);
+  displaced = bucket[kBucketSlotCount - 1];
+  const uint64_t last_hash = bucket[kBucketSlotCount - 1].hash;
+  size_t slot_index = 0;
+  for (size_t index = kBucketSlotCount - 1; index > 0; --index) {
+    const size_t is_lower = bucket[index - 1].hash < hash;
+    bucket[index] = bucket[index - 1 + is_lower];
+    slot_index += is_lower;
+  }
+  std::memcpy(select_if_below(&displaced, bucket + slot_index, last_hash, hash), &bytes,
+              sizeof(bytes));
+}
+
+// A pass takes each insertion one bucket further, without an unpredictable branch; their order does
+// not affect the result. Returns those whose records need a rebuilt page.
+template <typename Record>
+std::span<Insertion<Record>> finish_insertions(std::span<Insertion<Record>> insertions) {
+  for (size_t pass_count = 0; !insertions.empty(); ++pass_count) {
+    if (pass_count == kMaxShiftedBucketCount && insertions.size() >= kMinMergedRecordCount) break;
+    size_t count = 0;
+    size_t blocked_count = 0;
+    for (const Insertion<Record>& insertion : insertions) {
+      Record* const bucket = insertion.bucket;
+      if (bucket == insertion.last_bucket && bucket[kBucketSlotCount - 2].hash != kEmptyHash)
+          [[unlikely]] {
+        insertions[count++] = insertion;
+        ++blocked_count;
+        continue;
+      }
+      const size_t is_full = bucket[kBucketSlotCount - 1].hash != kEmptyHash;
+      prefetch_bucket(bucket + is_full * 3 * kBucketSlotCount);
+      Insertion<Record>& next = insertions[count];
+      next.bucket = bucket + kBucketSlotCount;
+      next.last_bucket = insertion.last_bucket;
+      insert_into_bucket(bucket, insertion.record, next.record);
+      count += is_full;
+    }
+    insertions = insertions.first(count);
+    if (blocked_count == count) break;
+  }
+  return insertions;
+}
+
 // Returns the end of the output, and may overwrite the record there.
 template <typename Record>
 Record* copy_occupied_slots(const Record* slots, size_t slot_count, Record* output) {
   for (const Record& slot : std::span(slots, slot_count)) {
+    // The hardware prefetcher stops at each boundary of a small page.
+    base::prefetch_line(reinterpret_cast<const std::byte*>(&slot) + base::kPageBytes / 2);
     const bool is_occupied = slot.hash != kEmptyHash;
     *output = slot;
     output += is_occupied;
@@ -204,7 +262,7 @@ inline size_t OrderedHashMap::PageView::get_home_slot(uint64_t hash) const {
 
 inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) const {
   const PageView* view = &directory_[multiply_high(hash, range_count_)];
-  view = skip_if_below(view, 1, view->max_hash, hash);
+  view = select_if_below(view + 1, view, view->max_hash, hash);
   if (hash >= view->min_hash) [[likely]] {
     return *view;
   }
@@ -253,17 +311,6 @@ template <typename Record>
   }
 }
 
-void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
-  if (pages_.empty()) return;
-  const PageView& view = find_page(hash);
-  base::prefetch_line(view.page);
-  const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
-  uint64_t last_hash = 0;
-  std::memcpy(&last_hash, home + (kBucketSlotCount - 1) * record_bytes_, sizeof(last_hash));
-  const size_t stride = size_t{last_hash != kEmptyHash} * base::kCacheLineBytes;
-  for (const size_t line : {1, 2, 3, 4, 5}) base::prefetch_line(home + line * stride);
-}
-
 void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
   if (bytes.empty()) return;
   visit_record_type(record_bytes_, [&]<typename Record>(Record) {
@@ -277,30 +324,54 @@ void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
       std::memcpy(last_hash_record_.data(), &records.back(), sizeof(Record));
       records = records.first(records.size() - 1);
     }
-    while (!records.empty()) {
-      records = records.subspan(insert_first_record(records) ? 1 : rebuild_group(records));
-    }
+    insert_typed_records(records);
   });
 }
 
-// Returns false, and changes nothing, if the record's group should be rebuilt.
 template <typename Record>
-bool OrderedHashMap::insert_first_record(std::span<const Record> records) {
-  const uint64_t hash = records[0].hash;
+void OrderedHashMap::insert_typed_records(std::span<const Record> records) {
+  std::array<Insertion<Record>, kMaxInsertionCount> insertions;
+  std::vector<Record> remaining_records;
+  while (!records.empty()) {
+    const size_t max_page_record_count = page_slot_count_ * kMaxLoadPercent / 100;
+    const size_t max_count = std::min(records.size(), insertions.size());
+    size_t count = 0;
+    for (; count < max_count; ++count) {
+      const PageView& view = find_page(records[count].hash);
+      // A page that these records would overfill is rebuilt at once.
+      const size_t excess_index = count + max_page_record_count -
+                                  std::min<size_t>(view.page->record_count, max_page_record_count);
+      if (excess_index < records.size() && records[excess_index].hash <= view.max_hash) break;
+      ++view.page->record_count;
+      auto* const slots = reinterpret_cast<Record*>(view.slots);
+      insertions[count] = {slots + view.get_home_slot(records[count].hash),
+                           slots + page_slot_count_ - kBucketSlotCount, records[count]};
+    }
+    records = records.subspan(count);
+    const std::span unfinished = finish_insertions(std::span(insertions).first(count));
+    if (unfinished.empty() && count == max_count) continue;
+    if (!unfinished.empty()) {
+      std::vector<Record> merged(records.begin(), records.end());
+      for (const Insertion<Record>& insertion : unfinished) {
+        --find_page(insertion.record.hash).page->record_count;
+        merged.push_back(insertion.record);
+      }
+      const auto get_hash = [](const Record& record) { return record.hash; };
+      const auto middle = merged.begin() + records.size();
+      std::ranges::sort(middle, merged.end(), {}, get_hash);
+      std::ranges::inplace_merge(merged, middle, {}, get_hash);
+      records = remaining_records = std::move(merged);
+    }
+    records = records.subspan(rebuild_group(records));
+  }
+}
+
+void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
+  if (pages_.empty()) return;
   const PageView& view = find_page(hash);
-  if (view.page->record_count >= page_slot_count_ * kMaxLoadPercent / 100) return false;
-  Record* const home = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-  Record* slot = home;
-  while (slot[kBucketSlotCount - 1].hash != kEmptyHash) slot += kBucketSlotCount;
-  slot = search_bucket(slot, kEmptyHash);
-  const bool is_last_slot = slot == reinterpret_cast<Record*>(view.slots) + page_slot_count_ - 1;
-  const bool is_clustered = static_cast<size_t>(slot - home) > kMaxProbeSlotCount &&
-                            count_records_up_to(records, view.max_hash) >= kMinMergedRecordCount;
-  if (is_last_slot || is_clustered) return false;
-  for (; slot > home && slot[-1].hash > hash; --slot) *slot = slot[-1];
-  *slot = records[0];
-  ++view.page->record_count;
-  return true;
+  base::prefetch_line(view.page);
+  const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
+  for (const size_t line : {1, 2}) base::prefetch_line(home + line * base::kCacheLineBytes);
 }
 
 // Rebuilds the group of added_records[0] with those that belong to it, and returns their number.

@@ -75,7 +75,7 @@ class OrderedHashMap {
   template <typename Record>
   void find_typed_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const;
   template <typename Record>
-  bool insert_first_record(std::span<const Record> records);
+  void insert_typed_records(std::span<const Record> records);
   template <typename Record>
   size_t rebuild_group(std::span<const Record> added_records);
   template <typename Record>
