@@ -6,6 +6,30 @@ On 24 server machines, 0.2.0 took 73 s to load a model of 483M keys, 17 to 30 s 
 validate it, around 31 s of training. The submitter's link, about 330 MB/s, carried the model three times in a
 warm start. The comparison with `--init-model` downloaded and indexed it once more.
 
+## Planning
+
+Planning 3e9 rows took 6 to 9 s. On a new virtual machine of 8 Zen 5 cores, the first touch of memory costs 3 to 5 ms for
+each MB, and planning touched 880 MB. Kernel time equalled wall time, although 8 processes fault 384 MB in 0.21 s and one in
+1.03 s. The probable cause is that `malloc` touches each new huge page while it holds the lock of the only arena.
+
+Seconds, one run each unless a range of three is given. No change alters the chosen hyperparameters.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| The sample's arrays and key table grow in place | Sampling generated rows | 1.8 | 1.1 |
+| Validation rows are checked beside the search, and generated ones not at all | After the search | 0.21 | 0 |
+| All CPUs prefault the heap; with the [new page reader](parquet.md) | Sampling Parquet | 1.9 | 0.9 |
+| 320 MB are prefaulted for the readers, not 192 | Statistics, on loopback | 0.71-0.83 | 0.25-0.27 |
+| Prefaulting in the background with `MADV_POPULATE_WRITE` (rejected) | All; Parquet on loopback | 2.35-2.41 | 2.31-2.40 |
+| | All; generated | 0.65-0.87 | 0.85-0.98 |
+
+Sampling eight row groups at once instead of four was not timed alone. The first prefault gained little, because a key table
+that was reserved too large took the resident pages.
+
+Across the tunnel, listing 2,400 URLs took 0.4 to 1.4 s, where `curl --parallel` takes 0.5, and the sample's 107 MB took 0.9 s
+from one file server, as with `curl`. The search is three rounds of 0.13 s. Submitting the job before the search would hide it,
+but the search decides the order of the rows, and with it the units. Not built.
+
 ## Warm start
 
 Workers read ranges, and format 1 has one checksum for a part of 50 MB or more.
@@ -40,6 +64,10 @@ price of planning from the manifest alone is that a corrupt model is found after
 
 Both give the same losses. Collecting the keys takes another 5 CPU seconds, during the warm start or the training.
 
+On a new virtual machine, a validation of one model took 20 CPU seconds beside the export: 10.8 to index the keys, about 5 to generate
+the rows, 2.7 to gather values and 1.5 for the metrics. The first two need no trained value, so they now run during the training,
+for 4 bytes of memory a feature. Rows that exceed an eighth of the free memory are read again instead.
+
 ## Export through the submitter
 
 | Coding | Bytes for a row of `lr` |
@@ -52,7 +80,16 @@ Both give the same losses. Collecting the keys takes another 5 CPU seconds, duri
 Rows repeat because a key with one update is a function of one quantized gradient.
 
 Direct I/O for the parts (286ce31) was meant to save the page cache's allocation. On a loaded machine, 512 MB
-took 0.45 and 0.50 s, against 0.29 and 0.32 s with early writeback, and no less CPU time.
+took 0.45 and 0.50 s, against 0.29 and 0.32 s with early writeback, and no less CPU time. That verdict was wrong
+twice. The machine's memory was resident, and the buffer had small pages:
+
+| | Page cache | Direct, small pages | Direct, a huge page (kept) |
+|---|---|---|---|
+| 186M keys to a new virtual machine: seconds; kernel CPU seconds | 7.7; 20.6 | 5.6; 3.5 | |
+| The main job's export, idle, four runs | 0.08-0.12 | 0.13-0.18 | |
+| A test program, 24 files of 8 MiB, median of nine | 0.095 | 0.193 | 0.103 |
+
+Elias-Fano coding of the keys was not built. Criteo's keys have 38 bits, so by estimate their differences take only 2 of the 7 bytes.
 
 ## On the fleet
 
@@ -86,3 +123,6 @@ moved off the critical path after these runs. In a second series, at a4c3bf5, it
 
 `fm` is left with its search and with the discards of 5.5 GB of server files. Preallocating WAL segments, so that
 they have one extent, cut the deletion of 768 MB only from 0.12 to 0.10 s in a test program, and was not built.
+
+At 311c5ef, `lr` spent 0.25 s before its job started, of which planning took 0.15 beside three etcd starts in series, and
+0.11 s from the model to its exit. [Earlier attempts](etcd-public-interfaces.md#the-first-election) found no safe way to start etcd sooner.
