@@ -190,6 +190,20 @@ bool ActiveCoordinator::has_lost_workers_to_standby() const {
   return 2 * worker_count < max_worker_count_ && departed_count > worker_count;
 }
 
+// One standby may itself be the cause, and suffices only if most servers' links are irregular too.
+// A late log makes healthy servers look slow, so this coordinator must resign before it evicts
+// them.
+bool ActiveCoordinator::is_late_for_standbys() const {
+  const ShareController& shares = replicas_->get_shares();
+  if (!log_.is_job_open() || !shares.are_most_irregular()) {
+    return standbys_.count_late_reports(rpc::kNodeTimeout) >=
+           std::max<size_t>(standbys_.get_standby_count(), 2);
+  }
+  const bool is_urgent =
+      standbys_.get_standby_count() >= 2 && shares.get_lost_time() >= rpc::kNodeTimeout / 2;
+  return standbys_.count_late_reports(is_urgent ? rpc::kLateHeartbeatDelay : rpc::kNodeTimeout) > 0;
+}
+
 void ActiveCoordinator::close_sessions() {
   workers_.close_connections();
   servers_.close_connections();

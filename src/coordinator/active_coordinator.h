@@ -38,9 +38,7 @@ class ActiveCoordinator {
   // instead.
   bool has_lost_workers_to_standby() const;
 
-  bool is_late_for_standbys() const {
-    return standbys_.is_leader_late(log_.is_job_open() && replicas_->are_most_servers_irregular());
-  }
+  bool is_late_for_standbys() const;
   bool has_standby() const { return standbys_.get_standby_count() > 0; }
 
   // Returns whether a server or worker still follows this coordinator.

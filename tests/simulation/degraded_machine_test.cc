@@ -356,9 +356,11 @@ TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailov
   measure_throughput(5s);
   EXPECT_GE(measure_throughput(10s).relative_rate, 0.9);
   EXPECT_EQ(count_replicas(slow_server), 4);
+  const uint64_t map_version = cluster.get_job_state().get_shard_map().version();
   cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
   EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
   EXPECT_EQ(count_replicas(slow_server), 4);
+  EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version);
   expect_no_running_server_lost();
 }
 

@@ -23,9 +23,13 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
   }
   const uint64_t write_count = cache_.get_tail().write_count();
   const bool has_written = std::exchange(write_count_, write_count) != write_count;
-  if (has_written || !has_recent_read()) write_time_ = read_time;
-  last_read_time_ = read_time;
-  if (has_written) detector_.record_heartbeat(context_.get_running_time());
+  if (has_written || !has_recent_read()) write_time_ = context_.get_running_time();
+  // The write may be as old as the previous read, with an election of etcd in between.
+  const base::TimePoint previous_read_time =
+      std::exchange(last_read_time_, read_time).value_or(read_time);
+  if (has_written && detector_.get_silence_duration(previous_read_time) > base::Duration::zero()) {
+    detector_.record_heartbeat(previous_read_time);
+  }
   const std::string& leader = term_.coordinator_address();
   if (term_.term() == 0) return "the log is empty";
   if (leader == context_.options.address) {
@@ -47,6 +51,7 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
     return fmt::format("{} has not written to etcd for {:.1f} s", leader,
                        base::to_seconds(read_time - write_time_));
   }
+  if (read_time - write_time_ < rpc::kLateHeartbeatDelay) return {};
   const bool is_doubted = has_just_refused || late_duration_ >= rpc::kNodeTimeout;
   if (is_doubted ? !detector_.is_suspected(read_time) : !detector_.has_failed(read_time)) return {};
   return fmt::format("{} has been silent for {:.1f} s", leader,
@@ -75,10 +80,9 @@ void LeaderMonitor::record_redirect(const pb::Message& hello) {
 
 std::set<uint64_t> LeaderMonitor::list_searching_servers() const {
   std::set<uint64_t> nonces;
+  if (!detector_.is_suspected(context_.get_running_time())) return nonces;
   for (const auto& [nonce, redirect] : redirects_by_nonce_) {
-    if (redirect.is_server &&
-        redirect.last_time - redirect.first_time >= rpc::kLateHeartbeatDelay &&
-        context_.get_time_since(redirect.last_time) < rpc::kNodeTimeout) {
+    if (redirect.is_server && context_.get_time_since(redirect.last_time) < rpc::kNodeTimeout) {
       nonces.insert(nonce);
     }
   }
@@ -128,7 +132,7 @@ void LeaderMonitor::tick() {
   ping.set_term(term_.term());
   ping.set_address(context_.options.address);
   ping.set_disk_error(context_.options.get_disk_error());
-  ping.set_is_leader_late(late_duration_ >= rpc::kNodeTimeout);
+  ping.set_late_ms(late_duration_ / std::chrono::milliseconds(1));
   count_redirects(ping);
   protocol::send_message(context_.transport, connection_, message);
 }

@@ -26,7 +26,7 @@ class LeaderMonitor {
   // Records that a server or worker sent hello to this standby.
   void record_redirect(const pb::Message& hello);
 
-  // Returns the process nonces of the servers that keep sending hellos, in search of a new leader.
+  // Returns the process nonces of the servers that have sent a hello during the leader's silence.
   std::set<uint64_t> list_searching_servers() const;
 
   bool is_leader_connection(net::ConnectionId connection) const {

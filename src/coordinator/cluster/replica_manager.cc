@@ -274,8 +274,9 @@ void ReplicaManager::update_shares() {
   std::vector<ServerObservation> observations;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = observations.size();
-    const base::Duration delay = std::max<base::Duration>(
-        server.silence_duration, std::chrono::milliseconds(server.report.sync_stall_ms()));
+    const base::Duration delay =
+        std::max<base::Duration>({server.silence_duration, server.log_delay,
+                                  std::chrono::milliseconds(server.report.sync_stall_ms())});
     const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
     const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
     const bool is_delaying = 5 * waiting_worker_count > reports.busy_worker_count;
@@ -289,8 +290,7 @@ void ReplicaManager::update_shares() {
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),
-                            .is_delaying = is_serving && is_delaying,
-                            .speed = server.speed});
+                            .is_delaying = is_serving && is_delaying});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
@@ -373,7 +373,7 @@ void ReplicaManager::rebalance_replicas() {
   const protocol::JobState& state = log_.get_pending_state();
   if (state.get_phase() == pb::PHASE_SEALED || state.count_under_replicated_shards() > 0) return;
   // A move could leave a failing server with the only synced replica.
-  if (shares_.is_losing_time()) return;
+  if (shares_.get_lost_time() > base::Duration::zero()) return;
   const std::vector<ServerCapacity> capacities = list_capacities();
   const std::vector<int> replica_counts = count_replicas();
   for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {

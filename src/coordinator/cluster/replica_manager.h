@@ -33,7 +33,7 @@ class ReplicaManager {
   // Returns whether more than half of the servers that hold replicas have no session.
   bool are_most_servers_missing() const;
 
-  bool are_most_servers_irregular() const { return shares_.are_most_irregular(); }
+  const ShareController& get_shares() const { return shares_; }
 
   // The workers for which this coordinator and the servers have file descriptors.
   size_t get_max_worker_count() const;

@@ -104,7 +104,7 @@ void ServerMonitor::handle_close(net::ConnectionId connection) {
   mark_lost(server_id, "its session has closed and connections to it fail");
 }
 
-void ServerMonitor::tick(const protocol::JobState& state) {
+void ServerMonitor::tick(const protocol::JobState& state, protocol::LogIndex durable_index) {
   record_commits(state);
   record_shared_silence(state.get_shard_map());
   const base::TimePoint now = context_.get_running_time();
@@ -113,6 +113,11 @@ void ServerMonitor::tick(const protocol::JobState& state) {
     Contact& contact = contacts_[server_id];
     server.is_suspected = contact.detector.is_suspected(now);
     server.silence_duration = contact.detector.get_silence_duration(now);
+    if (server.report.received_index() >= contact.awaited_index) {
+      contact.awaited_index = durable_index;
+      contact.await_time = now;
+    }
+    server.log_delay = now - contact.await_time;
     if (server.liveness == Liveness::kLost) continue;
     if (contact.detector.has_failed(now)) {
       mark_lost(server_id, fmt::format("no heartbeat for {:.1f} s",

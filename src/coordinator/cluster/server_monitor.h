@@ -22,6 +22,7 @@ struct ServerHealth {
   bool is_suspected = false;
   bool is_silence_shared = false;  // It and a server of another machine fell silent together.
   base::Duration silence_duration{};
+  base::Duration log_delay{};      // For how long it has not reported some durable batch.
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
   double speed = 1;                // See ServerCapacity.
@@ -63,7 +64,7 @@ class ServerMonitor {
   void handle_probe_reply(net::ConnectionId connection);
   void handle_close(net::ConnectionId connection);
 
-  void tick(const protocol::JobState& state);
+  void tick(const protocol::JobState& state, protocol::LogIndex durable_index);
 
  private:
   struct Contact {
@@ -72,6 +73,8 @@ class ServerMonitor {
     std::string probe_address;
     base::TimePoint connect_time;  // The executor's, like the transport's timeout.
     base::TimePoint ping_time;
+    protocol::LogIndex awaited_index = 0;  // It was durable at await_time.
+    base::TimePoint await_time;
     int restart_count = 0;
     base::TimePoint restart_time;
   };

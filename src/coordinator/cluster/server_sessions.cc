@@ -106,7 +106,7 @@ void ServerSessions::handle_durable_state() {
 }
 
 void ServerSessions::tick() {
-  monitor_.tick(log_.get_pending_state());
+  monitor_.tick(log_.get_pending_state(), log_.get_cache().get_tail_index());
   close_sessions([&](const Session& session) {
     if (session.server_id) return get_servers()[*session.server_id].liveness == Liveness::kLost;
     return context_.get_time_since(session.contact_time) >= 2 * rpc::kNodeTimeout;

@@ -27,17 +27,6 @@ base::Duration get_probation(int fault_count) {
   return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
 }
 
-double infer_share(protocol::ServerId server_id, const std::vector<int>& replica_counts,
-                   std::span<const ServerObservation> observations) {
-  double max_count = 0;  // At this server's speed.
-  for (size_t index = 0; index < observations.size(); ++index) {
-    max_count = std::max(max_count, replica_counts[index] * (observations[server_id].speed /
-                                                             observations[index].speed));
-  }
-  const int count = replica_counts[server_id];
-  return count > 0 && count + 1 >= max_count ? 1 : count / max_count;
-}
-
 template <typename Predicate>
 size_t count_machines(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                       Predicate is_counted) {
@@ -70,11 +59,10 @@ std::vector<ShareController::Reduction> ShareController::update(
     const uint64_t incarnation = map.servers(server_id).incarnation();
     const bool is_holder = interval.replica_counts[server_id] > 0;
     if (server_id == servers_.size()) {
-      servers_.push_back({.share = infer_share(server_id, interval.replica_counts, observations),
-                          .incarnation = incarnation,
-                          .unhealthy_time = now});
-      // The previous coordinator may have had a reason to give it few replicas.
-      if (is_first_update && servers_.back().share < 1) {
+      servers_.push_back(
+          {.share = is_holder ? 1.0 : 0.0, .incarnation = incarnation, .unhealthy_time = now});
+      // The previous coordinator may have had a reason to give it no replicas.
+      if (is_first_update && !is_holder) {
         add_fault(servers_.back(), 1);
         servers_.back().healthy_duration = -get_probation(2);
       }
@@ -194,8 +182,9 @@ std::optional<std::string> ShareController::reduce_share(Server& server,
   // A server with earlier faults has less credit.
   if (server.lost_job_time >= rpc::kNodeTimeout / std::max(server.fault_count, 1)) {
     // A fault that outlasts a probation shows only under load, and each retry costs the job time.
-    const bool is_returning = server.fault_count > 1 && server.share < 1;
-    add_fault(server, is_returning ? kMaxFaultCount : 2);
+    // It costs seconds if the load also delays this coordinator's messages.
+    const bool is_returning = server.fault_count > 0 && server.share < 1;
+    add_fault(server, is_returning || are_most_irregular_ ? kMaxFaultCount : 2);
     return "is evicted: it sends heartbeats, but the job waits for it";
   }
   // normal_rate_ may include this fault's cost, and a smaller share would not lower that cost.
@@ -227,6 +216,8 @@ void ShareController::restore_share(Server& server, const Interval& interval) co
     server.healthy_duration -= std::clamp(server.healthy_duration, kZero, 9 * interval.duration);
     return;
   }
+  // Packet loss delays only a few heartbeats.
+  if (server.fault_count > 1 && update_time_ < server.irregular_until) return;
   if (server.share == 0 || interval.is_fully_synced) server.healthy_duration += interval.duration;
   if (server.healthy_duration < get_probation(server.fault_count - (server.share > 0 ? 1 : 0)))
     return;
@@ -254,14 +245,15 @@ void ShareController::limit_reductions(const pb::ShardMap& map,
   }
 }
 
-bool ShareController::is_losing_time() const {
-  return std::ranges::any_of(servers_,
-                             [](const Server& server) { return server.lost_job_time > kZero; });
+base::Duration ShareController::get_lost_time() const {
+  base::Duration lost_time{};
+  for (const Server& server : servers_) lost_time += server.lost_job_time;
+  return lost_time;
 }
 
 void ShareController::update_normal_rate(const Interval& interval) {
   const double averaging_seconds =
-      base::to_seconds(rpc::kReassignmentDeadline) * (is_losing_time() ? 5 : 0.5);
+      base::to_seconds(rpc::kReassignmentDeadline) * (get_lost_time() > kZero ? 5 : 0.5);
   const double seconds = base::to_seconds(interval.duration);
   normal_rate_ += (interval.unit_count - normal_rate_ * seconds) / (averaging_seconds + seconds);
   if (normal_rate_ > 0)

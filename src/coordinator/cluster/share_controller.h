@@ -15,12 +15,11 @@ namespace spotps::coordinator {
 // What is known of one server at one moment.
 struct ServerObservation {
   bool is_lost = false;
-  bool is_punctual = true;  // Its heartbeats and its disk writes are not overdue.
+  bool is_punctual = true;  // Its heartbeats, log and disk writes are not overdue.
   // Most workers wait for it much longer than for the others, or it has stopped the grants.
   bool is_blocking = false;
   // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
   bool is_delaying = false;
-  double speed = 1;  // See ServerCapacity.
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
@@ -53,8 +52,8 @@ class ShareController {
                                 std::span<const ServerObservation> observations,
                                 uint64_t committed_unit_count, base::TimePoint now);
 
-  // Returns whether some server has recently cost the job time, and may be evicted soon.
-  bool is_losing_time() const;
+  // Returns what waits for single servers have recently cost the job.
+  base::Duration get_lost_time() const;
 
   // Returns whether most machines have recently been unpunctual, which suggests a fault of this
   // one.

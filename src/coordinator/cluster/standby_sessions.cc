@@ -53,12 +53,11 @@ size_t StandbySessions::get_departed_worker_count() const {
   return worker_count;
 }
 
-bool StandbySessions::is_leader_late(bool are_most_servers_irregular) const {
-  const auto late_count = std::ranges::count_if(standbys_, [&](const auto& entry) {
-    return entry.second.ping.term() == term_ && entry.second.ping.is_leader_late();
+size_t StandbySessions::count_late_reports(base::Duration min_duration) const {
+  return std::ranges::count_if(standbys_, [&](const auto& entry) {
+    const pb::CoordinatorPing& ping = entry.second.ping;
+    return ping.term() == term_ && std::chrono::milliseconds(ping.late_ms()) >= min_duration;
   });
-  return are_most_servers_irregular ? late_count > 0
-                                    : late_count >= 2 && late_count == std::ssize(standbys_);
 }
 
 void StandbySessions::fill_status(pb::JobStatus& status) const {

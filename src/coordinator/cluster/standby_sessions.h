@@ -29,9 +29,8 @@ class StandbySessions {
   // Returns the highest CoordinatorPing::departed_worker_count of the standbys.
   size_t get_departed_worker_count() const;
 
-  // Returns whether two standbys keep getting late replies. One alone may itself be the cause, and
-  // suffices only if are_most_servers_irregular.
-  bool is_leader_late(bool are_most_servers_irregular) const;
+  // Counts the standbys whose CoordinatorPing::late_ms is at least min_duration.
+  size_t count_late_reports(base::Duration min_duration) const;
 
   // Sets coordinator_disk_errors, for this coordinator too.
   void fill_status(pb::JobStatus& status) const;

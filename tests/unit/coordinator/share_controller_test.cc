@@ -69,6 +69,31 @@ TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMin
   EXPECT_FALSE(controller.is_evicted(2));
 }
 
+TEST_F(ShareControllerTest, AServerWhoseLoadDelaysAllHeartbeatsWaitsForAMinute) {
+  for (ServerObservation& server : servers) server.is_punctual = false;
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(1s, 0), 1);
+  std::ranges::fill(servers, ServerObservation());
+  run_for(1min);
+  EXPECT_TRUE(controller.is_evicted(2));
+  run_for(10s);
+  EXPECT_FALSE(controller.is_evicted(2));
+}
+
+TEST_F(ShareControllerTest, AnEvictedServerWithAFewLateHeartbeatsDoesNotReturn) {
+  servers[2].is_blocking = true;
+  EXPECT_EQ(run_for(1s, 0), 1);
+  for (int count = 0; count < 20; ++count) {
+    servers[2] = {.is_punctual = false};
+    run_for(100ms);
+    servers[2] = {};
+    run_for(3s);
+    ASSERT_TRUE(controller.is_evicted(2));
+  }
+  run_for(6s);
+  EXPECT_FALSE(controller.is_evicted(2));
+}
+
 TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
   servers[1].is_blocking = servers[2].is_blocking = true;
   EXPECT_EQ(run_for(1200ms, 0), 2);
