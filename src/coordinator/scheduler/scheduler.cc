@@ -117,8 +117,11 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
           std::max(std::min(hello.max_run_length(), spec_.max_run_length()), 1U);
     }
   }
-  // More workers of the previous coordinator may follow this one.
-  if (hello.term() != 0 && !split_ends_.empty() && now_ - started_at_ < kMaxFailoverDuration) {
+  // More workers of the previous coordinator may follow this one. The last tenth of a fleet holds
+  // too few units to leave the store idle for.
+  if (hello.term() != 0 && !split_ends_.empty() && now_ - started_at_ < kMaxFailoverDuration &&
+      trainer_count_ > rejoined_count_ + rejoined_count_ / 10) {
+    rejoined_count_ = trainer_count_;
     assignments_start_at_ = now_ + rpc::kWorkerHeartbeatInterval;
   }
   timing_.set_worker_count(workers_.size());

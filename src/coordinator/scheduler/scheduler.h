@@ -299,6 +299,7 @@ class Scheduler {
   base::TimePoint store_verified_at_ = base::TimePoint::min();
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
+  uint32_t rejoined_count_ = 0;  // trainer_count_ when that was last postponed.
 
   TimingModel timing_;
   BackupBudget backup_budget_;

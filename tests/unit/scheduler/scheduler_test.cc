@@ -243,6 +243,25 @@ TEST_F(SchedulerTest, SuccessorAssignsTheRestOfAPartlyCommittedSplitFirst) {
   }
 }
 
+TEST_F(SchedulerTest, SuccessorWaitsForMostWorkersButNotForStragglers) {
+  pb::JobSpec spec = make_spec(1, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(10);
+  pb::WorkerHello hello;
+  hello.set_term(1);
+  pb::WorkerReport report;
+  report.mutable_input()->set_read_depth(1);
+  for (const auto& [first_late_id, expected_count] : {std::pair(10U, 0), {100U, 1}}) {
+    start_job(spec);
+    for (WorkerId worker_id = 1; worker_id <= 100; ++worker_id) {
+      if (worker_id == first_late_id) now_ += 1s;
+      scheduler_->add_worker(worker_id, hello, now_);
+    }
+    scheduler_->handle_report(1, report, now_);
+    EXPECT_EQ(scheduler_->take_effects(now_).updates[1].assignments_size(), expected_count);
+  }
+}
+
 TEST_F(SchedulerTest, HungReadMovesDuringAWarmStart) {
   pb::JobSpec spec = make_spec(1, 0);
   spec.set_load_unit_count(1);
