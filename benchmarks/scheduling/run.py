@@ -56,9 +56,8 @@ EXPERIMENTS = {
     "bound-0": Experiment("no-faults", 70, staleness_bound=0),
     "heavy-tail": Experiment("heavy-tail", 55),
     "soak": Experiment("soak", 480, worker_count=970),
-    "remote-night": Experiment("night", file_count=50, worker_count=200, server_count=4,
-                               compute_time_ms=500),
-    "remote-revocations": Experiment("remote-revocations", file_count=22, worker_count=200,
+    "remote-night": Experiment("night", file_count=50, worker_count=100, server_count=4),
+    "remote-revocations": Experiment("remote-revocations", file_count=12, worker_count=100,
                                      server_count=4),
 }
 COMPARED_EXPERIMENTS = ["night", "night-fixed-partitions", "night-barrier"]
@@ -108,7 +107,7 @@ def run_experiment(name: str, arguments: argparse.Namespace, scratch_directory: 
     run = json.loads((results_directory / "faults.json").read_text())
     print_resource_table(samples, run["start_time"], run["end_time"])
     if remote_input:
-        remote_input.print_reads()
+        remote_input.close_store()
         remote_input.check_counts(output_directory)
         return
     subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools" / "check_integer_sums.py",

@@ -137,22 +137,41 @@ std::optional<protocol::UnitRange> Scheduler::find_overdue_units(const WorkerSta
   return std::nullopt;
 }
 
+// Returns whether a worker is reading the unit before index, in the same split.
+bool Scheduler::follows_read(UnitIndex index) const {
+  const auto* entry = open_units_.get_assignees().find(index - 1);
+  return entry != nullptr && entry->value != kNoWorker && find_split_end(index - 1) != index &&
+         workers_.at(entry->value).find_read({index - 1, index}) != nullptr;
+}
+
+// Returns the unassigned units, from units on, whose first part to read next. A part is cheapest
+// with the seek hint of the previous one, so the splits in a quarter of the window alternate.
+protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
+  const UnitIndex end = units.begin + (get_window_end(get_oldest_index()) - units.begin) / 4;
+  for (UnitIndex index = units.begin; index < end; index = find_split_end(index).value_or(end)) {
+    const auto* entry = open_units_.get_ranges(kNoWorker).find_next(index);
+    if (entry == nullptr) break;
+    index = std::max(index, entry->units.begin);
+    if (index < end && !entry->value.is_retry && !follows_read(index))
+      return {index, entry->units.end};
+  }
+  return units;
+}
+
 // Returns the unassigned units to read next, from units on, so that reads finish in about the
 // input's order: a long split starts early, and a slow reader gets a late one or none.
 std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& worker,
                                                            UnitRange units) const {
-  if (!find_split_end(units.begin) || fixed_assignment_) return units;
-  const int64_t mean_length = std::max<int64_t>(split_ends_.back() / std::ssize(split_ends_), 1);
-  const base::Duration compute_time = mean_length * timing_.get_typical_compute_time();
-  if (!options_.enable_read_ordering ||
-      compute_time > worker.pipeline_depth * timing_.get_read_time())
+  if (!find_split_end(units.begin) || fixed_assignment_ || !options_.enable_read_ordering)
     return units;
+  if (is_compute_bound(worker)) return choose_part(units);
+  const int64_t mean_length = get_mean_split_length();
 
   // Any delay of the last round of reads extends the job, because they are trained in order.
   const bool is_ending =
       spec_.taper_fraction() > 0 &&
       split_ends_.back() - units.begin < static_cast<int64_t>(read_count_) * mean_length;
-  if (is_ending && compute_time > base::Duration{0} &&
+  if (is_ending && timing_.get_typical_compute_time() > base::Duration{0} &&
       (!timing_.has_normal_speed(worker) || worker.reads.size() >= worker.core_count)) {
     return std::nullopt;
   }
@@ -214,13 +233,13 @@ void Scheduler::assign_units() {
 }
 
 // Extends units, within their split, over the unassigned ranges that follow. A lost worker leaves
-// several, which one read serves.
+// several, which one read serves. A retry may be assigned whole, so it takes no other units.
 protocol::UnitIndex Scheduler::find_read_end(const WorkerState& worker, UnitRange units,
-                                             bool is_retried_singly) {
+                                             const RetryState& retry) {
   const UnitIndex split_end = find_split_end(units.begin).value_or(units.end);
   while (const auto* next = open_units_.get_ranges(kNoWorker).find(units.end)) {
-    if (units.end >= split_end || fixed_assignment_ ||
-        next->value.is_retried_singly != is_retried_singly ||
+    if (units.end >= split_end || fixed_assignment_ || (retry.is_retry && !next->value.is_retry) ||
+        next->value.is_retried_singly != retry.is_retried_singly ||
         failure_policy_.has_suspect(next->units) ||
         !accepts_units(worker, next->units, next->value)) {
       break;
@@ -238,8 +257,8 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   const bool is_suspect = first_retry.is_retry && failure_policy_.has_suspect(units);
   const std::optional<UnitIndex> split_end = find_split_end(units.begin);
   if (split_end) {
-    units.end = is_suspect ? std::min(units.end, *split_end)
-                           : find_read_end(worker, units, is_retried_singly);
+    units.end =
+        is_suspect ? std::min(units.end, *split_end) : find_read_end(worker, units, first_retry);
     const int64_t part_count = units.size() / choose_part_length(worker, units.begin);
     const UnitIndex part_end = units.begin + units.size() / std::max<int64_t>(part_count, 1);
     // Overdue parts would all be read at once, and delay each other.
@@ -259,11 +278,10 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
   send_assignment(worker, units, run_length);
 }
 
-// The same read serves the rest of the split if that is unassigned, as after a worker's silence.
+// The same read serves the interrupted units that follow, as after a worker's silence.
 void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
   const bool has_full_length = run.size() >= runs_.at(run.begin).retry.run_length;
-  const UnitIndex end =
-      has_full_length ? find_read_end(worker, run, /*is_retried_singly=*/false) : run.end;
+  const UnitIndex end = has_full_length ? find_read_end(worker, run, {.is_retry = true}) : run.end;
   set_assignee(worker, {run.end, end}, run.size());
   send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size());
 }
@@ -280,6 +298,7 @@ void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t ru
   assignment.set_begin(units.begin);
   assignment.set_end(units.end);
   assignment.set_run_length(run_length);
+  seek_hints_.attach_nearest_hint(assignment);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
     add_read(worker,
