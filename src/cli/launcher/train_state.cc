@@ -85,6 +85,8 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
   const Result<std::string> etcd_path = base::find_executable("etcd");
   if (!etcd_path.ok()) return etcd::find_etcd_executable().status();
   launch.coordinator_environment.merge(etcd::make_checked_etcd_environment(*etcd_path));
+  // A local job's etcd is nearly idle, and its threads' wake-ups take CPU time from the workers.
+  launch.coordinator_environment.insert({{"GOMAXPROCS", "2"}, {"GOGC", "400"}});
   if (launch.uses_tls) {
     // Credentials last for one run.
     const std::string directory = get_credentials_directory(launch, "");
