@@ -20,13 +20,16 @@ namespace {
 constexpr uint64_t kEmptyHash = UINT64_MAX;
 // Home slots are multiples of this. Four records of logistic regression fill a cache line.
 constexpr size_t kBucketSlotCount = 4;
-constexpr size_t kPrefetchDistance = 64;
+// Zen 3 drops prefetches while about this many cache misses are outstanding.
+constexpr size_t kPrefetchDistance = 24;
+constexpr int kMaxProbePassCount = 3;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
 // A group is split when it has twice as many.
 constexpr size_t kMinGroupPageCount = 3;
-// Uniform hashes never fill this many consecutive slots.
-constexpr size_t kMaxProbeSlotCount = 1024;
+constexpr size_t kMaxInsertionCount = 128;
+// With uniform hashes, few insertions pass this many buckets.
+constexpr size_t kMaxShiftedBucketCount = 64;
 // Merging this many records into a group is faster than shifting a page for each of them.
 constexpr size_t kMinMergedRecordCount = 32;
 
@@ -51,22 +54,21 @@ auto visit_record_type(size_t record_bytes, Visitor visit) {
   }
 }
 
-// Returns pointer + count if bound < hash, and else pointer. GCC would use a branch, which is
-// unpredictable.
+// Returns bound < hash ? pointer : alternative. GCC would use a branch, which is unpredictable.
 template <typename Value>
-Value* skip_if_below(Value* pointer, size_t count, uint64_t bound, uint64_t hash) {
+Value* select_if_below(Value* pointer, Value* alternative, uint64_t bound, uint64_t hash) {
 #ifdef __x86_64__
-  asm("cmp %3, %2; cmovb %1, %0" : "+r"(pointer) : "r"(pointer + count), "rm"(bound), "r"(hash));
-  return pointer;
+  asm("cmp %3, %2; cmovb %1, %0" : "+r"(alternative) : "r"(pointer), "rm"(bound), "r"(hash));
+  return alternative;
 #else
-  return pointer + count * (bound < hash);
+  return bound < hash ? pointer : alternative;
 #endif
 }
 
 // Skips count slots if all of them are below hash.
 template <typename Record>
 Record* skip_lower_slots(Record* slot, size_t count, uint64_t hash) {
-  return skip_if_below(slot, count, slot[count - 1].hash, hash);
+  return select_if_below(slot + count, slot, slot[count - 1].hash, hash);
 }
 
 uint64_t multiply_high(uint64_t left, uint64_t right) {
@@ -94,66 +96,71 @@ std::byte* get_matching_payload(Record* slot, uint64_t hash) {
                                    -uintptr_t{slot->hash == hash});
 }
 
-// Stores find_home(hashes[i]) in buckets[i], and the payload of each hash that is in that bucket.
-// Appends the index of every other hash to missed_indexes, and returns their number.
-template <typename Record, typename FindHome, typename MatchBucket>
-size_t probe_home_buckets(std::span<const uint64_t> hashes, Record** __restrict buckets,
-                          std::byte** __restrict payloads, uint32_t* __restrict missed_indexes,
-                          FindHome find_home, MatchBucket match_bucket) {
-  size_t missed_count = 0;
-  const auto start_probe = [&](size_t index) {
-    prefetch_bucket(buckets[index] = find_home(hashes[index]));
-  };
-  const auto finish_probe = [&](size_t index) {
-    missed_indexes[missed_count] = index;
-    missed_count += size_t{!match_bucket(buckets[index], hashes[index], payloads[index])};
-    prefetch_bucket(skip_lower_slots(buckets[index], kBucketSlotCount, hashes[index]));
-  };
-  const size_t distance = std::min(kPrefetchDistance, hashes.size());
-  for (size_t index = 0; index < distance; ++index) start_probe(index);
-  for (size_t index = distance; index < hashes.size(); ++index) {
-    start_probe(index);
-    finish_probe(index - distance);
-  }
-  for (size_t index = hashes.size() - distance; index < hashes.size(); ++index) finish_probe(index);
-  return missed_count;
-}
-
 #ifdef __x86_64__
 struct Avx2Matcher {
-  [[gnu::target("avx2")]] bool operator()(PackedRecord<8>* bucket, uint64_t hash,
-                                          std::byte*& payload) const {
+  [[gnu::target("avx2")]] std::byte* operator()(PackedRecord<8>* bucket, uint64_t hash) const {
     // By the mask of matching lanes, which are slots 0, 2, 1 and 3.
-    static constexpr size_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+    static constexpr uintptr_t kPayloadOffsets[16] = {0, 8, 40, 0, 24, 0, 0, 0, 56};
+    static constexpr intptr_t kAddressMasks[16] = {0, -1, -1, 0, -1, 0, 0, 0, -1};
     const auto* const halves = reinterpret_cast<const __m256i_u*>(bucket);
     const __m256i hashes =
         _mm256_unpacklo_epi64(_mm256_loadu_si256(halves), _mm256_loadu_si256(halves + 1));
     const __m256i matches = _mm256_cmpeq_epi64(hashes, _mm256_set1_epi64x(hash));
     const uint32_t mask = _mm256_movemask_pd(_mm256_castsi256_pd(matches));
-    payload = reinterpret_cast<std::byte*>(bucket) + kPayloadOffsets[mask];
-    return mask != 0;
+    return std::bit_cast<std::byte*>((std::bit_cast<uintptr_t>(bucket) & kAddressMasks[mask]) +
+                                     kPayloadOffsets[mask]);
   }
 
   template <typename Probe>
-  [[gnu::target("avx2"), gnu::flatten]] static size_t run_probe(Probe probe) {
-    return probe(Avx2Matcher());
+  [[gnu::target("avx2"), gnu::flatten]] static void run_probe(Probe probe) {
+    probe(Avx2Matcher());
   }
 };
 #endif
 
-// Returns probe(match_bucket), with the fastest match_bucket for Record on this processor.
+// Calls probe with the fastest function for Record on this processor that takes a bucket and a
+// hash, and returns its payload there or nullptr.
 template <typename Record, typename Probe>
-size_t visit_matcher(Probe probe) {
+void visit_matcher(Probe probe) {
 #ifdef __x86_64__
   if constexpr (std::is_same_v<Record, PackedRecord<8>>) {
     if (__builtin_cpu_supports("avx2")) return Avx2Matcher::run_probe(probe);
   }
 #endif
-  return probe([](Record* bucket, uint64_t hash, std::byte*& payload) {
-    Record* const slot = search_bucket(bucket, hash);
-    payload = slot->payload;
-    return slot->hash == hash;
+  probe([](Record* bucket, uint64_t hash) {
+    return get_matching_payload(search_bucket(bucket, hash), hash);
   });
+}
+
+// Searches for each hashes[i] from buckets[i] on. Returns how many are beyond kMaxProbePassCount
+// buckets, with their indexes in indexes and their next buckets in buckets. A pass takes each
+// unfinished search one bucket further, without an unpredictable branch.
+template <typename Record, typename MatchBucket>
+size_t probe_buckets(std::span<const uint64_t> hashes, Record** __restrict buckets,
+                     std::byte** __restrict payloads, uint32_t* __restrict indexes,
+                     MatchBucket match_bucket) {
+  size_t count = 0;
+  const auto probe_bucket = [&](size_t index) {
+    const bool continues = buckets[index][kBucketSlotCount - 1].hash < hashes[index];
+    payloads[index] = match_bucket(buckets[index], hashes[index]);
+    prefetch_bucket(buckets[index] + continues * kBucketSlotCount);
+    indexes[count] = index;
+    count += size_t{continues};
+  };
+  size_t index = 0;
+  for (; index + kPrefetchDistance < hashes.size(); ++index) {
+    prefetch_bucket(buckets[index + kPrefetchDistance]);
+    probe_bucket(index);
+  }
+  for (; index < hashes.size(); ++index) probe_bucket(index);
+  for (int pass_count = 1; count > 0; ++pass_count) {
+    const std::span unfinished_indexes(indexes, count);
+    for (const size_t index : unfinished_indexes) buckets[index] += kBucketSlotCount;
+    if (pass_count == kMaxProbePassCount) break;
+    count = 0;
+    for (const size_t index : unfinished_indexes) probe_bucket(index);
+  }
+  return count;
 }
 
 // Returns the first slot in [slot, end) whose hash is at least hash. Requires that slot is at or
@@ -167,10 +174,68 @@ Record* find_lower_bound(Record* slot, Record* end, uint64_t hash) {
   return std::partition_point(slot, end, [=](const Record& record) { return record.hash < hash; });
 }
 
+template <typename Record>
+struct Insertion {
+  Record* bucket;
+  Record* last_bucket;  // Of the page.
+  Record record;
+};
+
+// Keeps the lowest of bucket's records and added in bucket, and stores the highest in displaced,
+// which may alias added.
+template <typename Record>
+void insert_into_bucket(Record* bucket, const Record& added, Record& displaced) {
+  const uint64_t hash = added.hash;
+  // GCC would split a Record into two stores, which cannot be forwarded to one load.
+  const auto bytes = std::bit_cast<std::array<std::byte, sizeof(Record)>>(added);
+  displaced = bucket[kBucketSlotCount - 1];
+  const uint64_t last_hash = bucket[kBucketSlotCount - 1].hash;
+  size_t slot_index = 0;
+  for (size_t index = kBucketSlotCount - 1; index > 0; --index) {
+    const size_t is_lower = bucket[index - 1].hash < hash;
+    bucket[index] = bucket[index - 1 + is_lower];
+    slot_index += is_lower;
+  }
+  std::memcpy(select_if_below(&displaced, bucket + slot_index, last_hash, hash), &bytes,
+              sizeof(bytes));
+}
+
+// A pass takes each insertion one bucket further, without an unpredictable branch; their order does
+// not affect the result. Returns those whose records need a rebuilt page.
+template <typename Record>
+std::span<Insertion<Record>> finish_insertions(std::span<Insertion<Record>> insertions) {
+  for (size_t pass_count = 0; !insertions.empty(); ++pass_count) {
+    if (pass_count == kMaxShiftedBucketCount && insertions.size() >= kMinMergedRecordCount) break;
+    size_t count = 0;
+    size_t blocked_count = 0;
+    for (const Insertion<Record>& insertion : insertions) {
+      Record* const bucket = insertion.bucket;
+      if (bucket == insertion.last_bucket && bucket[kBucketSlotCount - 2].hash != kEmptyHash)
+          [[unlikely]] {
+        insertions[count++] = insertion;
+        ++blocked_count;
+        continue;
+      }
+      const size_t is_full = bucket[kBucketSlotCount - 1].hash != kEmptyHash;
+      prefetch_bucket(bucket + is_full * 3 * kBucketSlotCount);
+      Insertion<Record>& next = insertions[count];
+      next.bucket = bucket + kBucketSlotCount;
+      next.last_bucket = insertion.last_bucket;
+      insert_into_bucket(bucket, insertion.record, next.record);
+      count += is_full;
+    }
+    insertions = insertions.first(count);
+    if (blocked_count == count) break;
+  }
+  return insertions;
+}
+
 // Returns the end of the output, and may overwrite the record there.
 template <typename Record>
 Record* copy_occupied_slots(const Record* slots, size_t slot_count, Record* output) {
   for (const Record& slot : std::span(slots, slot_count)) {
+    // The hardware prefetcher stops at each boundary of a small page.
+    base::prefetch_line(reinterpret_cast<const std::byte*>(&slot) + base::kPageBytes / 2);
     const bool is_occupied = slot.hash != kEmptyHash;
     *output = slot;
     output += is_occupied;
@@ -197,7 +262,7 @@ inline size_t OrderedHashMap::PageView::get_home_slot(uint64_t hash) const {
 
 inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) const {
   const PageView* view = &directory_[multiply_high(hash, range_count_)];
-  view = skip_if_below(view, 1, view->max_hash, hash);
+  view = select_if_below(view + 1, view, view->max_hash, hash);
   if (hash >= view->min_hash) [[likely]] {
     return *view;
   }
@@ -214,56 +279,36 @@ void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte**
   });
 }
 
-// Each pass has a short dependency chain and no unpredictable branch, and reads only what an
-// earlier pass has prefetched.
 template <typename Record>
 [[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
                                                           std::byte** __restrict payloads) const {
-  std::array<Record*, kMaxBatchSize> slots;
+  std::array<Record*, kMaxBatchSize> buckets;
+  bool includes_last_page = false;
+  // The shorter this loop is, the more page walks overlap. probe_buckets repeats the prefetches, in
+  // case the processor has dropped them.
+  for (size_t index = 0; index < hashes.size();) {
+    const PageView view = find_page(hashes[index]);
+    includes_last_page |= view.max_hash == kEmptyHash;
+    do {
+      buckets[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hashes[index]);
+      prefetch_bucket(buckets[index]);
+    } while (++index < hashes.size() && view.contains_hash(hashes[index]));
+  }
   std::array<uint32_t, kMaxBatchSize> indexes;
-  bool includes_last_hash = false;
-  const auto find_home = [&](uint64_t hash) {
-    if (hash == kEmptyHash) [[unlikely]] {
-      includes_last_hash = true;
-    }
-    const PageView& view = find_page(hash);
-    return reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-  };
-  const size_t missed_count = visit_matcher<Record>([&](auto match_bucket) {
-    return probe_home_buckets(hashes, slots.data(), payloads, indexes.data(), find_home,
-                              match_bucket);
+  size_t unfinished_count = 0;
+  visit_matcher<Record>([&](auto match_bucket) {
+    unfinished_count =
+        probe_buckets(hashes, buckets.data(), payloads, indexes.data(), match_bucket);
   });
-  const std::span missed_indexes(indexes.data(), missed_count);
-  // Under 1% of the lookups go beyond two further buckets.
-  for (const size_t index : missed_indexes) {
-    slots[index] = skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]);
-    prefetch_bucket(slots[index] + kBucketSlotCount);
-  }
-  for (const size_t index : missed_indexes) {
-    slots[index] = search_bucket(skip_lower_slots(slots[index], kBucketSlotCount, hashes[index]),
-                                 hashes[index]);
-  }
-  for (const size_t index : missed_indexes) {
+  for (const size_t index : std::span(indexes).first(unfinished_count)) {
     const uint64_t hash = hashes[index];
-    Record* slot = slots[index];
-    if (slot->hash < hash) [[unlikely]] {
-      auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
-      slot = find_lower_bound(slot, end, hash);
-    }
-    payloads[index] = get_matching_payload(slot, hash);
+    auto* const end = reinterpret_cast<Record*>(find_page(hash).slots) + page_slot_count_;
+    payloads[index] = get_matching_payload(find_lower_bound(buckets[index], end, hash), hash);
   }
-  for (size_t index = 0; includes_last_hash && index < hashes.size(); ++index) {
+  for (size_t index = 0; includes_last_page && index < hashes.size(); ++index) {
     if (hashes[index] != kEmptyHash) continue;
     payloads[index] = has_last_hash_ ? &last_hash_record_[kHashBytes] : nullptr;
   }
-}
-
-void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
-  if (pages_.empty()) return;
-  const PageView& view = find_page(hash);
-  base::prefetch_line(view.page);
-  const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
-  for (const size_t line : {2, 3, 4}) base::prefetch_line(home + line * base::kCacheLineBytes);
 }
 
 void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
@@ -279,30 +324,54 @@ void OrderedHashMap::insert_records(std::span<const std::byte> bytes) {
       std::memcpy(last_hash_record_.data(), &records.back(), sizeof(Record));
       records = records.first(records.size() - 1);
     }
-    while (!records.empty()) {
-      records = records.subspan(insert_first_record(records) ? 1 : rebuild_group(records));
-    }
+    insert_typed_records(records);
   });
 }
 
-// Returns false, and changes nothing, if the record's group should be rebuilt.
 template <typename Record>
-bool OrderedHashMap::insert_first_record(std::span<const Record> records) {
-  const uint64_t hash = records[0].hash;
+void OrderedHashMap::insert_typed_records(std::span<const Record> records) {
+  std::array<Insertion<Record>, kMaxInsertionCount> insertions;
+  std::vector<Record> remaining_records;
+  while (!records.empty()) {
+    const size_t max_page_record_count = page_slot_count_ * kMaxLoadPercent / 100;
+    const size_t max_count = std::min(records.size(), insertions.size());
+    size_t count = 0;
+    for (; count < max_count; ++count) {
+      const PageView& view = find_page(records[count].hash);
+      // A page that these records would overfill is rebuilt at once.
+      const size_t excess_index = count + max_page_record_count -
+                                  std::min<size_t>(view.page->record_count, max_page_record_count);
+      if (excess_index < records.size() && records[excess_index].hash <= view.max_hash) break;
+      ++view.page->record_count;
+      auto* const slots = reinterpret_cast<Record*>(view.slots);
+      insertions[count] = {slots + view.get_home_slot(records[count].hash),
+                           slots + page_slot_count_ - kBucketSlotCount, records[count]};
+    }
+    records = records.subspan(count);
+    const std::span unfinished = finish_insertions(std::span(insertions).first(count));
+    if (unfinished.empty() && count == max_count) continue;
+    if (!unfinished.empty()) {
+      std::vector<Record> merged(records.begin(), records.end());
+      for (const Insertion<Record>& insertion : unfinished) {
+        --find_page(insertion.record.hash).page->record_count;
+        merged.push_back(insertion.record);
+      }
+      const auto get_hash = [](const Record& record) { return record.hash; };
+      const auto middle = merged.begin() + records.size();
+      std::ranges::sort(middle, merged.end(), {}, get_hash);
+      std::ranges::inplace_merge(merged, middle, {}, get_hash);
+      records = remaining_records = std::move(merged);
+    }
+    records = records.subspan(rebuild_group(records));
+  }
+}
+
+void OrderedHashMap::prefetch_insertion(uint64_t hash) const {
+  if (pages_.empty()) return;
   const PageView& view = find_page(hash);
-  if (view.page->record_count >= page_slot_count_ * kMaxLoadPercent / 100) return false;
-  Record* const home = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
-  Record* slot = home;
-  while (slot[kBucketSlotCount - 1].hash != kEmptyHash) slot += kBucketSlotCount;
-  slot = search_bucket(slot, kEmptyHash);
-  const bool is_last_slot = slot == reinterpret_cast<Record*>(view.slots) + page_slot_count_ - 1;
-  const bool is_clustered = static_cast<size_t>(slot - home) > kMaxProbeSlotCount &&
-                            count_records_up_to(records, view.max_hash) >= kMinMergedRecordCount;
-  if (is_last_slot || is_clustered) return false;
-  for (; slot > home && slot[-1].hash > hash; --slot) *slot = slot[-1];
-  *slot = records[0];
-  ++view.page->record_count;
-  return true;
+  base::prefetch_line(view.page);
+  const std::byte* const home = view.slots + view.get_home_slot(hash) * record_bytes_;
+  for (const size_t line : {1, 2}) base::prefetch_line(home + line * base::kCacheLineBytes);
 }
 
 // Rebuilds the group of added_records[0] with those that belong to it, and returns their number.

@@ -15,6 +15,7 @@
 #include "coordinator/scheduler/failure_policy.h"
 #include "coordinator/scheduler/fixed_assignment.h"
 #include "coordinator/scheduler/open_units.h"
+#include "coordinator/scheduler/seek_hints.h"
 #include "coordinator/scheduler/timing_model.h"
 #include "coordinator/scheduler/utilization_meter.h"
 #include "coordinator/scheduler/worker_queue.h"
@@ -188,11 +189,13 @@ class Scheduler {
   bool is_overdue(UnitRange units, const RetryState& retry) const;
   void update_overdue_units();
   std::optional<UnitRange> find_overdue_units(const WorkerState& worker);
+  bool follows_read(UnitIndex index) const;
+  UnitRange choose_part(UnitRange units) const;
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
   void assign_backup(WorkerState& worker, UnitRange run);
-  UnitIndex find_read_end(const WorkerState& worker, UnitRange units, bool is_retried_singly);
+  UnitIndex find_read_end(const WorkerState& worker, UnitRange units, const RetryState& retry);
   void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
   void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length);
   void send_revocation(WorkerState& worker, UnitRange units);
@@ -213,6 +216,8 @@ class Scheduler {
   UnitIndex get_window_end(UnitIndex oldest_index) const;
   int64_t choose_run_length(const WorkerState& worker, UnitIndex index) const;
   int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
+  int64_t get_mean_split_length() const;
+  bool is_compute_bound(const WorkerState& worker) const;
   std::optional<UnitIndex> find_split_end(UnitIndex index) const;
 
   // stragglers.cc: failure detection, moves, recalls and backups.
@@ -229,6 +234,8 @@ class Scheduler {
                             const Prediction& prediction);
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
+  base::Duration estimate_time_to_idle(UnitIndex index) const;
+  base::Duration estimate_fleet_time(int64_t unit_count) const;
   bool has_idle_worker() const;
   bool has_unblocked_worker();
   void check_for_hung_attempts();
@@ -266,6 +273,7 @@ class Scheduler {
 
   // The units without a winner. Each is in exactly one of open_units_ and runs_.
   protocol::RangeSet uncommitted_units_;
+  SeekHints seek_hints_;
   OpenUnits open_units_;
   protocol::RangeMap<RunState> runs_;
   uint64_t in_flight_unit_count_ = 0;  // In all of runs_.
