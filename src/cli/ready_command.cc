@@ -5,11 +5,10 @@
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
 #include "protocol/job_state.h"
+#include "rpc/timing.h"
 
 namespace spotps::cli {
 namespace {
-
-constexpr base::Duration kStatusTimeout = std::chrono::seconds(2);
 
 struct ReadyArguments {
   ConnectionOptions connection;
@@ -30,7 +29,7 @@ Status check_member(const ReadyArguments& arguments) {
 Status check_server(const ReadyArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(get_cluster_access(arguments.connection)));
-  ASSIGN_OR_RETURN(const pb::JobStatus status, client->fetch_status(false, kStatusTimeout));
+  ASSIGN_OR_RETURN(const pb::JobStatus status, client->fetch_status(false, rpc::kReplyTimeout));
   if (!protocol::is_unfinished(status.phase())) return {};
   const auto server =
       std::ranges::find(status.servers(), arguments.server_name, &pb::ServerStatus::name);

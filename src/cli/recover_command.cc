@@ -5,14 +5,10 @@
 #include "cli/connection_options.h"
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
+#include "rpc/timing.h"
 
 namespace spotps::cli {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr base::Duration kRecoveryTimeout = 60s;
-constexpr base::Duration kPollInterval = 200ms;
 
 struct RecoverArguments {
   ConnectionOptions connection;
@@ -65,14 +61,14 @@ Status run_recover(const RecoverArguments& arguments) {
   pb::MembershipRequest declaration;
   declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
                                                arguments.lost_addresses.end());
-  const base::TimePoint deadline = std::chrono::steady_clock::now() + kRecoveryTimeout;
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   while (serving_count < survivors.size()) {
     if (std::chrono::steady_clock::now() > deadline) {
       return make_error(ErrorCode::kDeadlineExceeded,
                         "etcd has not recovered within {} s; the coordinators' logs say why",
-                        base::to_seconds(kRecoveryTimeout));
+                        base::to_seconds(rpc::kRecoveryTimeout));
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(rpc::kPollInterval);
     ASSIGN_OR_RETURN(serving_count, count_serving_members(survivors, credentials, declaration));
   }
   // A majority that is declared lost may have held the only copies of a write.

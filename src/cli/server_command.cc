@@ -17,13 +17,11 @@
 #include "net/address.h"
 #include "net/threaded_transport.h"
 #include "protocol/messaging.h"
+#include "rpc/timing.h"
 #include "server/server_node.h"
 
 namespace spotps::cli {
 namespace {
-
-// The previous process may still be exiting.
-constexpr base::Duration kLockTimeout = std::chrono::seconds(10);
 
 struct ServerArguments {
   ConnectionOptions connection;
@@ -86,8 +84,9 @@ Status run_server(const ServerArguments& arguments) {
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& data_directory = arguments.server.data_directory;
   RETURN_IF_ERROR(file_system.create_directories(data_directory));
+  // The previous process may still be exiting.
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
-                   base::DirectoryLock::acquire(data_directory, kLockTimeout));
+                   base::DirectoryLock::acquire(data_directory, rpc::kReassignmentDeadline));
 
   net::EventLoop loop;
   net::LockingExecutor executor(loop, arguments.server.compute_pool.thread_count);

@@ -10,11 +10,10 @@
 #include "client/job_status.h"
 #include "client/replica_check.h"
 #include "protocol/job_state.h"
+#include "rpc/timing.h"
 
 namespace spotps::cli {
 namespace {
-
-constexpr base::Duration kDrainPollInterval = std::chrono::milliseconds(200);
 
 struct RequestOptions {
   ConnectionOptions connection;
@@ -109,7 +108,7 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
                    options.server_name, server->state(), server->replica_count(),
                    status.under_replicated_shard_count());
     }
-    RETURN_IF_ERROR(client.sleep_for(kDrainPollInterval));
+    RETURN_IF_ERROR(client.sleep_for(rpc::kPollInterval));
   }
 }
 

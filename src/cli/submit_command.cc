@@ -7,6 +7,7 @@
 #include "cli/run_options.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
+#include "rpc/timing.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
 
@@ -14,7 +15,6 @@ namespace spotps::cli {
 namespace {
 
 constexpr base::Duration kLockTimeout = std::chrono::milliseconds(500);
-constexpr base::Duration kFirstContactTimeout = std::chrono::seconds(2);
 
 struct SubmitOptions {
   ConnectionOptions connection;
@@ -26,7 +26,7 @@ struct SubmitOptions {
 // A new job is planned, and its errors are reported, without waiting long for the cluster.
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   submit::RunOptions first_contact = command.run;
-  first_contact.outage_timeout = std::min(first_contact.outage_timeout, kFirstContactTimeout);
+  first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
   Result<pb::JobReply> job = submit::fetch_latest_job(first_contact);
   std::optional<pb::JobSpec> new_spec;
   if (!job.ok()) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/messaging.h"
+#include "rpc/timing.h"
 
 namespace spotps::client {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kStopPollInterval = 50ms;
-// A call without an answer logs why after this time, and then whenever its duration has doubled.
-constexpr base::Duration kFirstWarningDelay = 5s;
 
 Status check_reply_type(const pb::Message& reply, pb::Message::BodyCase reply_type) {
   if (reply.has_refusal()) return protocol::convert_refusal(reply.refusal());
@@ -57,7 +56,7 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
   link_->start();
   const base::TimePoint start_time = loop_.now();
   Status interruption;
-  for (base::Duration wait_time = kFirstWarningDelay;; wait_time *= 2) {
+  for (base::Duration wait_time = rpc::kWarningInterval;; wait_time *= 2) {
     interruption = run_until(start_time + std::min(wait_time, timeout));
     if (!interruption.ok() || outcome_ || wait_time >= timeout) break;
     spdlog::warn("waiting: no active coordinator answered within {:g} s: {}",

@@ -3,10 +3,10 @@
 #include <future>
 #include <thread>
 
+#include "rpc/timing.h"
+
 namespace spotps::client {
 namespace {
-
-constexpr base::Duration kRoundInterval = std::chrono::milliseconds(100);
 
 // One replica's digests by log index.
 using DigestHistory = std::map<protocol::LogIndex, uint64_t>;
@@ -84,7 +84,7 @@ Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const p
     if (comparison.uncompared_shards.empty() || std::chrono::steady_clock::now() >= deadline) {
       return comparison;
     }
-    std::this_thread::sleep_for(kRoundInterval);
+    std::this_thread::sleep_for(rpc::kHeartbeatInterval);
   }
 }
 

@@ -6,14 +6,11 @@
 #include <utility>
 
 #include "protocol/messaging.h"
+#include "rpc/timing.h"
 
 namespace spotps::client {
 namespace {
 
-// A pull that times out goes to the other replica.
-constexpr base::Duration kPullTimeout = rpc::kNodeTimeout;
-// A server that keeps a request waiting for this long is reported as unresponsive.
-constexpr base::Duration kUnresponsiveTimeout = 2 * kPullTimeout;
 // After this long a stage is repeated, a silent connection is replaced, and pulls return to a
 // server that has failed one.
 constexpr base::Duration kConnectionTimeout = rpc::kMaxTimeoutExtension;
@@ -25,7 +22,7 @@ base::Duration compute_timeout(const ServerChannels::Request& request) {
   auto payload_bytes = static_cast<int64_t>(request.reply_bytes);
   for (const base::Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
   const base::Duration timeout =
-      request.message.has_pull_request() ? kPullTimeout : kConnectionTimeout;
+      request.message.has_pull_request() ? rpc::kNodeTimeout : kConnectionTimeout;
   return (timeout + payload_bytes * kTransferTimePerByte) *
          (1 << std::min(request.retry_count, kMaxTimeoutDoublingCount));
 }
@@ -86,7 +83,7 @@ bool ServerChannels::has_failed_recently(protocol::ServerId server_id) const {
 }
 
 std::vector<protocol::ServerId> ServerChannels::list_unresponsive_servers() const {
-  const base::TimePoint cutoff_time = clock_.now() - kUnresponsiveTimeout;
+  const base::TimePoint cutoff_time = clock_.now() - rpc::kReplyTimeout;
   std::vector<protocol::ServerId> server_ids;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     const std::optional<base::TimePoint>& waiting_since = channels_[server_id].waiting_since;
@@ -129,7 +126,7 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
   const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
   std::ranges::nth_element(latencies, median);
   const base::Duration threshold =
-      std::min(3 * *median + rpc::kHeartbeatInterval, kUnresponsiveTimeout + *median);
+      std::min(3 * *median + rpc::kHeartbeatInterval, rpc::kReplyTimeout + *median);
   std::vector<protocol::ServerId> server_ids;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     if (waits[server_id] >= threshold || channels_[server_id].next_probe_time)

@@ -8,14 +8,12 @@
 
 #include "base/text_format.h"
 #include "protocol/messaging.h"
+#include "rpc/timing.h"
 
 namespace spotps::client {
 namespace {
 
 constexpr base::Duration kTickInterval = rpc::kWorkerHeartbeatInterval / 2;
-constexpr base::Duration kMinUsageInterval = std::chrono::milliseconds(100);
-// The wait for open attempts after the job has ended.
-constexpr base::Duration kLingerTimeout = 2 * rpc::kNodeTimeout;
 
 // A process that uses a smaller share of one core is only polling.
 constexpr double kMinActiveCpuFraction = 0.01;
@@ -142,7 +140,8 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   const bool is_retaining =
       is_worth_retaining(reads) && !std::exchange(attempt.has_retaining_pull, true);
   pull_router_.start_pull(
-      attempt.grant.unit.clock, min_pull_log_index_, is_retaining ? attempt_id : 0, std::move(reads),
+      attempt.grant.unit.clock, min_pull_log_index_, is_retaining ? attempt_id : 0,
+      std::move(reads),
       [this, attempt_id, callback = std::move(callback)](Result<PulledValues> result) mutable {
         handle_pull_result(attempt_id, result);
         post_result(executor_, std::move(callback), std::move(result));
@@ -312,7 +311,7 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
       update.phase() == pb::PHASE_SEALED || update.phase() == pb::PHASE_EXPORTED;
   if (!is_load_complete && !is_training_complete) return;
   // Until the export ends, the servers still answer the pulls of attempts that have lost.
-  if (!linger_deadline_) linger_deadline_ = executor_.now() + kLingerTimeout;
+  if (!linger_deadline_) linger_deadline_ = executor_.now() + rpc::kReplyTimeout;
   input_.stop();
   revoke_all_attempts();
   if (update.phase() == pb::PHASE_EXPORTED && !push_tracker_.has_pushes()) return stop({});
@@ -504,7 +503,7 @@ void WorkerSession::send_report() {
     report.add_late_server_ids(server_id);
   }
   if (callbacks_.take_usage && (last_report_time_ >= next_usage_time_ || is_stopped_)) {
-    next_usage_time_ = last_report_time_ + kMinUsageInterval;
+    next_usage_time_ = last_report_time_ + rpc::kHeartbeatInterval;
     callbacks_.take_usage(*report.mutable_usage());
     channels_.take_usage(report);
   }

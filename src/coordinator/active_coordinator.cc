@@ -177,7 +177,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   if (std::string reason = replicas_->describe_lost_shards(); !reason.empty()) {
     status.set_wait_reason(std::move(reason));
   }
-  if (const Status error = log_.check_progress(context_.options.log.write_timeout); !error.ok()) {
+  if (const Status error = log_.check_progress(rpc::kReplyTimeout); !error.ok()) {
     status.set_wait_reason(error.message());
   }
   return status;

@@ -151,7 +151,6 @@ void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId c
 // A slow or unavailable store is no reason to revoke every attempt. If only this coordinator cannot
 // write, a standby takes over, and the standbys stop pinging. Its peers must then be released.
 void CoordinatorNode::Implementation::resign_if_store_fails() {
-  const LogOptions& options = context_.options.log;
   if (!active_ || active_->has_standby() || context_.options.coordinator_addresses.size() == 1 ||
       (writer_->is_job_open() && !active_->has_reporting_peer())) {
     undisputed_time_ = context_.get_running_time();
@@ -159,7 +158,7 @@ void CoordinatorNode::Implementation::resign_if_store_fails() {
   const bool may_be_deposed = context_.get_time_since(undisputed_time_) >=
                               rpc::get_suspicion_timeout(rpc::kHeartbeatInterval);
   const Status status =
-      writer_->check_progress(may_be_deposed ? options.write_timeout : options.outage_timeout);
+      writer_->check_progress(may_be_deposed ? rpc::kReplyTimeout : rpc::kRecoveryTimeout);
   if (!status.ok()) resign(status.message());
 }
 
@@ -179,7 +178,7 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
   if (!is_isolated && !is_slow) return;
   isolated_term_ = term;
   earliest_takeover_time_ = context_.get_running_time() + 2 * rpc::kNodeTimeout;
-  earliest_slow_resignation_time_ = context_.get_running_time() + 6 * rpc::kReassignmentDeadline;
+  earliest_slow_resignation_time_ = context_.get_running_time() + rpc::kRecoveryTimeout;
   resign(is_isolated ? "most servers or workers cannot reach this coordinator"
                      : "this coordinator's machine or link is slow");
 }

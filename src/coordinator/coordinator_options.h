@@ -11,18 +11,10 @@
 
 namespace spotps::coordinator {
 
+// A store request without a result is repeated after this long, without cancelling it.
+constexpr base::Duration kStoreRepeatInterval = 2 * rpc::kPollInterval;
+
 struct LogOptions {
-  // The active coordinator writes to the store at least this often, as its sign of life.
-  base::Duration heartbeat_interval = 2 * rpc::kHeartbeatInterval;
-  // A store request without a result is repeated after this long, without cancelling it.
-  base::Duration repeat_interval = 2 * heartbeat_interval;
-  // A standby tries to take over when its reads have shown no write for this long.
-  base::Duration write_timeout = 2 * rpc::kNodeTimeout;
-  // The active coordinator resigns when one transaction has no known result for this long, which
-  // bounds the replies that wait for it.
-  base::Duration outage_timeout = std::chrono::seconds(60);
-  // The period at which a standby reads the log.
-  base::Duration poll_interval = rpc::kHeartbeatInterval / 2;
   // Most of a transaction's cost to etcd and the servers is fixed. So a batch that has only commits
   // waits until it holds group_fraction of the units in flight, or until max_group_interval after
   // the previous transaction's start. See journal/commit-groups.md.
@@ -53,7 +45,6 @@ struct CoordinatorOptions {
   // Precedes every key in the store, so that several clusters can share one etcd.
   std::string key_prefix = "spotps/";
 
-  base::Duration worker_heartbeat_interval = std::chrono::milliseconds(400);
   // The period at which counters are logged. A failover loses at most this much of them.
   base::Duration counter_interval = std::chrono::seconds(1);
   uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;

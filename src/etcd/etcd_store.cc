@@ -183,7 +183,7 @@ class ConnectionPool {
   void release_connection(Connection connection, base::Duration latency) {
     const std::lock_guard lock(mutex_);
     timeout_ = std::clamp(std::max(2 * latency, timeout_.load() * 7 / 8), kMinTimeout, kMaxTimeout);
-    next_warning_time_ = steady_clock::now() + kWarningInterval;
+    next_warning_time_ = steady_clock::now() + rpc::kWarningInterval;
     if (connection.generation != generation_) return;
     waiting_since_.reset();
     idle_clients_.push_back(std::move(connection.client));
@@ -197,7 +197,7 @@ class ConnectionPool {
       timeout_ = std::min(timeout_.load() * 9 / 8, kMaxTimeout);
     }
     if (steady_clock::now() < next_warning_time_) return;
-    next_warning_time_ = steady_clock::now() + kWarningInterval;
+    next_warning_time_ = steady_clock::now() + rpc::kWarningInterval;
     spdlog::warn("etcd is unavailable: {}", error.message());
   }
 
@@ -208,7 +208,7 @@ class ConnectionPool {
   size_t generation_ = 0;  // Counts failovers, and selects the endpoint.
   std::vector<DurableClient> idle_clients_;
   std::optional<base::TimePoint> waiting_since_;  // For a reply on a reused connection.
-  base::TimePoint next_warning_time_ = steady_clock::now() + kWarningInterval;
+  base::TimePoint next_warning_time_ = steady_clock::now() + rpc::kWarningInterval;
 };
 
 class EtcdStore final : public KeyValueStore {

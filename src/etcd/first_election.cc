@@ -43,7 +43,7 @@ Status replace_first_leader(EtcdClient& member, EtcdClient& first_leader) {
 Status run_first_election(const MemberOptions& options, NewCluster& cluster,
                           base::Duration call_timeout, const std::stop_token& stop_token) {
   const std::string address = derive_address(options.address, MemberPort::kEtcdClient);
-  const base::TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   while (true) {
     RETURN_IF_ERROR(cluster.process->check_running());
     RETURN_IF_ERROR(cluster.first_leader->get_process().check_running());

@@ -1,11 +1,11 @@
 #include "etcd/key_transfer.h"
 
 #include "etcd/membership_records.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
 
-constexpr base::Duration kTransferTimeout = std::chrono::seconds(10);
 // etcd accepts 128 operations and 1.5 MiB in a transaction.
 constexpr int kMaxBatchEntryCount = 128;
 constexpr size_t kMaxBatchBytes = 1 << 20;
@@ -13,7 +13,7 @@ constexpr size_t kMaxBatchBytes = 1 << 20;
 }  // namespace
 
 Result<std::vector<KeyValue>> export_entries(EtcdClient& client) {
-  client.set_timeout(kTransferTimeout);
+  client.set_timeout(rpc::kReassignmentDeadline);
   etcd_pb::RangeRequest request;
   request.set_key(std::string(1, '\0'));
   request.set_range_end(request.key());  // No upper bound.
@@ -31,7 +31,7 @@ Result<std::vector<KeyValue>> export_entries(EtcdClient& client) {
 }
 
 Status import_entries(EtcdClient& client, const std::vector<KeyValue>& entries) {
-  client.set_timeout(kTransferTimeout);
+  client.set_timeout(rpc::kReassignmentDeadline);
   for (auto entry = entries.begin(); entry != entries.end();) {
     etcd_pb::TransactionRequest request;
     for (size_t byte_count = 0;

@@ -4,12 +4,11 @@
 #include <optional>
 
 #include "etcd/etcd_client.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
 
-constexpr base::Duration kSlowLatency = std::chrono::milliseconds(100);
-constexpr base::Duration kMinSlowDuration = 10 * kSlowLatency;
 constexpr int kMaxDoublingCount = 6;
 
 }  // namespace
@@ -18,11 +17,12 @@ bool SlowWriteMonitor::record_write(base::TimePoint start_time, base::TimePoint 
   const base::Duration latency = end_time - start_time;
   const base::Duration interval = end_time - std::exchange(last_end_time_, end_time);
   // One long stall, as in an election, is no evidence against the present leader.
-  const base::Duration slow_time =
-      latency < kSlowLatency ? base::Duration() : std::min({latency, interval, 2 * kSlowLatency});
+  const base::Duration slow_time = latency < rpc::kHeartbeatInterval
+                                       ? base::Duration()
+                                       : std::min({latency, interval, 2 * rpc::kHeartbeatInterval});
   slow_duration_ = std::max(base::Duration(), slow_duration_ - interval / 5) + slow_time;
-  if (end_time - last_alarm_time_ > kMinSlowDuration * (4 << kMaxDoublingCount)) alarm_count_ = 0;
-  if (slow_duration_ < kMinSlowDuration * (1 << std::min(alarm_count_, kMaxDoublingCount)))
+  if (end_time - last_alarm_time_ > rpc::kNodeTimeout * (4 << kMaxDoublingCount)) alarm_count_ = 0;
+  if (slow_duration_ < rpc::kNodeTimeout * (1 << std::min(alarm_count_, kMaxDoublingCount)))
     return false;
   slow_duration_ = {};
   last_alarm_time_ = end_time;
@@ -36,7 +36,7 @@ Result<size_t> transfer_leadership(const EtcdStoreOptions& options, size_t endpo
   for (size_t offset = 1; offset <= options.endpoints.size() && !(leader && target); ++offset) {
     const size_t index = (endpoint_index + offset) % options.endpoints.size();
     Result<EtcdClient> client =
-        EtcdClient::connect(options.endpoints[index], options.security, kMinSlowDuration);
+        EtcdClient::connect(options.endpoints[index], options.security, rpc::kNodeTimeout);
     const auto status = client.ok() ? client->get_status() : client.status();
     if (!status.ok() || status->leader_id() == 0) continue;
     if (status->leader_id() == status->header().member_id()) {

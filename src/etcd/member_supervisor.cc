@@ -11,6 +11,7 @@
 #include "etcd/member_directories.h"
 #include "etcd/membership_records.h"
 #include "etcd/polling.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
@@ -18,7 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-constexpr base::Duration kMaxPollInterval = 200ms;
 constexpr base::Duration kMembershipChangeTimeout = 3s;
 constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
@@ -108,7 +108,7 @@ Status MemberSupervisor::start_member() {
   yield_deadline_.reset();
 
   const base::TimePoint start_time = steady_clock::now();
-  for (base::TimePoint warning_time = start_time + kWarningInterval;;) {
+  for (base::TimePoint warning_time = start_time + rpc::kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
@@ -123,12 +123,12 @@ Status MemberSupervisor::start_member() {
       if (is_local_fault(obstacle)) return obstacle;
     }
     if (steady_clock::now() >= warning_time) {
-      warning_time = steady_clock::now() + kWarningInterval;
+      warning_time = steady_clock::now() + rpc::kWarningInterval;
       spdlog::warn("the etcd member cannot start yet: {}", obstacle.message());
     }
     const base::Duration waited_time = steady_clock::now() - start_time;
     RETURN_IF_ERROR(
-        sleep_for(std::clamp(waited_time / 40, kMinPollInterval, kMaxPollInterval), stop_token_));
+        sleep_for(std::clamp(waited_time / 40, kMinPollInterval, rpc::kPollInterval), stop_token_));
   }
 }
 
@@ -155,7 +155,7 @@ void MemberSupervisor::monitor_member() {
       spdlog::warn("etcd has no quorum: stopping this member, to restart from the freshest log");
       return;
     }
-  } while (sleep_for(kMaxPollInterval, stop_token_).ok() && process_->check_running().ok());
+  } while (sleep_for(rpc::kPollInterval, stop_token_).ok() && process_->check_running().ok());
 }
 
 // A single voter is its own quorum, even if a later seed has acknowledged writes that it lacks.
@@ -194,12 +194,12 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
 }
 
 // Raft drops a membership change while another is pending, which costs a timeout. So of the two
-// members that join a seed, the later in --coordinators waits for kProbeTimeout.
+// members that join a seed, the later in --coordinators waits for rpc::kNodeTimeout.
 Status MemberSupervisor::yield_to_earlier_peer(const etcd_pb::Member& seed) {
   const auto first = std::ranges::find_if(options_.coordinator_addresses, [&](const auto& address) {
     return !has_peer_url(seed, make_peer_url(options_, address));
   });
-  if (!yield_deadline_) yield_deadline_ = steady_clock::now() + kProbeTimeout;
+  if (!yield_deadline_) yield_deadline_ = steady_clock::now() + rpc::kNodeTimeout;
   if (first == options_.coordinator_addresses.end() || *first == options_.address ||
       steady_clock::now() > *yield_deadline_) {
     return {};
@@ -243,7 +243,7 @@ Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id)
   const auto is_promoted = [member_id](const etcd_pb::Member& member) {
     return member.id() == member_id && !member.is_learner();
   };
-  const base::TimePoint deadline = steady_clock::now() + kStartTimeout;
+  const base::TimePoint deadline = steady_clock::now() + rpc::kRecoveryTimeout;
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
     // etcd refuses until the learner has caught up.
@@ -407,8 +407,8 @@ Status MemberSupervisor::call_own_member(bool is_seed,
     Status status = try_call();
     if (status.ok()) return {};
     const base::Duration waited_time = steady_clock::now() - start_time;
-    if (waited_time > kStartTimeout) return status;
-    if (!is_seed && waited_time > kProbeTimeout && is_restart_pending()) {
+    if (waited_time > rpc::kRecoveryTimeout) return status;
+    if (!is_seed && waited_time > rpc::kNodeTimeout && is_restart_pending()) {
       RETURN_IF_ERROR(connect_to_quorum(service_->get_seed_term()).status());
     }
     RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));
@@ -418,7 +418,7 @@ Status MemberSupervisor::call_own_member(bool is_seed,
 Result<EtcdClient> MemberSupervisor::connect_to_member(
     const std::string& coordinator_address) const {
   return EtcdClient::connect(derive_address(coordinator_address, MemberPort::kEtcdClient),
-                             options_.security, kProbeTimeout);
+                             options_.security, rpc::kNodeTimeout);
 }
 
 pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {

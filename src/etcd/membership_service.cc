@@ -4,14 +4,10 @@
 
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
-
-using namespace std::chrono_literals;
-
-// A declaration applies to one outage, and must not authorize the recovery of a later one.
-constexpr base::Duration kDeclarationLifetime = 60s;
 
 struct ReplyHandler final : net::TransportHandler {
   explicit ReplyHandler(net::EventLoop& loop, Status timeout_error)
@@ -98,7 +94,8 @@ void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole
     const std::lock_guard lock(mutex_);
     if (!request.lost_addresses().empty()) {
       lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
-      lost_addresses_expiry_ = std::chrono::steady_clock::now() + kDeclarationLifetime;
+      // A declaration applies to one outage, and must not authorize the recovery of a later one.
+      lost_addresses_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
     }
     pb::MemberReport reply = report_;
     reply.set_is_proposal_accepted(request.has_seed_proposal() &&

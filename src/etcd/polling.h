@@ -5,13 +5,11 @@
 #include "base/errors.h"
 #include "base/executor.h"
 #include "base/interruptible_sleep.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 
 constexpr base::Duration kMinPollInterval = std::chrono::milliseconds(2);
-constexpr base::Duration kProbeTimeout = std::chrono::seconds(1);
-constexpr base::Duration kWarningInterval = std::chrono::seconds(5);
-constexpr base::Duration kStartTimeout = std::chrono::seconds(60);
 
 // Returns kAborted as soon as a stop is requested.
 inline Status sleep_for(base::Duration duration, const std::stop_token& stop_token) {

@@ -82,10 +82,10 @@ Result<EtcdClient> TemporaryMember::connect(base::Duration timeout) const {
 }
 
 Result<EtcdClient> TemporaryMember::wait_until_serving(const std::stop_token& stop_token) {
-  const base::TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
-    Result<EtcdClient> client = connect(kProbeTimeout);
+    Result<EtcdClient> client = connect(rpc::kNodeTimeout);
     const Status status = client.ok() ? client->get_status().status() : client.status();
     if (status.ok()) return client;
     if (std::chrono::steady_clock::now() > deadline) return status;

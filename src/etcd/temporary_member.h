@@ -36,7 +36,7 @@ class TemporaryMember {
 
   Result<EtcdClient> connect(base::Duration timeout) const;
 
-  // Fails when the process exits, or after kStartTimeout.
+  // Fails when the process exits, or after rpc::kRecoveryTimeout.
   Result<EtcdClient> wait_until_serving(const std::stop_token& stop_token);
 
  private:

@@ -37,6 +37,18 @@ constexpr base::Duration kNodeTimeout = get_failure_timeout(kHeartbeatInterval);
 // The most that late heartbeats or other signs of activity add to a failure timeout.
 constexpr base::Duration kMaxTimeoutExtension = kReassignmentDeadline / 2 - kNodeTimeout;
 
+// The wait for a reply after which a request goes to another peer, or the peer is reported.
+constexpr base::Duration kReplyTimeout = 2 * kNodeTimeout;
+
+// The time that a process or a cluster gets to start, stop or recover.
+constexpr base::Duration kRecoveryTimeout = 6 * kReassignmentDeadline;
+
+// Between checks of a state whose changes no message announces.
+constexpr base::Duration kPollInterval = 2 * kHeartbeatInterval;
+
+// The time for which a problem lasts before it is logged, and between such messages.
+constexpr base::Duration kWarningInterval = kReassignmentDeadline / 2;
+
 // Returns the delay before the next attempt to reach a peer, with jitter. It grows in proportion to
 // the outage so far, up to two heartbeat intervals.
 inline base::Duration compute_retry_delay(base::Duration heartbeat_interval,

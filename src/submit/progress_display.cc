@@ -9,6 +9,7 @@
 
 #include "base/text_format.h"
 #include "client/job_status.h"
+#include "rpc/timing.h"
 
 namespace spotps::submit {
 namespace {
@@ -16,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kEraseLine = "\r\033[K";
-constexpr base::Duration kRedrawInterval = 200ms;
 constexpr base::Duration kMinLineInterval = 1s;
 constexpr base::Duration kMaxLineInterval = 30s;
 
@@ -79,7 +79,7 @@ void ProgressDisplay::show_status(const pb::JobStatus& status) {
           : fmt::format("[{:>6}] {}\n", base::format_seconds(base::to_seconds(elapsed_time)), text);
   std::fputs(output.c_str(), stderr);
   next_output_time_ =
-      now + (is_terminal_ ? kRedrawInterval
+      now + (is_terminal_ ? rpc::kPollInterval
                           : std::clamp(elapsed_time / 10, kMinLineInterval, kMaxLineInterval));
 }
 

@@ -10,6 +10,7 @@
 #include "base/ordered_tasks.h"
 #include "client/job_status.h"
 #include "protocol/shard_map.h"
+#include "rpc/timing.h"
 #include "submit/job_errors.h"
 
 namespace spotps::submit {
@@ -19,10 +20,7 @@ using namespace std::chrono_literals;
 
 // The timeout of one request doubles with each round over a shard's holders.
 constexpr base::Duration kFirstRequestTimeout = 3s;
-constexpr base::Duration kMaxRequestTimeout = 60s;
 constexpr base::Duration kMinRetryDelay = 5ms;
-constexpr base::Duration kMaxRetryDelay = 500ms;
-constexpr base::Duration kWarningInterval = 5s;
 
 class HolderSelector {
  public:
@@ -46,10 +44,10 @@ class HolderSelector {
       const base::TimePoint now = std::chrono::steady_clock::now();
       error = make_error(error.code(), "cannot export shard {} yet: {}", shard, error.message());
       if (now - start_time > options_.outage_timeout) return error;
-      if (now - start_time > kWarningInterval) log_warning(now, error);
-      if (now - round_start_time >= timeout) timeout = std::min(2 * timeout, kMaxRequestTimeout);
-      RETURN_IF_ERROR(
-          client.sleep_for(std::clamp((now - start_time) / 4, kMinRetryDelay, kMaxRetryDelay)));
+      if (now - start_time > rpc::kWarningInterval) log_warning(now, error);
+      if (now - round_start_time >= timeout) timeout = std::min(2 * timeout, rpc::kRecoveryTimeout);
+      RETURN_IF_ERROR(client.sleep_for(
+          std::clamp((now - start_time) / 4, kMinRetryDelay, rpc::kWorkerHeartbeatInterval)));
       RETURN_IF_ERROR(refresh_shard_map(client));
     }
   }
@@ -81,7 +79,7 @@ class HolderSelector {
   void log_warning(base::TimePoint now, const Status& error) {
     const std::lock_guard lock(mutex_);
     if (now < next_warning_time_) return;
-    next_warning_time_ = now + kWarningInterval;
+    next_warning_time_ = now + rpc::kWarningInterval;
     spdlog::warn("{}", error.message());
   }
 

@@ -15,6 +15,7 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "etcd/member_options.h"
+#include "rpc/timing.h"
 
 namespace spotps::cli {
 namespace {
@@ -26,7 +27,6 @@ constexpr int kPollIntervalMs = 10;
 // After this many consecutive failures a node is not restarted.
 constexpr int kMaxFailureCount = 3;
 constexpr int kMaxWorkerFailureCount = 5;
-constexpr base::Duration kHealthyUptime = 60s;
 constexpr base::Duration kMinFailureRestartDelay = 200ms;
 // A user's worker may have work to do after its last unit.
 constexpr base::Duration kCustomWorkerExitTimeout = 10s;
@@ -166,7 +166,7 @@ class NodeSupervisor {
     spdlog::debug("{}", description);
     if (!is_expected) queue_warning(fmt::format("{}; see {}", description, node.log_path));
     if (!has_failed ||
-        (!node.is_worker() && steady_clock::now() - node.start_time > kHealthyUptime)) {
+        (!node.is_worker() && steady_clock::now() - node.start_time > rpc::kRecoveryTimeout)) {
       node.failure_count = 0;
     }
     base::Duration delay = std::chrono::milliseconds(options_.restart_delay_ms);

@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
+#include "rpc/timing.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
@@ -18,7 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr base::Duration kOutputLockTimeout = 500ms;
-constexpr base::Duration kNodeExitTimeout = 60s;
 // Below the state directory. The job exists once kLayoutFile does.
 constexpr const char* kLayoutFile = "/layout.json";
 // Marks the data of nodes that were started during the planning, and have seen no job.
@@ -189,8 +189,8 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   }
   // NFS cannot delete a directory with an open lock file. The output's lock excludes other
   // machines.
-  RETURN_IF_ERROR(
-      lock_directory(directory, kNodeExitTimeout, base::LockScope::kMachine, state.state_lock));
+  RETURN_IF_ERROR(lock_directory(directory, rpc::kRecoveryTimeout, base::LockScope::kMachine,
+                                 state.state_lock));
   if (state.is_published) return remove_train_state(run_options.output_directory);
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
   const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};

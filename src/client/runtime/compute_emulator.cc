@@ -5,12 +5,13 @@
 #include <random>
 #include <utility>
 
+#include "rpc/timing.h"
+
 namespace spotps::client {
 namespace {
 
 // The next unit starts this long before the running computation ends, to hide its pull.
 constexpr base::Duration kPrefetchTime = std::chrono::milliseconds(100);
-constexpr base::Duration kHangPollInterval = std::chrono::milliseconds(100);
 constexpr double kMinSpeed = 1e-6;
 
 }  // namespace
@@ -49,7 +50,7 @@ void ComputeEmulator::run_computation() {
   if (is_stopped_) return;
   const double speed = read_speed();
   if (speed < kMinSpeed) {
-    return executor_.post_after(kHangPollInterval, [this] { run_computation(); });
+    return executor_.post_after(rpc::kHeartbeatInterval, [this] { run_computation(); });
   }
   const base::Duration duration =
       base::scale_duration(compute_time_, queue_.front().computation.time_factor / speed);

@@ -18,7 +18,7 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
   const pb::TermStarted& term = cache_.get_state().get_term();
   if (term.term() != term_.term()) watch_term(term);
   // What has kept this coordinator from the store may have kept the leader from it too.
-  if (last_read_time_ && read_time - *last_read_time_ >= context_.options.log.write_timeout) {
+  if (last_read_time_ && read_time - *last_read_time_ >= rpc::kReplyTimeout) {
     detector_ = {rpc::kHeartbeatInterval, context_.get_running_time()};
   }
   const uint64_t write_count = cache_.get_tail().write_count();
@@ -47,7 +47,7 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
     return fmt::format("{} has gone", leader);
   // If the store is slow for everyone, the leader's pending write precedes the takeover, which
   // fails.
-  if (read_time - write_time_ >= context_.options.log.write_timeout) {
+  if (read_time - write_time_ >= rpc::kReplyTimeout) {
     return fmt::format("{} has not written to etcd for {:.1f} s", leader,
                        base::to_seconds(read_time - write_time_));
   }

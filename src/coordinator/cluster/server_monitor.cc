@@ -35,7 +35,7 @@ void ServerMonitor::start_monitoring(const protocol::JobState& state,
 
 int ServerMonitor::count_recent_restarts(protocol::ServerId server_id) const {
   const Contact& contact = contacts_[server_id];
-  return context_.get_time_since(contact.restart_time) < 6 * rpc::kReassignmentDeadline
+  return context_.get_time_since(contact.restart_time) < rpc::kRecoveryTimeout
              ? contact.restart_count
              : 0;
 }

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 
+#include "rpc/timing.h"
+
 namespace spotps::coordinator {
 namespace {
 
-constexpr base::Duration kUpdateInterval = std::chrono::milliseconds(250);
-// Changes of the fleet are combined, so that they do not displace the other events.
-constexpr base::Duration kMinWorkerEventInterval = std::chrono::seconds(5);
 constexpr size_t kMaxEventCount = 32;
 constexpr size_t kMaxNamedWorkerCount = 3;
 
@@ -30,7 +29,7 @@ std::string describe_departures(const std::set<std::string>& previous_names,
 
 bool EventLog::needs_update(pb::JobPhase phase, base::TimePoint now) const {
   return !previous_status_ || previous_status_->phase() != phase ||
-         now - update_time_ >= kUpdateInterval;
+         now - update_time_ >= rpc::kPollInterval;
 }
 
 void EventLog::update(pb::JobStatus status, const pb::ShardMap& map, base::TimePoint now) {
@@ -96,8 +95,8 @@ void EventLog::compare_servers(const pb::JobStatus& previous, const pb::JobStatu
 }
 
 bool EventLog::is_worker_event_due(const pb::JobStatus& status, base::TimePoint now) const {
-  return status.phase() == pb::PHASE_RUNNING &&
-         now - worker_event_time_ >= kMinWorkerEventInterval &&
+  // Changes of the fleet are combined, so that they do not displace the other events.
+  return status.phase() == pb::PHASE_RUNNING && now - worker_event_time_ >= rpc::kWarningInterval &&
          (status.worker_count() != worker_count_ ||
           status.counters().revocation_count() != revocation_count_);
 }

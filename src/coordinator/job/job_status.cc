@@ -5,11 +5,11 @@
 #include "coordinator/job/job_phase.h"
 #include "protocol/loss_trend.h"
 #include "protocol/spec_version.h"
+#include "rpc/timing.h"
 
 namespace spotps::coordinator {
 namespace {
 
-constexpr base::Duration kSampleInterval = std::chrono::milliseconds(250);
 constexpr base::Duration kRecentDuration = std::chrono::seconds(4);
 constexpr base::Duration kMaxSustainedDuration = std::chrono::seconds(60);
 constexpr size_t kMaxSampleCount = 256;
@@ -86,7 +86,7 @@ void RateMeter::add_sample(const protocol::JobState& state, base::TimePoint now)
   } else if (samples_.back().unit_count == state.get_committed_unit_count()) {
     return;
   }
-  if (samples_.size() >= 2 && now - samples_[samples_.size() - 2].time <= kSampleInterval)
+  if (samples_.size() >= 2 && now - samples_[samples_.size() - 2].time <= rpc::kPollInterval)
     samples_.pop_back();
   if (samples_.size() == kMaxSampleCount) samples_.pop_front();
   samples_.push_back({.time = now,

@@ -4,11 +4,11 @@
 #include <cmath>
 
 #include "protocol/worker_usage.h"
+#include "rpc/timing.h"
 
 namespace spotps::coordinator {
 namespace {
 
-constexpr base::Duration kBucketDuration = std::chrono::milliseconds(500);
 constexpr int kMaxBucketCount = 8;
 
 }  // namespace
@@ -19,7 +19,7 @@ void UsageMeter::add_report(const pb::WorkerReport& report, int server_count, ba
       !std::isfinite(protocol::sum_activity_seconds(usage) + usage.cpu_seconds())) {
     return;
   }
-  if (buckets_.empty() || now - buckets_.back().start_time >= kBucketDuration) {
+  if (buckets_.empty() || now - buckets_.back().start_time >= rpc::kWorkerHeartbeatInterval) {
     if (buckets_.size() == kMaxBucketCount) buckets_.pop_front();
     buckets_.push_back({.start_time = now});
   }
@@ -42,9 +42,9 @@ void UsageMeter::take_counters(pb::JobCounters& counters) {
 
 void UsageMeter::fill_status(base::TimePoint now, pb::JobStatus& status) const {
   std::vector<StageWait> waits(status.servers_size());
-  base::Duration duration = kBucketDuration;
+  base::Duration duration = rpc::kWorkerHeartbeatInterval;
   for (const Bucket& bucket : buckets_) {
-    if (now - bucket.start_time > kMaxBucketCount * kBucketDuration) continue;
+    if (now - bucket.start_time > kMaxBucketCount * rpc::kWorkerHeartbeatInterval) continue;
     duration = std::max(duration, now - bucket.start_time);  // The oldest bucket comes first.
     protocol::add_usage(bucket.usage, *status.mutable_recent_usage(),
                         1 / base::to_seconds(duration));

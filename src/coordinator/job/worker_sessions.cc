@@ -154,8 +154,9 @@ void WorkerSessions::tick() {
   }
   flush_effects();
   if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
-  const base::Duration interval = context_.options.worker_heartbeat_interval;
-  if (context_.get_time_since(heartbeat_time_) >= interval / 4) send_heartbeats(interval);
+  if (context_.get_time_since(heartbeat_time_) >= rpc::kHeartbeatInterval) {
+    send_heartbeats(rpc::kWorkerHeartbeatInterval - rpc::kHeartbeatInterval);
+  }
 }
 
 void WorkerSessions::delay_training(base::Duration duration) {

@@ -25,11 +25,11 @@ void LogFollower::read_suffix() {
 
 void LogFollower::read_range(etcd::KeyRange range, ApplyFunction apply) {
   const base::TimePoint read_time = context_.get_running_time();
-  next_read_time_ = read_time + context_.options.log.repeat_interval;
+  next_read_time_ = read_time + kStoreRepeatInterval;
   auto handle_entries = [this, apply, read_time, tail_index = cache_.get_tail_index()](
                             Result<std::vector<etcd::KeyValue>> entries) {
     if (tail_index != cache_.get_tail_index()) return;  // A repeated read returned first.
-    next_read_time_ = context_.get_running_time() + context_.options.log.poll_interval;
+    next_read_time_ = context_.get_running_time() + rpc::kHeartbeatInterval / 2;
     if (entries.ok()) continue_after((this->*apply)(*entries), read_time);
   };
   context_.store.read_range(std::move(range), kMaxReadEntryCount, guard_.wrap(handle_entries));

@@ -106,9 +106,8 @@ Status LogWriter::check_progress(base::Duration timeout) const {
 void LogWriter::tick() {
   if (is_writing_) {
     if (context_.get_running_time() >= repeat_time_) send_transaction();
-  } else if (context_.get_time_since(write_start_time_) >=
-             context_.options.log.heartbeat_interval) {
-    start_write();
+  } else if (context_.get_time_since(write_start_time_) >= rpc::kPollInterval) {
+    start_write();  // The standbys take it as a heartbeat.
   }
 }
 
@@ -228,7 +227,7 @@ void LogWriter::plan_truncation(Write& write) {
 
 // At most one copy of a transaction applies, because each changes the value that it requires.
 void LogWriter::send_transaction() {
-  repeat_time_ = context_.get_running_time() + context_.options.log.repeat_interval;
+  repeat_time_ = context_.get_running_time() + kStoreRepeatInterval;
   const Write& write = closed_writes_.front();
   context_.store.execute_transaction(
       write.transaction, guard_.wrap([this, write_count = write.tail.write_count()](
@@ -243,7 +242,7 @@ void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
   if (!result.ok()) {
     last_error_ = result.status();
     repeat_time_ =
-        std::min(repeat_time_, context_.get_running_time() + context_.options.log.poll_interval);
+        std::min(repeat_time_, context_.get_running_time() + rpc::kHeartbeatInterval / 2);
   } else if (result->applied ||
              result->current_value == closed_writes_.front().transaction.puts.back().value) {
     finish_write();

@@ -6,12 +6,10 @@
 
 #include "protocol/messaging.h"
 #include "protocol/shard_map.h"
+#include "rpc/timing.h"
 
 namespace spotps::server {
 namespace {
-
-// Silence after which a snapshot transfer moves to another holder.
-constexpr base::Duration kTransferTimeout = 2 * rpc::kNodeTimeout;
 
 Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
                     table::ShardRows& rows) {
@@ -45,7 +43,7 @@ void CatchUp::run_round() {
   }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const auto& [server_id, peer] = *entry++;
-    if (stalled_shards.empty() || context_.now() - peer.last_reply_time > kTransferTimeout) {
+    if (stalled_shards.empty() || context_.now() - peer.last_reply_time > rpc::kReplyTimeout) {
       drop_peer(server_id);
     }
   }
@@ -53,7 +51,7 @@ void CatchUp::run_round() {
 }
 
 void CatchUp::advance_transfers() {
-  const base::Duration resend_delay = kTransferTimeout / 4;
+  const base::Duration resend_delay = rpc::kReplyTimeout / 4;
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
@@ -96,7 +94,7 @@ void CatchUp::fill_report(pb::ServerReport& report) const {
   const bool have_all_replied =
       std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.has_replied; });
   const base::Duration timeout =
-      kTransferTimeout + (have_all_replied ? base::Duration() : rpc::kMaxTimeoutExtension);
+      rpc::kReplyTimeout + (have_all_replied ? base::Duration() : rpc::kMaxTimeoutExtension);
   for (const auto& [shard, start_time] : sourceless_times_) {
     if (context_.now() - start_time >= timeout) {
       report.add_stalled_shards(shard);

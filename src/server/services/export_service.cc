@@ -5,14 +5,13 @@
 
 #include "protocol/hash_list.h"
 #include "protocol/key_hash.h"
+#include "rpc/timing.h"
 #include "table/part_format.h"
 #include "table/shard_writer.h"
 
 namespace spotps::server {
 namespace {
 
-// An upload request is answered after this long, so that silence indicates a lost server.
-constexpr base::Duration kProgressInterval = std::chrono::milliseconds(500);
 // The memory of a running upload: its buffers, a chunk, a thread's stack and a connection.
 constexpr uint64_t kUploadMemoryBytes = object_store::kMaxWriterBufferBytes + (12 << 20);
 
@@ -256,7 +255,8 @@ void ExportService::send_values(const Request& request, const base::Buffer& valu
 void ExportService::run_maintenance() {
   const base::TimePoint now = context_.now();
   for (const auto& [upload_id, upload] : uploads_) {
-    if (now - upload->last_request_time >= kProgressInterval) send_progress(*upload);
+    // An upload request is answered periodically, so that silence indicates a lost server.
+    if (now - upload->last_request_time >= rpc::kWorkerHeartbeatInterval) send_progress(*upload);
   }
   std::erase_if(uploads_, [&](const auto& entry) {
     return now - entry.second->last_request_time > rpc::kReassignmentDeadline;
