@@ -55,8 +55,7 @@ TEST(CommitGroupTest, AnIncompleteGroupIsWrittenAfterTheInterval) {
   });
   const base::TimePoint start_time = scenario.simulator.now();
   scenario.wait_for_commit(grant.unit);
-  EXPECT_LT(scenario.simulator.now() - start_time,
-            coordinator::LogOptions().heartbeat_interval / 2);
+  EXPECT_LT(scenario.simulator.now() - start_time, rpc::kPollInterval / 2);
 }
 
 }  // namespace
