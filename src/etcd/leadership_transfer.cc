@@ -16,11 +16,11 @@ constexpr int kMaxDoublingCount = 6;
 bool SlowWriteMonitor::record_write(base::TimePoint start_time, base::TimePoint end_time) {
   const base::Duration latency = end_time - start_time;
   const base::Duration interval = end_time - std::exchange(last_end_time_, end_time);
+  const base::Duration slow_time =
+      latency < rpc::kHeartbeatInterval ? base::Duration() : std::min(latency, interval);
   // One long stall, as in an election, is no evidence against the present leader.
-  const base::Duration slow_time = latency < rpc::kHeartbeatInterval
-                                       ? base::Duration()
-                                       : std::min({latency, interval, 2 * rpc::kHeartbeatInterval});
-  slow_duration_ = std::max(base::Duration(), slow_duration_ - interval / 5) + slow_time;
+  slow_duration_ = std::max(base::Duration(), slow_duration_ - (interval - slow_time) / 5) +
+                   std::min(slow_time, 2 * rpc::kHeartbeatInterval);
   if (end_time - last_alarm_time_ > rpc::kNodeTimeout * (4 << kMaxDoublingCount)) alarm_count_ = 0;
   if (slow_duration_ < rpc::kNodeTimeout * (1 << std::min(alarm_count_, kMaxDoublingCount)))
     return false;
