@@ -275,6 +275,18 @@ TEST_F(LoadedClusterTest, ANewCoordinatorDoesNotRestartTheTimeoutOfASilentServer
   expect_no_running_server_lost();
 }
 
+// etcd's leader is usually on the active coordinator's machine, and fails with it.
+TEST_F(LoadedClusterTest, AWriteThatIsReadAfterAnElectionIsNoFreshHeartbeat) {
+  Host& leader = *cluster.find_active_coordinator();
+  cluster.store.is_unreachable = [&](const std::string& name) { return name != leader.name; };
+  simulator.run_for(100ms);
+  cluster.crash_host(leader, /*is_power_loss=*/true);
+  simulator.run_for(1s);
+  cluster.store.is_unreachable = [](const std::string&) { return false; };
+  EXPECT_TRUE(
+      simulator.run_until([&] { return cluster.get_job_state().get_term().term() == 2; }, 900ms));
+}
+
 // Servers connect to each other only to copy replicas.
 TEST_F(LoadedClusterTest, ADelayedFirstPacketMovesNoReplicaASecondTime) {
   cluster.network.first_packet_delay = 3s;
