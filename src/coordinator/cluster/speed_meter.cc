@@ -13,6 +13,8 @@ namespace {
 constexpr double kMinLimitingUtilization = 0.6;
 // Bounds each speed relative to the mean. ShareController evicts a server that is slower still.
 constexpr double kMaxSpeedRatio = 4;
+// An overestimate slows the whole fleet, and an underestimate wastes only part of one server.
+constexpr double kMaxSpeedIncrease = 1.25;
 // Replicas are small at a job's start, so the first estimate is worth a move although it is rough.
 constexpr size_t kFirstSampleCount = 4;
 constexpr size_t kSampleCount = 20;
@@ -81,6 +83,7 @@ std::vector<double> SpeedMeter::take_speeds(double tolerance) {
     const double utilization = compute_quartiles(speeds.size(), &Sample::utilization)[1];
     speeds.push_back(std::clamp(std::clamp(load.speed, quartiles[0], quartiles[2]),
                                 1 / kMaxSpeedRatio, kMaxSpeedRatio));
+    speeds.back() = std::min(speeds.back(), kMaxSpeedIncrease * load.speed);
     has_limiting_server |=
         utilization >= kMinLimitingUtilization && speeds.back() < (1 - tolerance) * load.speed;
   }
