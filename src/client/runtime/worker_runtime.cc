@@ -395,10 +395,13 @@ void WorkerRuntime::serve_waiters() {
 }
 
 void WorkerRuntime::take_usage(pb::WorkerUsage& usage) {
+  if (!layout_) return;  // A report can precede handle_joined.
   activity_meter_.take_seconds(usage);
   const base::Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   usage.set_cpu_seconds(base::to_seconds(cpu_time - std::exchange(reported_cpu_time_, cpu_time)));
-  if (!load_meter_) return;
+  if (!load_meter_) {
+    return usage.set_busy_seconds(usage.cpu_seconds() / std::max(options_.core_count, 1U));
+  }
   const double busy_seconds = load_meter_->measure_busy_seconds();
   usage.set_busy_seconds(busy_seconds - std::exchange(reported_busy_seconds_, busy_seconds));
 }

@@ -107,8 +107,7 @@ void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
       return !range.is_fetched() && read.units.overlaps({range.begin(), range.end()});
     };
     if (std::ranges::none_of(input.unprepared_ranges(), is_fetching)) finish_fetch(worker, read);
-    if (worker.ready_runs.overlaps(read.units))
-      timing_.record_partial_read(read, now_);
+    if (worker.ready_runs.overlaps(read.units)) timing_.record_partial_read(read, now_);
     if (!worker.is_waiting_for_memory || !worker.unprepared_units.overlaps(read.units)) continue;
     read.started_at = now_;
     read.is_timed = false;
@@ -117,6 +116,7 @@ void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {
     if (worker.unprepared_units.overlaps(read.units)) return false;
     if (is_sample(worker, read)) {
       timing_.record_read(worker, read, now_);
+      utilization_.add_read_units(read.units.size());
       move_credit_ = std::min(move_credit_ + kMoveFraction, kMaxMoveCredit);
     }
     --read_count_;

@@ -184,6 +184,7 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   open_units_.erase_units(attempt.units);
   uncommitted_units_.erase(attempt.units);
 
+  utilization_.add_committed_units(attempt.units.size());
   winner.committed_unit_count += attempt.units.size();
   winner.fault_count = 0;
   winner.has_lost_units = winner.is_reassignment_counted = false;

@@ -22,6 +22,8 @@ class UtilizationMeter {
  public:
   void add_interval(Constraint constraint, base::Duration duration);
   void add_usage(const pb::WorkerUsage& usage, uint32_t core_count);
+  void add_read_units(int64_t count) { read_unit_count_ += static_cast<double>(count); }
+  void add_committed_units(int64_t count) { committed_unit_count_ += static_cast<double>(count); }
 
   Constraint get_constraint() const;
   // Returns 0 before the first usage.
@@ -30,7 +32,10 @@ class UtilizationMeter {
  private:
   std::array<double, static_cast<size_t>(Constraint::kRamp) + 1> constraint_seconds_{};
   double busy_seconds_ = 0;
+  double compute_seconds_ = 0;  // Part of busy_seconds_.
   double worker_seconds_ = 0;
+  double read_unit_count_ = 0;
+  double committed_unit_count_ = 0;
 };
 
 // Returns how many workers it takes to do the work of busy_worker_count without queueing.

@@ -189,6 +189,37 @@ TEST(SplitsTest, SurplusWorkersStayStandbysWhileALimitSetsTheRate) {
   EXPECT_LT(reader_ids.size(), 400);
 }
 
+TEST(SplitsTest, UsefulWorkerCountIsRightWithinAFactorOfOneAndAHalf) {
+  const std::pair<const char*, std::function<void(FleetOptions&)>> bottlenecks[] = {
+      {"store", [](FleetOptions& options) { options.store_units_per_second = 1500; }},
+      {"servers",
+       [](FleetOptions& options) {
+         options.get_server_time = [](uint32_t unit_count) { return unit_count * 300us; };
+       }},
+      {"limit, while workers read ahead", [](FleetOptions& options) {
+         options.scheduling.set_max_units_in_flight(96);
+         options.store_units_per_second = 3000;
+       }}};
+  for (const auto& [name, configure] : bottlenecks) {
+    SCOPED_TRACE(name);
+    // Returns the units that commit in 4 s, and the estimate.
+    const auto run_fleet = [&configure = configure](uint32_t worker_count) {
+      FleetOptions options = make_split_options(worker_count, 4000);
+      options.staleness_bound = 100;
+      configure(options);
+      FleetSimulation fleet(options);
+      fleet.run_for(8s);
+      const pb::JobStatus status = fleet.get_status();
+      fleet.run_for(4s);
+      return std::pair(fleet.get_status().committed_unit_count() - status.committed_unit_count(),
+                       status.useful_worker_count());
+    };
+    const auto [unit_count, useful_count] = run_fleet(60);
+    EXPECT_GT(run_fleet(useful_count * 3 / 2).first, 0.95 * unit_count);
+    EXPECT_LT(run_fleet(useful_count * 2 / 3).first, 0.95 * unit_count);
+  }
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
