@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/prefetch.h"
+#include "base/vectorize.h"
 #include "table/part_format.h"
 
 namespace spotps::table {
@@ -48,7 +49,9 @@ void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) con
     row = load_unaligned<std::byte*>(replace_null(row, &kZeros));
     prefetch_row(replace_null(row, &kZeros), row_bytes);
   }
-  // A processor may drop prefetches. Their misses overlap here, but not in a kernel's long loop.
+  // Zen 3 drops most of those prefetches. Their misses overlap in the loop below, but not in a
+  // kernel's longer one. Zen 5 keeps them, and would lose 2 ns for each row.
+  if (base::has_avx512()) return;
   const size_t last_offset = std::min(row_bytes, kZeros.size()) - 1;
   for (const std::byte* row : std::span(rows, hashes.size())) {
     row = replace_null(row, &kZeros);
