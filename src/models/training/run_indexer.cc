@@ -42,6 +42,7 @@ SPOTPS_VECTORIZED size_t copy_rare_keys(std::span<const uint64_t> keys, const Fr
     }
     std::fill_n(&flags[size], 8, 0);
     size_t count = 0;
+#pragma GCC unroll 4
     for (size_t index = 0; index < size; index += 8) {
       uint64_t word = 0;
       std::memcpy(&word, &flags[index], 8);
@@ -55,6 +56,7 @@ SPOTPS_VECTORIZED size_t copy_rare_keys(std::span<const uint64_t> keys, const Fr
     for (; row < row_begins.size() && row_begins[row] < begin + size; ++row) {
       rare_offsets[row] = first_offset + total_count + ranks[row_begins[row] - begin];
     }
+#pragma GCC unroll 8
     for (size_t index = 0; index < count; ++index) {
       rare_keys[total_count + index] = keys[begin + positions[index]];
     }
@@ -75,6 +77,7 @@ SPOTPS_VECTORIZED void gather_numbers(const uint64_t* slots, const PackedFeature
     return row < offsets.size() ? offsets[row] : features.rare_numbers.size();
   };
   base::ScratchArray<uint32_t> rows;  // Of each feature of a block.
+  base::ScratchArray<uint32_t> targets;
   for (size_t first_row = 0; first_row < offsets.size(); first_row += kBlockRowCount) {
     const size_t end_row = std::min(first_row + kBlockRowCount, offsets.size());
     const size_t begin = offsets[first_row];
@@ -87,12 +90,21 @@ SPOTPS_VECTORIZED void gather_numbers(const uint64_t* slots, const PackedFeature
       }
     }
     int32_t* const numbers = features.rare_numbers.data() + begin;
-#pragma GCC unroll 4
+    const uint32_t* const feature_rows = rows.data();
+#pragma GCC unroll 8
     for (size_t index = 0; index < count; ++index) {
       base::prefetch_line(slots + numbers[index + kPadding]);
       numbers[index] = static_cast<int32_t>(slots[numbers[index]]);
-      singleton_rows[std::min(reflect_singleton_index(numbers[index]), singleton_count)] =
-          rows[index];
+    }
+    targets.reset(count + kPadding);
+    uint32_t* const indexes = targets.data();
+    for (size_t index = 0; index < count + kPadding; ++index) {
+      indexes[index] = std::min(reflect_singleton_index(numbers[index]), singleton_count);
+    }
+#pragma GCC unroll 8
+    for (size_t index = 0; index < count; ++index) {
+      base::prefetch_line(singleton_rows + indexes[index + kPadding]);
+      singleton_rows[indexes[index]] = feature_rows[index];
     }
   }
 }
@@ -121,7 +133,6 @@ void RunIndexer::clear_features(PackedFeatures& features) {
   features.ids.clear();
   features.rare_numbers.clear();
   features.rare_offsets.clear();
-  id_usages_.assign(FrequentKeys::kIdLimit, {});
   partitions_.clear();
 }
 
@@ -129,7 +140,7 @@ void RunIndexer::add_rows(std::span<const uint64_t> keys, std::span<const uint32
                           IndexedRun& run) {
   PackedFeatures& features = run.packed_features;
   FrequentKeys::Id* const ids = features.ids.extend(keys.size());
-  dictionary_.find_ids(keys, ids - features.ids.data(), ids, id_usages_.data());
+  dictionary_.find_ids(keys, ids);
   rare_keys_.reset(keys.size());
   rare_keys_.resize(copy_rare_keys(keys, ids, row_begins, features.rare_numbers.size(),
                                    rare_keys_.data(),
@@ -163,6 +174,7 @@ void RunIndexer::finish_run(IndexedRun& run) {
 
 // Sets lists_ and extra_numbers_, and the keys, occurrence_counts and list_key_indexes of run.
 void RunIndexer::list_keys(IndexedRun& run) {
+  FrequentKeys::count_ids(run.packed_features.ids, id_usages_);
   // Two entries make a key a repeated one.
   const std::span<const uint64_t> frequent_keys = dictionary_.get_keys();
   rare_keys_.reset(2 * frequent_keys.size() + pinned_keys_.size());
