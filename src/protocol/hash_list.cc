@@ -20,32 +20,40 @@ void store_word(uint64_t word, std::byte* bytes) { std::memcpy(bytes, &word, siz
 
 constexpr uint64_t make_mask(uint32_t bit_count) { return (uint64_t{1} << bit_count) - 1; }
 
-// Both current words stay in registers, and are stored for every hash instead of after a branch.
+// Requires a zeroed bitmap. The first loop vectorizes. The current packed word stays in a register,
+// and is stored for every hash instead of after a branch.
 SPOTPS_VECTORIZED void write_hashes(HashListShape shape, const uint64_t* hashes,
                                     std::byte* bitmap) {
-  const uint32_t packed_bit_count = shape.get_packed_bit_count();
+  constexpr size_t kChunkSize = 256;
+  std::array<uint64_t, kChunkSize> byte_offsets;
+  std::array<uint64_t, kChunkSize> bit_masks;
+  std::array<uint64_t, kChunkSize> fields;
+  const uint64_t packed_bit_count = shape.get_packed_bit_count();
+  const uint64_t remainder_bit_count = shape.remainder_bit_count;
+  const uint64_t extra_bit_count = shape.extra_bit_count;
   const uint64_t remainder_mask = make_mask(shape.remainder_bit_count);
   std::byte* packed = bitmap + shape.get_bitmap_bytes();
-  uint64_t bitmap_word = 0;
-  uint64_t word_index = 0;
-  for (size_t index = 0; index < shape.hash_count; ++index) {
-    const uint64_t position = (hashes[index] >> 32 >> shape.remainder_bit_count) + index;
-    bitmap_word &= -uint64_t{position / 64 == word_index};
-    bitmap_word |= uint64_t{1} << (position % 64);
-    word_index = position / 64;
-    store_word(bitmap_word, bitmap + 8 * word_index);
-  }
   uint64_t packed_word = 0;
   uint64_t pending_bit_count = 0;
-  for (size_t index = 0; index < shape.hash_count; ++index) {
-    const uint64_t hash = hashes[index];
-    packed_word |= ((hash >> 32 & remainder_mask) << shape.extra_bit_count | (hash & UINT32_MAX))
-                   << pending_bit_count;
-    store_word(packed_word, packed);
-    pending_bit_count += packed_bit_count;
-    packed += pending_bit_count / 8;
-    packed_word >>= pending_bit_count & 56;
-    pending_bit_count %= 8;
+  for (size_t first_index = 0; first_index < shape.hash_count; first_index += kChunkSize) {
+    const size_t count = std::min(kChunkSize, shape.hash_count - first_index);
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t hash = hashes[first_index + index];
+      const uint64_t position = (hash >> 32 >> remainder_bit_count) + first_index + index;
+      byte_offsets[index] = position / 8;
+      bit_masks[index] = 1U << static_cast<uint32_t>(position % 8);
+      fields[index] = (hash >> 32 & remainder_mask) << extra_bit_count | (hash & UINT32_MAX);
+    }
+#pragma GCC unroll 4
+    for (size_t index = 0; index < count; ++index) {
+      bitmap[byte_offsets[index]] |= static_cast<std::byte>(bit_masks[index]);
+      packed_word |= fields[index] << pending_bit_count;
+      store_word(packed_word, packed);
+      pending_bit_count += packed_bit_count;
+      packed += pending_bit_count / 8;
+      packed_word >>= pending_bit_count & 56;
+      pending_bit_count %= 8;
+    }
   }
 }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint16_t kFormatVersion = 2;
 constexpr size_t kWordBytes = 8;
+constexpr size_t kValidationBatchSize = 512;
 
 struct SliceHeader {
   uint16_t format_version = kFormatVersion;
@@ -131,10 +132,25 @@ Result<Slice> decode_slice(const base::Buffer& payload, size_t offset) {
   return slice;
 }
 
+// get_shard divides the range of this position evenly among the shards.
+constexpr uint64_t get_shard_position(uint64_t key) { return base::mix64(key) >> 32; }
+
+constexpr uint64_t get_first_shard_position(ShardId shard, uint32_t shard_count) {
+  return ((uint64_t{shard} << 32) + shard_count - 1) / shard_count;
+}
+
 SPOTPS_VECTORIZED bool are_hashes_valid(std::span<const uint64_t> hashes, ShardId shard,
                                         uint32_t shard_count, bool& has_repetition) {
-  uint32_t errors = 0;
-  for (const uint64_t hash : hashes) errors |= get_shard(restore_key(hash), shard_count) ^ shard;
+  // Separate loops for 32-bit and 64-bit arithmetic need fewer shuffles.
+  std::array<uint64_t, kValidationBatchSize> keys;
+  for (size_t index = 0; index < hashes.size(); ++index) keys[index] = restore_key(hashes[index]);
+  const uint64_t min_position = get_first_shard_position(shard, shard_count);
+  const uint64_t max_position = get_first_shard_position(shard + 1, shard_count) - 1;
+  uint64_t margins = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const uint64_t position = get_shard_position(keys[index]);
+    margins |= (position - min_position) | (max_position - position);
+  }
   uint64_t inversions = 0;
   uint64_t repetitions = 0;
   for (size_t index = 1; index < hashes.size(); ++index) {
@@ -142,7 +158,7 @@ SPOTPS_VECTORIZED bool are_hashes_valid(std::span<const uint64_t> hashes, ShardI
     repetitions |= uint64_t{hashes[index] == hashes[index - 1]};
   }
   has_repetition = repetitions != 0;
-  return errors == 0 && inversions == 0;
+  return margins >> 63 == 0 && inversions == 0;
 }
 
 Status describe_invalid_keys(const Block& block, ShardId shard, uint32_t shard_count) {
@@ -216,7 +232,7 @@ Status verify_checksum(const Slice& slice) {
 }
 
 Status validate_keys(const Slice& slice, uint32_t shard_count, bool* are_distinct) {
-  std::array<uint64_t, 512> buffer;
+  std::array<uint64_t, kValidationBatchSize> buffer;
   for (const Block& block : slice.blocks) {
     // Each batch after the first starts with the last hash of the previous one.
     size_t overlap = 0;

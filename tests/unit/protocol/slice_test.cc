@@ -86,6 +86,29 @@ TEST(SliceTest, DecodesExtremeAndClusteredHashesInBatchesUpToALimit) {
   }
 }
 
+uint64_t invert_mix64(uint64_t value) {
+  value = (value ^ value >> 31 ^ value >> 62) * 0x319642b2d24d8ec3;
+  value = (value ^ value >> 27 ^ value >> 54) * 0x96de1b173f119089;
+  return (value ^ value >> 30 ^ value >> 60) - 0x9e3779b97f4a7c15;
+}
+
+TEST(SliceTest, ValidationAgreesWithGetShardAtEveryBoundary) {
+  ASSERT_EQ(base::mix64(invert_mix64(12345)), 12345);
+  for (const uint32_t shard_count : {1, 2, 7, 24}) {
+    for (uint64_t boundary = 0; boundary < shard_count; ++boundary) {
+      for (const int offset : {-1, 0, 1}) {
+        const std::array keys = {invert_mix64(((boundary << 32) / shard_count + offset) << 32)};
+        for (ShardId shard = 0; shard <= shard_count; ++shard) {
+          const Slice slice =
+              decode_slices(encode_slice(shard, 0, Operation::kRead, keys))->front();
+          ASSERT_EQ(validate_keys(slice, shard_count).ok(),
+                    get_shard(keys[0], shard_count) == shard);
+        }
+      }
+    }
+  }
+}
+
 TEST(SliceTest, TakesUnder28BitsForEachOfManyKeysOf38Bits) {
   std::mt19937_64 generator(4);
   std::vector<uint64_t> keys(5000);
