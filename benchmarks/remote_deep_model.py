@@ -46,13 +46,13 @@ def main() -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     objects = encode_objects(run_command(SPOTPS_BINARY, "generate", "--rows", arguments.rows),
                              "parquet", arguments.rows)
-    job = spotps.Job(spotps.torch.make_tables(deepfm.DeepFm(FIELD_COUNT)), data=STORE_LOCATION)
+    job = spotps.Job(spotps.torch.make_tables(deepfm.DeepFm(FIELD_COUNT)), data=STORE_LOCATION,
+                     server_count=arguments.servers)
     with (contextlib.closing(SlowStore(objects)) as store,
           tempfile.TemporaryDirectory(dir=arguments.directory) as directory):
         os.environ["SPOTPS_TRACE_DIRECTORY"] = directory
         with spotps.LocalCluster(
                 job, Path(directory, "out"), worker_count=arguments.workers,
-                server_count=arguments.servers,
                 worker_command=[sys.executable, deepfm.__file__, "--worker"],
                 arguments=[f"--epochs={arguments.epochs}", *train_options]) as cluster:
             cluster.wait()

@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.common import BUILD_DIRECTORY, SPOTPS_BINARY, make_parser, run_command
+from benchmarks.common import SPOTPS_BINARY, make_parser, run_command
 from benchmarks.slow_store import STORE_LOCATION, SlowStore, encode_objects
 
 FORMATS = ["text", "gzip", "zstd", "parquet"]

@@ -37,7 +37,8 @@ void RequestLimiter::record_success() {
   const std::lock_guard lock(mutex_);
   last_success_time_ = std::chrono::steady_clock::now();
   last_error_ = {};
-  ++success_count_;
+  error_allowance_ =
+      std::min<double>(error_allowance_ + 1.0 / kSuccessesPerSporadicError, kMaxSporadicErrorCount);
   if (waiters_.empty()) return;
   const bool was_throttled = last_decrease_time_ != TimePoint();
   limit_ = std::min<double>(limit_ + (was_throttled ? 1 / limit_ : 1), kMaxLimit);
@@ -47,7 +48,8 @@ void RequestLimiter::record_success() {
 void RequestLimiter::record_failure(const Status& error, bool is_throttled, TimePoint send_time) {
   const std::lock_guard lock(mutex_);
   last_error_ = error;
-  if (!is_throttled || std::exchange(success_count_, 0) >= kMinIsolatingSuccessCount) return;
+  if (!is_throttled || std::exchange(error_allowance_, std::max(error_allowance_ - 1, 0.0)) >= 1)
+    return;
   if (send_time <= last_decrease_time_) return;
   last_decrease_time_ = std::chrono::steady_clock::now();
   limit_ = std::max<double>(limit_ / 2, kMinLimit);

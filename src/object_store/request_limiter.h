@@ -18,8 +18,10 @@ class RequestLimiter {
 
   static constexpr int kMinLimit = 2;  // One long transfer must not block all others.
   static constexpr int kMaxLimit = 64;
-  // Stores also answer 503 sporadically. One that follows this many successes is not throttling.
-  static constexpr int kMinIsolatingSuccessCount = 16;
+  // Stores also answer 503 sporadically. That is throttling only beyond this many in a burst, and
+  // one more for every kSuccessesPerSporadicError.
+  static constexpr int kMaxSporadicErrorCount = 2;
+  static constexpr int kSuccessesPerSporadicError = 16;
 
   explicit RequestLimiter(int initial_limit) : limit_(initial_limit) {}
 
@@ -42,7 +44,7 @@ class RequestLimiter {
   std::list<std::condition_variable_any> waiters_;
   double limit_;
   int in_flight_count_ = 0;
-  int64_t success_count_ = kMinIsolatingSuccessCount;  // Since the last throttled request.
+  double error_allowance_ = kMaxSporadicErrorCount;
   TimePoint last_decrease_time_;
   TimePoint last_success_time_;
   Status last_error_;  // OK after a success.

@@ -274,7 +274,8 @@ def test_a_compressed_page_of_nulls_may_have_no_value_bytes(write_files, tmp_pat
 
 
 @pytest.mark.parametrize("cell, stored_type, new_type, type_name", [
-    (uuid.UUID(int=1), b"\xec", b"\x0c\x22", "geometry"), ([b"x"], b"\x3c", b"\x0c\x20", "variant")])
+    (uuid.UUID(int=1), b"\xec", b"\x0c\x22", "geometry"),
+    ([b"x"], b"\x3c", b"\x0c\x20", "variant")])
 def test_a_column_of_a_new_logical_type_can_be_ignored(write_files, tmp_path, cell, stored_type,
                                                        new_type, type_name):
     path = tmp_path / "table"

@@ -25,6 +25,8 @@ constexpr double kMinStripeCount = 4;
 // A stripe costs up to one segment more than its length, so this bounds the bytes read to 2.7
 // times.
 constexpr double kMinSegmentsPerStripe = 0.6;
+// Small files take a request each, however long their stripe is.
+constexpr double kMaxFilesPerStripe = 4;
 
 double estimate_length(const pb::Manifest& manifest, double feature_count) {
   return data::estimate_position_count(manifest,
@@ -46,7 +48,8 @@ void plan_stripes(pb::Workload& workload) {
   const pb::Manifest& manifest = workload.manifest();
   const double min_stripe_length =
       std::max(kMinSegmentsPerStripe * data::get_mean_segment_length(manifest),
-               kMinRequestSize / data::get_bytes_per_position(manifest));
+               std::min(kMinRequestSize / data::get_bytes_per_position(manifest),
+                        kMaxFilesPerStripe * manifest.position_count() / manifest.files_size()));
   const bool is_grouped = manifest.is_grouped_by_label();
   const double split_length =
       std::max(std::min(min_stripe_length * (is_grouped ? kMaxStripeCount : kPlannedStripeCount),

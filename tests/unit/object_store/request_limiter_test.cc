@@ -41,6 +41,19 @@ TEST(RequestLimiterTest, SporadicThrottlingErrorsKeepTheLimit) {
   EXPECT_EQ(limiter.get_limit(), 16);
 }
 
+TEST(RequestLimiterTest, PairsOfSporadicErrorsKeepTheLimitButAnErrorRateOfATenthLowersIt) {
+  for (const auto& [period, expected_limit] :
+       {std::pair(100, 16), {20, RequestLimiter::kMinLimit}}) {
+    RequestLimiter limiter(16);
+    for (int index = 0; index < 1000; ++index) {
+      if (index % period < 2)
+        limiter.record_failure(make_throttling_error(), true, SteadyClock::now());
+      limiter.record_success();
+    }
+    EXPECT_EQ(limiter.get_limit(), expected_limit);
+  }
+}
+
 TEST(RequestLimiterTest, TheLimitGrowsOnlyWhileRequestsWait) {
   RequestLimiter limiter(2);
   acquire_all_slots(limiter);
