@@ -39,6 +39,6 @@ class RemoteParquet:
         print("every count is exact")
 
     def _read_counts(self, directory: Path, factor: int) -> dict[bytes, list[int]]:
-        lines = run_command(self._binary, "export", f"--model={directory}").splitlines()
+        lines = run_command(self._binary, "export", f"--model={directory}/model").splitlines()
         return {key: [factor * int(count) for count in counts]
                 for _, key, *counts in map(bytes.split, lines)}
