@@ -22,6 +22,7 @@
 | 75602a9 | 2, 3 | 6 of 6 | 3.7 s; 8.2 s; 6.4 s |
 | dfd6f0e | 2 | 3 of 3 | 4.1 s; 8.1 s; 9.2 s, at a load average of up to 170 |
 | Just before aad3d0a | 1, 4, 5, shuffled only | 3 of 3 | 2.7 s; 5.5 s; 6.4 s |
+| 8b5a93f | 2, 6 | 6 of 6 | 8.6 s; 9.0 s; 4.5 s |
 
 ## A slow worker or a slow store
 
@@ -40,3 +41,8 @@ late reads only once a probe has finished first. A hung read is always repeated.
 A read that takes longer than its workers live seldom finishes, however promptly it moves: shuffled input with
 `--input-memory-mib 16` took 5 to 23 s for a read in a scenario whose workers live 13 s. If a worker and the coordinator
 fail together, the successor reads that worker's splits in input order, since it cannot tell them from unassigned ones.
+
+A moved split waits for its new worker's memory, behind that worker's older units. That is the probable cause of a miss in
+`paused_splits` (seed 2, bound 3, at ba87f45), whose budget holds one split: the hung read of object 41 was not repeated for 13 s,
+while the oldest units were in objects 8 to 19. Exempting such reads from the budget was rejected, because each keeps its memory
+until it is trained.
