@@ -22,10 +22,52 @@ using namespace std::chrono_literals;
 constexpr base::Duration kFirstRequestTimeout = 3s;
 constexpr base::Duration kMinRetryDelay = 5ms;
 
+// A bipartite matching of shards to the servers of their replicas, by augmenting paths.
+class ShardMatching {
+ public:
+  explicit ShardMatching(const pb::ShardMap& map)
+      : map_(map), shards_by_server_(map.servers_size()) {
+    for (int shard = 0; shard < map.shards_size(); ++shard) {
+      std::set<protocol::ServerId> visited_ids;
+      server_ids_.emplace_back();
+      if (map.shards(shard).replicas().empty()) continue;
+      while (!assign_shard(shard, visited_ids)) ++max_shard_count_;
+    }
+  }
+
+  const std::vector<protocol::ServerId>& get_server_ids() const { return server_ids_; }
+
+ private:
+  bool assign_shard(int shard, std::set<protocol::ServerId>& visited_ids) {
+    for (const auto& replica : map_.shards(shard).replicas()) {
+      std::vector<int>& shards = shards_by_server_[replica.server_id()];
+      if (shards.size() == max_shard_count_) {
+        if (!visited_ids.insert(replica.server_id()).second) continue;
+        const auto moved_shard = std::ranges::find_if(
+            shards, [&](int other) { return assign_shard(other, visited_ids); });
+        if (moved_shard == shards.end()) continue;
+        shards.erase(moved_shard);
+      }
+      shards.push_back(shard);
+      server_ids_[shard] = replica.server_id();
+      return true;
+    }
+    return false;
+  }
+
+  const pb::ShardMap& map_;
+  std::vector<std::vector<int>> shards_by_server_;
+  std::vector<protocol::ServerId> server_ids_;
+  size_t max_shard_count_ = 1;
+};
+
 class HolderSelector {
  public:
   HolderSelector(const RunOptions& options, const pb::JobReply& job)
-      : options_(options), job_(job), shard_map_(job.shard_map()) {}
+      : options_(options),
+        job_(job),
+        first_holder_ids_(choose_first_holders(job.shard_map())),
+        shard_map_(job.shard_map()) {}
 
   // Thread-safe, with one client for each thread.
   Status process_shard(client::OperatorClient& client, protocol::ShardId shard,
@@ -58,7 +100,8 @@ class HolderSelector {
     const std::lock_guard lock(mutex_);
     std::vector<std::string> addresses;
     for (const protocol::ServerId server_id : protocol::list_holders(shard_map_.shards(shard))) {
-      addresses.push_back(shard_map_.servers(server_id).address());
+      addresses.insert(server_id == first_holder_ids_[shard] ? addresses.begin() : addresses.end(),
+                       shard_map_.servers(server_id).address());
     }
     std::stable_partition(addresses.begin(), addresses.end(),
                           [&](const auto& address) { return !silent_servers_.contains(address); });
@@ -85,6 +128,7 @@ class HolderSelector {
 
   const RunOptions& options_;
   const pb::JobReply& job_;
+  const std::vector<protocol::ServerId> first_holder_ids_;
 
   std::mutex mutex_;
   pb::ShardMap shard_map_;
@@ -93,6 +137,10 @@ class HolderSelector {
 };
 
 }  // namespace
+
+std::vector<protocol::ServerId> choose_first_holders(const pb::ShardMap& map) {
+  return ShardMatching(map).get_server_ids();
+}
 
 pb::SealedShard ShardHolder::describe_shard() const {
   pb::SealedShard description;

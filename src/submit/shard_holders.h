@@ -39,4 +39,9 @@ Status check_is_sealed(const pb::JobReply& job, uint64_t job_id);
 Status process_shards(const RunOptions& options, const pb::JobReply& job, int thread_count,
                       absl::FunctionRef<Status(ShardHolder&)> process);
 
+// Returns the server that process_shards tries first for each shard. It minimizes the most shards
+// of any server, whose link would limit an export: a fast server has more replicas, but no faster
+// link.
+std::vector<protocol::ServerId> choose_first_holders(const pb::ShardMap& map);
+
 }  // namespace spotps::submit

@@ -8,7 +8,9 @@
 #include <list>
 
 #include "base/file_system.h"
+#include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
+#include "submit/shard_holders.h"
 #include "unit/models/model_fixture.h"
 #include "unit/submit/mock_node.h"
 
@@ -201,6 +203,23 @@ TEST_F(ShardExportTest, GivesUpAfterTheOutageTimeout) {
 TEST_F(ShardExportTest, RefusesARowThatIsNotFinite) {
   add_holder(NAN, cause_no_fault);
   EXPECT_EQ(run_export(job_).code(), ErrorCode::kFailedPrecondition);
+}
+
+TEST(ShardHoldersTest, AServerWithMoreReplicasExportsNoMoreShards) {
+  constexpr int kServerCount = 24;
+  pb::ShardMap map;
+  for (int index = 0; index < kServerCount; ++index) map.add_servers();
+  for (int index = 0; index < 6 * kServerCount; ++index) {
+    pb::ShardMap::Shard& shard = *map.add_shards();
+    shard.add_replicas()->set_server_id(
+        index % 4 == 1 ? 0 : (index + 1 + index / kServerCount) % kServerCount);
+    shard.add_replicas()->set_server_id(index % kServerCount);
+  }
+  const std::vector<protocol::ServerId> server_ids = choose_first_holders(map);
+  for (int index = 0; index < map.shards_size(); ++index) {
+    EXPECT_THAT(protocol::list_holders(map.shards(index)), testing::Contains(server_ids[index]));
+    EXPECT_EQ(std::ranges::count(server_ids, server_ids[index]), 6);
+  }
 }
 
 }  // namespace
