@@ -18,6 +18,8 @@ constexpr double kMaxSpeedIncrease = 1.25;
 // Replicas are small at a job's start, so the first estimate is worth a move although it is rough.
 constexpr size_t kFirstSampleCount = 4;
 constexpr size_t kSampleCount = 20;
+// A later move costs more, and workers can take a third of a server's work away with their pulls.
+constexpr double kLaterToleranceRatio = 1.5;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ std::vector<double> SpeedMeter::take_speeds(double tolerance) {
     return load.replica_count > 0 && load.speed != 1;
   });
   if (samples_.size() < (has_estimates ? kSampleCount : kFirstSampleCount)) return {};
+  if (has_estimates) tolerance *= kLaterToleranceRatio;
   const auto compute_quartiles = [this](size_t index, double Sample::*field) {
     std::vector<double> values(samples_.size());
     std::ranges::transform(samples_, values.begin(),

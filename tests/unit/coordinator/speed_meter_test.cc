@@ -25,6 +25,8 @@ TEST(SpeedMeterTest, EstimatesSpeedsOnlyIfASlowServerLimitsTheRate) {
       {"low utilization", 3s, {{12, 0.2}, {12, 0.4}, {12, 0.2}}, {}},
       {"small difference", 3s, {{12, 0.8}, {12, 0.95}, {12, 0.8}}, {}},
       {"speeds in force", 3s, {{14, 0.9, 0, 1.2}, {7, 0.9, 0, 0.6}, {14, 0.9, 0, 1.2}}, {}},
+      {"small later difference", 20s, {{9, 0.8, 0, 1.2}, {11, 0.8, 0, 0.8}}, {}},
+      {"large later difference", 20s, {{7, 0.8, 0, 1.2}, {13, 0.8, 0, 0.8}}, {0.7, 1}},
       {"spare server", 3s, {{12, 0.3}, {12, 0.9}, {0, 0, 0, 0.7}}, {1.25, 0.5, 0.7}},
       {"no measurement", 3s, {{12, 0}, {12, 0.9}, {12, 0.45}}, {}},
   };
