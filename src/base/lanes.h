@@ -23,10 +23,6 @@ inline float sum_lanes(const Lanes& lanes) {
   return sums[0] + sums[1];
 }
 
-inline void join_lanes(const Lanes& low, const Lanes& high, WideLanes& result) {
-  result = __builtin_shufflevector(low, high, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-}
-
 // Stores lanes with the same sum in result.
 inline void fold_lanes(const Lanes& lanes, Lanes& result) { result = lanes; }
 inline void fold_lanes(const WideLanes& lanes, Lanes& result) {

@@ -239,13 +239,6 @@ class RowLearner {
         lanes + terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7);
   }
 
-  // The same for both groups of a key.
-  static void add_to_states(const base::WideLanes& terms, GroupState* states) {
-    auto& lanes = *reinterpret_cast<base::WideLanes*>(states);
-    lanes += terms * __builtin_shufflevector(lanes, lanes, 3, 3, 3, 3, 7, 7, 7, 7, 11, 11, 11, 11,
-                                             15, 15, 15, 15);
-  }
-
   static float get_value(Row row, size_t index) { return kHasValues ? row.values[index] : 1; }
 
   // Calls visit_feature(index, lane) for each feature. Without factors, that includes the intercept
@@ -469,27 +462,15 @@ class RowLearner {
     const Lanes increments = {0, 0, square, 0, 0, step.curvature, square, 0};
     const Lanes factor_increments = {0, 0, factor_square, 0, 0, step.curvature, factor_square, 0};
     const Lanes gradients = {step.residual, 0, 0, 0, step.residual, 0, 0, 0};
-    base::WideLanes wide_increments;
-    base::WideLanes wide_gradients;
-    base::WideLanes wide_factor_increments;
-    base::join_lanes(increments, Lanes{}, wide_increments);
-    base::join_lanes(gradients, Lanes{}, wide_gradients);
-    base::join_lanes(Lanes{}, factor_increments, wide_factor_increments);
     visit_features(row, [&](size_t index, size_t /*lane*/) {
       const size_t key = row.key_offsets[index];
       const float value = get_value(row, index);
       GroupState* const states = get_states(key);
       prefetch_key(later_keys[index]);
-      const Vector other_pass_counts = states[kHasFactors].amplification - (Vector{} + 1);
-      if constexpr (std::is_same_v<Shape, WideFactorShape> && !kHasValues) {
-        add_to_states(wide_increments - wide_gradients * step_sizes[index] +
-                          wide_factor_increments * squared_slopes[index],
-                      states);
-      } else {
-        add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
-        if (kHasFactors) add_to_state(factor_increments * squared_slopes[index], states[1]);
-      }
+      add_to_state((increments * value - gradients * step_sizes[index]) * value, states[0]);
       if constexpr (kHasFactors) {
+        const Vector other_pass_counts = states[1].amplification - (Vector{} + 1);
+        add_to_state(factor_increments * squared_slopes[index], states[1]);
         const float scale = factor_scales[index] * value;
         const float own_scale = own_scales[index];
         Vector* const factors = get_vectors(model_.factors, key);

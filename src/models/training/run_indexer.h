@@ -24,10 +24,10 @@ struct Singletons {
 };
 
 // Examples with packed features. Their keys are a dictionary of frequent keys and then the repeated
-// list, so some are there twice. Features use the first, and the other has no occurrences. Neither
-// has a singleton in the dictionary.
+// list. Features use the first copy of a key. Another copy, or a singleton in the dictionary, has
+// an occurrence count of 0.
 struct IndexedRun : UnitExamples {
-  Singletons singletons;  // Their elements of values are 1.
+  Singletons singletons;  // Their elements of UnitExamples::values are 1.
   size_t dictionary_size = 0;
   std::vector<uint32_t> list_key_indexes;  // The used index of each key of the repeated list.
 };
