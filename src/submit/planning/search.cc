@@ -236,14 +236,13 @@ class Search {
       return difference > kPriorStrength + kOrderMargin * loss;
     };
     // All training rows count here, so this finds a drift that the final rows hide by chance. The
-    // losses of factors vary too much with the order to show a drift by themselves.
+    // held-out losses vary too much with the order to show a drift by themselves.
     const bool is_linear = best.factor_learning_rate == 0;
     has_similar_neighbors_ |=
         is_linear && best.order == RowOrder::kTime &&
         is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
     const bool is_drifting =
-        best.order == RowOrder::kTime &&
-        (is_linear || has_similar_neighbors_ || model_.has_real_labels()) &&
+        best.order == RowOrder::kTime && (has_similar_neighbors_ || model_.has_real_labels()) &&
         (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
     if (!options_.order && final_gain >= 0 &&
         is_clear(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
