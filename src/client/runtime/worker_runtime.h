@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/cpu_load_meter.h"
 #include "client/job_layout.h"
 #include "client/runtime/activity_meter.h"
 #include "client/runtime/completion.h"
@@ -50,6 +51,7 @@ class WorkerRuntime {
   // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
   void start_input(InputCallbacks callbacks);
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
+  void add_seek_hint(protocol::UnitIndex index, std::vector<uint64_t> hint);
   void fail_read(protocol::UnitIndex index, const Status& error);
   void release_units(protocol::UnitRange units);
   // Blocks until no callback can run, and only granted attempts hold prepared runs.
@@ -119,6 +121,8 @@ class WorkerRuntime {
   LoadHandler load_handler_;
   bool is_draining_ = false;
   Status interrupt_status_;
+  std::optional<base::CpuLoadMeter> load_meter_;  // Unset if the worker shares its machine.
+  double reported_busy_seconds_ = 0;
   base::Duration reported_cpu_time_{};
 };
 

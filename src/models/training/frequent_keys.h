@@ -15,7 +15,7 @@ class FrequentKeys {
   static constexpr size_t kMaxKeyCount = 1 << 14;
   // An ID in [kMaxKeyCount, kIdLimit) means that a key is absent. There are several, so that
   // counting IDs does not form one dependency chain.
-  static constexpr size_t kIdLimit = kMaxKeyCount + 16;
+  static constexpr size_t kIdLimit = kMaxKeyCount + 8;
 
   // The occurrences of an ID.
   struct Usage {
@@ -34,12 +34,15 @@ class FrequentKeys {
   // Returns the key of each ID.
   std::span<const uint64_t> get_keys() const { return keys_; }
 
-  // Stores the ID of keys[i] in ids[i], and adds an occurrence at first_offset + i to that element
-  // of usages.
-  void find_ids(std::span<const uint64_t> keys, size_t first_offset, Id* ids, Usage* usages) const;
+  // Stores the ID of keys[i] in ids[i].
+  void find_ids(std::span<const uint64_t> keys, Id* ids) const;
+
+  // Sets an element of usages for each ID below kIdLimit.
+  static void count_ids(std::span<const Id> ids, std::vector<Usage>& usages);
 
  private:
-  // A slot has the bits of a hash that its position does not imply, followed by the ID.
+  // A slot has a key's upper half, the bits of its hash that the position does not imply, and its
+  // ID.
   std::vector<uint64_t> slots_;
   std::vector<uint64_t> keys_;
 };

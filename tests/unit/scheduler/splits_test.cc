@@ -189,6 +189,37 @@ TEST(SplitsTest, SurplusWorkersStayStandbysWhileALimitSetsTheRate) {
   EXPECT_LT(reader_ids.size(), 400);
 }
 
+TEST(SplitsTest, UsefulWorkerCountIsRightWithinAFactorOfOneAndAHalf) {
+  const std::pair<const char*, std::function<void(FleetOptions&)>> bottlenecks[] = {
+      {"store", [](FleetOptions& options) { options.store_units_per_second = 1500; }},
+      {"servers",
+       [](FleetOptions& options) {
+         options.get_server_time = [](uint32_t unit_count) { return unit_count * 300us; };
+       }},
+      {"limit, while workers read ahead", [](FleetOptions& options) {
+         options.scheduling.set_max_units_in_flight(96);
+         options.store_units_per_second = 3000;
+       }}};
+  for (const auto& [name, configure] : bottlenecks) {
+    SCOPED_TRACE(name);
+    // Returns the units that commit in 4 s, and the estimate.
+    const auto run_fleet = [&configure = configure](uint32_t worker_count) {
+      FleetOptions options = make_split_options(worker_count, 4000);
+      options.staleness_bound = 100;
+      configure(options);
+      FleetSimulation fleet(options);
+      fleet.run_for(8s);
+      const pb::JobStatus status = fleet.get_status();
+      fleet.run_for(4s);
+      return std::pair(fleet.get_status().committed_unit_count() - status.committed_unit_count(),
+                       status.useful_worker_count());
+    };
+    const auto [unit_count, useful_count] = run_fleet(60);
+    EXPECT_GT(run_fleet(useful_count * 3 / 2).first, 0.95 * unit_count);
+    EXPECT_LT(run_fleet(useful_count * 2 / 3).first, 0.95 * unit_count);
+  }
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
@@ -201,17 +232,60 @@ TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   EXPECT_GE(slow_worker.committed_unit_count, kMeasuredUnitCount);
 }
 
-TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
+FleetOptions make_heavy_model_options(uint32_t partition_count) {
   FleetOptions options{.worker_count = 64,
-                       .partition_count = 1000,
-                       .clock_count = 24,
+                       .partition_count = partition_count,
+                       .clock_count = 24'000 / partition_count,
                        .get_unit_time = [](protocol::UnitId) { return 100ms; },
                        .uses_cpu = false,
                        .connection_units_per_second = 20'000,
                        .prepare_time = 100us};
   options.scheduling.set_prepares_runs(true);
   options.scheduling.mutable_split_unit_counts()->Resize(4, 6000);
+  return options;
+}
+
+TEST(SplitsTest, PartsAreShortEnoughForAllWorkersToFitIntoTheWindow) {
+  FleetSimulation fleet(make_heavy_model_options(120));
+  fleet.run_for(10s);
+  fleet.take_measurements();
+  fleet.run_for(20s);
+  EXPECT_GT(fleet.take_measurements().efficiency, 0.9);
+}
+
+TEST(SplitsTest, RetryOfALostPartDoesNotTakeTheRestOfItsSplit) {
+  FleetOptions options = make_heavy_model_options(1000);
+  options.compute_time_ms = 100;
   FleetSimulation fleet(options);
+  fleet.run_for(5s);
+  fleet.on_read = [](Worker&, UnitRange units) { EXPECT_LT(units.size(), 200); };
+  for (size_t index = 0; index < 16; ++index) {
+    fleet.get_worker(index).hangs_read = [](UnitRange) { return true; };
+    fleet.get_worker(16 + index).is_silent = true;
+    fleet.run_for(1s);
+  }
+  fleet.run_for(120s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
+TEST(SplitsTest, SlowWorkerKeepsAPartThatIsCutToItsSpeed) {
+  FleetOptions options = make_heavy_model_options(1000);
+  options.worker_count = 16;
+  FleetSimulation fleet(options);
+  fleet.get_worker(0).speed = 0.3;
+  fleet.run_for(40s);
+  protocol::RangeSet read_units;
+  fleet.on_read = [&](Worker&, UnitRange units) {
+    ASSERT_FALSE(read_units.overlaps(units));
+    read_units.insert(units);
+  };
+  fleet.take_measurements();
+  fleet.run_for(60s);
+  EXPECT_GT(fleet.take_measurements().efficiency, 0.97);
+}
+
+TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
+  FleetSimulation fleet(make_heavy_model_options(1000));
   fleet.run_for(3s);
   fleet.take_measurements();
   fleet.run_for(60s);
