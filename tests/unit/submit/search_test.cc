@@ -131,6 +131,15 @@ TEST(SearchTest, LogWithBurstsHasNoCooldownEvenIfItsFinalRowsShowNoDrift) {
   }
 }
 
+TEST(SearchTest, NoiseOfTheLastStepsIsRarelyClassifiedAsDrift) {
+  int drift_count = 0;
+  for (uint32_t seed = 1; seed <= 8; ++seed) {
+    const JobOptions options = {.order = RowOrder::kTime, .learning_rate = 0.7F};
+    drift_count += run_search({.seed = seed, .logit_stddev = 4}, options).cooldown_row_count == 0;
+  }
+  EXPECT_LE(drift_count, 1);
+}
+
 TEST(SearchTest, SmallSamplesOfOneDistributionGetSimilarLearningRates) {
   std::vector<float> rates;
   for (uint32_t seed = 1; seed <= 32; ++seed) {
