@@ -47,7 +47,7 @@ got replicas back twice and was evicted three times; a second eviction now start
 
 200 workers on 8 cores of a busy machine, for 50 s at 60 times the churn, had an efficiency of 0.996 without input and 0.915 from
 600 remote Parquet files. With `--partitions 400 --unit-size 32`, that run read 58 times its input, probably because each
-part of a split downloads its row group again. Default planning was not tried.
+part of a split downloads its row group again. [split-parts.md](split-parts.md) has the fix.
 
 ## `fm` in the main job
 

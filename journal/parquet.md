@@ -52,3 +52,29 @@ Shuffled blocks are far smaller than pages, so each decodes a page of every colu
 The fuzzer found a read outside a heap buffer. Our file returned fewer bytes than asked for at its end, as Arrow's
 interface allows, but Arrow 17's page index reader trusts the footer's lengths. Such a read is now an error. The input is
 a seed of the fuzzer, `index-beyond-end.parquet`; it reaches the new check, and crashed only with some heap layouts.
+
+## Decoding pages without Arrow's column reader
+
+The fleet's files (`benchmarks/fleet/write_input.py`) have 110 uncompressed bytes per row. zstd took 29% of a reader's time, Arrow's
+levels and indexes about 15%, and our loops 38%. Arrow 17 also refused Spark's compressed page of nulls, and could only be made to seek
+through a stream that lied about its position.
+
+The module now parses page headers and decodes levels and dictionary indexes itself. Arrow still parses the footer, decompresses, and
+decodes values. Labels and empty strings are cached like other dictionary values, and hexadecimal cells are converted with vector
+instructions. These were measured only together, on an idle AMD EPYC with AVX2, in three alternating runs of `input_speed`:
+
+| | ns per row |
+|---|---|
+| 3fa9c10 | 403 (384-429) |
+| 153684b | 321 (297-324) |
+| The same rows as text | 104 |
+
+The roofline is zstd: on another machine, decompressing the pages alone took 152 ns per row, and the whole reader 458. With about 1 ns
+for each of the 40 cells, the limit is near half of today's time. Of the rest, dictionary lookups and the transposition to rows take 10%
+each, levels and indexes 13%, and the kernel 13%, which is partly page faults that a worker's retained heap avoids. Steps of 120 to 1,000 rows
+made no difference. A vectorized transposition, or batches by column, would be next.
+
+A logical type that Arrow 17 lacks is cut out of the footer before Arrow parses it, and its column is then treated like a map.
+
+Of 112 files from apache/parquet-testing, the 77 that were readable have the same keys as before, and 17 more are readable. One without
+rows aborted the planner, before and after the change; that is fixed. 1.8M fuzzer executions under AddressSanitizer found nothing.

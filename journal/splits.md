@@ -65,8 +65,7 @@ cores unused; that was not measured.
 64 real workers with 250 ms of emulated compute per unit, on four Parquet row groups behind a slow mock
 store, one run of 50 s each: efficiency 0.998 with two slow workers and a warning, and 0.998 with a silent
 revocation every 16 s. But they read 300 to 400 times the input, because each part repeats its row group's
-download and parts shrink toward the job's end. A part must now compute for three times a read's time, not
-once; the bytes were not measured again. Reading only a part's pages would remove the cause.
+download and parts shrink toward the job's end. [split-parts.md](split-parts.md) continues this.
 
 ## Wrong guesses
 
