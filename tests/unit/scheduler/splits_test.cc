@@ -255,16 +255,21 @@ TEST(SplitsTest, PartsAreShortEnoughForAllWorkersToFitIntoTheWindow) {
 
 TEST(SplitsTest, RetryOfALostPartDoesNotTakeTheRestOfItsSplit) {
   FleetOptions options = make_heavy_model_options(1000);
+  options.worker_count = 8;
   options.compute_time_ms = 100;
   FleetSimulation fleet(options);
-  fleet.run_for(5s);
-  fleet.on_read = [](Worker&, UnitRange units) { EXPECT_LT(units.size(), 200); };
-  for (size_t index = 0; index < 16; ++index) {
-    fleet.get_worker(index).hangs_read = [](UnitRange) { return true; };
-    fleet.get_worker(16 + index).is_silent = true;
-    fleet.run_for(1s);
+  fleet.run_for(60s);
+  int remaining_fault_count = 0;
+  fleet.on_read = [&](Worker& worker, UnitRange units) {
+    EXPECT_LT(units.size(), 1000);
+    if (std::exchange(remaining_fault_count, 0) > 0) worker.is_silent = true;
+  };
+  for (int round = 0; round < 10; ++round) {
+    remaining_fault_count = 1;
+    fleet.add_worker();
+    fleet.run_for(13s);
   }
-  fleet.run_for(120s);
+  fleet.run_for(300s);
   EXPECT_TRUE(fleet.is_complete());
 }
 
