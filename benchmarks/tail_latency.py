@@ -66,7 +66,7 @@ def run_job(arguments: argparse.Namespace, train_arguments: list[str], directory
 def main() -> None:
     parser = make_parser(__doc__, "for the jobs' files", worker_count=12, server_count=4)
     parser.add_argument("--keys", type=int, default=100_000_000, help="the range of the keys")
-    parser.add_argument("--clocks", type=int, default=500, help=f"of {PARTITION_COUNT} units each")
+    parser.add_argument("--clocks", type=int, default=300, help=f"of {PARTITION_COUNT} units each")
     parser.add_argument("--load", type=float, default=0.8, help="fraction of the peak rate")
     arguments, train_arguments = parser.parse_known_args()
     train_arguments.append("--no-in-flight-limit")
