@@ -42,6 +42,21 @@ Tried in the simulation only, and not committed:
 | The last splits cut into parts for idle workers | 0 to 1.5 s faster, for 1% more reads; a job of 64 splits would read about 17% more |
 | A read's remaining time extrapolated from its ready runs | No difference |
 
+## One slow host
+
+At b42f357, 200 real machines reached 85M examples/s and trained for 46 s. With 1.1 silent revocations a second they took 60 s, with
+three stalls of 5 s. The blocking splits were mostly those of one of the 20 file servers (190 status samples; the next had 36), and
+arrived about 20 s after their assignment. Its load was not recorded. One simulated host of 200 MB/s, which needs 44 s, gives the same
+pattern: most downloads accumulate on it, and share its bandwidth with the oldest.
+
+| With that host | 200 x 1 | 800 x 1 |
+|---|---|---|
+| Before | 65.3 | 66.9 |
+| The plan names each split's host, and a slow one gets at most 1.5 times its share of the downloads | 64.6 | 56.2 |
+| Also, neither a download nor a read from a slow host is repeated before its deadline | 58.4 | 52.6 |
+
+Without that host, the first three columns above become 44.3, 48.6 and 42.4 s.
+
 ## The end of the job
 
 The last 5% of the rows take 7 to 8 s on one-core workers. `would_end_stale` lets only the first half of the remaining units
@@ -53,6 +68,8 @@ start, and each halving costs one split's time on one core.
 | 3/4 | 43.7 | 45.8 | 40.7 |
 | 7/8 | 42.8 | 43.9 | 39.0 |
 | Any, and no taper | | 41.6 | 37.0 |
+
+It stays 1/2, because 3/4 and 7/8 [lose quality on drifting input](amplified-pass.md).
 
 ## `useful_worker_count`
 

@@ -158,6 +158,18 @@ protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
   return units;
 }
 
+// Returns the first unassigned units, from units on, that are urgent or whose host is not
+// congested.
+std::optional<protocol::UnitRange> Scheduler::skip_congested_hosts(const WorkerState& worker,
+                                                                   std::optional<UnitRange> units) {
+  while (units && !is_urgent(*units)) {
+    const size_t split_index = get_split_index(units->begin);
+    if (!host_queues_.is_congested(split_index, read_limit_)) break;
+    units = find_unassigned_units(worker, split_ends_[split_index]);
+  }
+  return units;
+}
+
 // Returns the unassigned units to read next, from units on, so that reads finish in about the
 // input's order: a long split starts early, and a slow reader gets a late one or none.
 std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& worker,
@@ -188,7 +200,9 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
     const std::optional<UnitIndex> split_end = find_split_end(split.begin);
     if (!split_end) break;
     split.end = std::min(entry->units.end, *split_end);
-    if (entry->value.is_retry) continue;
+    if (entry->value.is_retry ||
+        host_queues_.is_congested(get_split_index(split.begin), read_limit_))
+      continue;
     // In units by which the fleet's reads advance until this one would finish.
     const double delay =
         (time_ratio * split.size() - mean_length) * read_count_ - (split.begin - units.begin);
@@ -214,6 +228,7 @@ void Scheduler::assign_units() {
     }
     std::optional<UnitRange> units = find_unassigned_units(*worker, 0);
     const bool has_other_offer = has_overdue_units_ || has_skipped_units(0, units);
+    units = skip_congested_hosts(*worker, units);
     if (units && is_urgent(*units)) {
       if (!has_read_capacity(*worker, units->begin)) units.reset();
     } else if (!units || !may_read_ahead(units->begin) ||

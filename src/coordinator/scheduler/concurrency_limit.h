@@ -30,6 +30,7 @@ class ConcurrencyLimit {
   double get_limit() const { return limit_; }
   // The mean of the last few samples.
   base::Duration get_latency() const { return latency_; }
+  base::Duration get_unloaded_latency() const { return unloaded_latency_; }
 
  private:
   double min_limit_;

@@ -121,6 +121,11 @@ bool Scheduler::is_compute_bound(const WorkerState& worker) const {
          worker.pipeline_depth * timing_.get_read_time();
 }
 
+// Returns the number of listed splits if the unit is in none.
+size_t Scheduler::get_split_index(UnitIndex index) const {
+  return std::ranges::upper_bound(split_ends_, index) - split_ends_.begin();
+}
+
 // Returns nullopt if the unit is in no listed split.
 std::optional<protocol::UnitIndex> Scheduler::find_split_end(UnitIndex index) const {
   const auto end = std::ranges::upper_bound(split_ends_, index);

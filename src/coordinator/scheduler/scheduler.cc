@@ -294,7 +294,10 @@ void Scheduler::erase_worker(WorkerState& worker) {
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
   unassign_units(worker, protocol::kAllUnits, {.interrupted_at = interrupted_at});
   read_count_ -= worker.reads.size();
-  fetch_count_ -= std::ranges::count(worker.reads, false, &ReadState::is_fetched);
+  for (ReadState& read : worker.reads) {
+    read.is_timed = false;
+    finish_fetch(worker, read);
+  }
   grant_queue_.remove_worker(worker);
   read_queue_.remove_worker(worker);
   if (fixed_assignment_) fixed_assignment_->remove_worker(worker);

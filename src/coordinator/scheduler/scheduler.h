@@ -14,6 +14,7 @@
 #include "coordinator/scheduler/concurrency_limit.h"
 #include "coordinator/scheduler/failure_policy.h"
 #include "coordinator/scheduler/fixed_assignment.h"
+#include "coordinator/scheduler/host_queues.h"
 #include "coordinator/scheduler/open_units.h"
 #include "coordinator/scheduler/seek_hints.h"
 #include "coordinator/scheduler/timing_model.h"
@@ -191,6 +192,8 @@ class Scheduler {
   std::optional<UnitRange> find_overdue_units(const WorkerState& worker);
   bool follows_read(UnitIndex index) const;
   UnitRange choose_part(UnitRange units) const;
+  std::optional<UnitRange> skip_congested_hosts(const WorkerState& worker,
+                                                std::optional<UnitRange> units);
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
   void assign_split(WorkerState& worker, UnitRange units);
@@ -218,6 +221,7 @@ class Scheduler {
   int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
   int64_t get_mean_split_length() const;
   bool is_compute_bound(const WorkerState& worker) const;
+  size_t get_split_index(UnitIndex index) const;
   std::optional<UnitIndex> find_split_end(UnitIndex index) const;
 
   // stragglers.cc: failure detection, moves, recalls and backups.
@@ -305,6 +309,7 @@ class Scheduler {
   BackupBudget backup_budget_;
   double move_credit_;
   ConcurrencyLimit read_limit_;
+  HostQueues host_queues_{spec_};
   ConcurrencyLimit server_limit_;
   FailurePolicy failure_policy_;
   bool has_held_suspects_ = false;

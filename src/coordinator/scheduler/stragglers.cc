@@ -183,7 +183,7 @@ bool Scheduler::is_delaying_grants(const WorkerState& worker) const {
 
 // A repeated read adds to the load of the store, or of the part of it that causes the delay. So the
 // late fetches of one worker are repeated first, as a probe, and the others once that has won.
-// Before its deadline, a read moves only on credit, and only if its worker may be the cause.
+// Before its deadline, a read moves only on credit, and only if its decoding is slow.
 bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
                                      const Prediction& prediction) {
   if (prediction.remaining_time == Prediction::kInfinite) return true;
@@ -199,10 +199,12 @@ bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
     }
     if (store_probe_.late_worker_id == worker.id) return true;
   }
-  if (loads_store && timing_.has_normal_speed(worker) &&
-      (!is_fetched || prediction.remaining_time < 2 * timing_.get_read_time())) {
+  const bool is_worker_slow =
+      is_fetched && (!timing_.has_normal_speed(worker) ||
+                     prediction.remaining_time >= 2 * timing_.get_read_time());
+  if ((loads_store && !is_worker_slow) ||
+      host_queues_.is_slow(get_split_index(units.begin), read_limit_))
     return false;
-  }
   if (prediction.is_uncertain || move_credit_ < 1) return false;
   --move_credit_;
   return true;

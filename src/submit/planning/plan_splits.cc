@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "data/input_segments.h"
 #include "models/unit_layout.h"
+#include "object_store/file_info.h"
+#include "object_store/http_client.h"
 
 namespace spotps::submit {
 namespace {
@@ -82,6 +85,23 @@ uint64_t find_split_end(const pb::Workload& workload, uint64_t epoch_length, uin
   return offset - 1 - position + data::find_segment(workload.manifest(), position).end;
 }
 
+void add_split_hosts(const pb::Workload& workload, pb::SchedulingSpec& scheduling) {
+  const pb::Manifest& manifest = workload.manifest();
+  if (workload.layout().shuffle_block_size() > 0) return;
+  std::map<std::string, uint32_t> host_ids;
+  uint64_t offset = 0;
+  for (const uint64_t length : workload.layout().section_lengths()) {
+    const uint64_t position = (offset + length / 2) % manifest.position_count();
+    const std::string& location =
+        manifest.files(data::find_file_index(manifest, position)).location();
+    const std::string origin =
+        object_store::is_url(location) ? object_store::get_url_origin(location) : "";
+    scheduling.add_split_host_ids(host_ids.emplace(origin, host_ids.size()).first->second);
+    offset += length;
+  }
+  if (host_ids.size() == 1) scheduling.clear_split_host_ids();
+}
+
 }  // namespace
 
 void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
@@ -107,8 +127,9 @@ void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
     layout.add_section_lengths(end - std::exchange(begin, end));
   }
   spec.mutable_scheduling()->set_prepares_runs(true);
-  if (!has_free_seeks)
-    *spec.mutable_scheduling()->mutable_split_unit_counts() = layout.section_unit_counts();
+  if (has_free_seeks) return;
+  *spec.mutable_scheduling()->mutable_split_unit_counts() = layout.section_unit_counts();
+  add_split_hosts(workload, *spec.mutable_scheduling());
 }
 
 }  // namespace spotps::submit

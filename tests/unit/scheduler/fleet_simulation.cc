@@ -26,6 +26,9 @@ pb::JobSpec make_spec(const FleetOptions& options) {
   spec.set_staleness_bound(options.staleness_bound);
   spec.set_compute_time_ms(options.compute_time_ms);
   *spec.mutable_scheduling() = options.scheduling;
+  for (int index = 0; index < options.scheduling.split_unit_counts_size(); ++index) {
+    spec.mutable_scheduling()->add_split_host_ids((index + 1) % options.store_host_shares.size());
+  }
   return spec;
 }
 

@@ -178,6 +178,19 @@ TEST(SplitsTest, ReadsFromASaturatedHostAreSeldomRepeated) {
   EXPECT_LT(measure_read_ratio(fleet, 300s), 1.05);
 }
 
+TEST(SplitsTest, SlowHostServesItsOldestSplitsFirst) {
+  // The first host needs 0.5 s for each clock's split, and the other nine are fast.
+  FleetOptions options = make_split_options(200, 1000);
+  options.staleness_bound = 50;
+  options.store_units_per_second = 10'000;
+  options.store_host_shares.assign(10, 0.11);
+  options.store_host_shares[0] = 0.008;
+  FleetSimulation fleet(options);
+  fleet.run_for(30s);
+  EXPECT_GE(fleet.get_status().min_clock(), 40);
+  EXPECT_LT(measure_read_ratio(fleet, 30s), 1.02);
+}
+
 TEST(SplitsTest, SurplusWorkersStayStandbysWhileALimitSetsTheRate) {
   FleetOptions options = make_split_options(800, 4000);
   options.staleness_bound = 100;

@@ -72,6 +72,16 @@ double count_reads_per_file(const Plan& plan) {
   return read_count / manifest.files_size();
 }
 
+TEST(PlanSplitsTest, ListsTheHostsOfSplitsIfThereAreSeveral) {
+  Plan plan = make_plan(3, 1'000'000, /*is_shuffled=*/false);
+  EXPECT_THAT(plan.spec.scheduling().split_host_ids(), testing::IsEmpty());
+  plan.workload.mutable_manifest()->mutable_files(1)->set_location("http://files.invalid/part");
+  plan.workload.mutable_layout()->clear_section_lengths();
+  plan.workload.mutable_layout()->clear_section_unit_counts();
+  plan_splits(plan.workload, plan.spec);
+  EXPECT_THAT(plan.spec.scheduling().split_host_ids(), testing::ElementsAre(0, 1, 0));
+}
+
 TEST(PlanSplitsTest, InTimeOrderOneSplitReadsEachFile) {
   EXPECT_EQ(make_plan(2400, 1'250'000, false).spec.scheduling().split_unit_counts_size(), 2400);
   for (const uint64_t file_row_count : {1, 700, 1'250'000}) {
