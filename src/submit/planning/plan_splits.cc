@@ -6,7 +6,7 @@
 
 #include "data/input_segments.h"
 #include "models/unit_layout.h"
-#include "object_store/file_info.h"
+#include "object_store/byte_source.h"
 #include "object_store/http_client.h"
 
 namespace spotps::submit {
