@@ -53,7 +53,7 @@ pattern: most downloads accumulate on it, and share its bandwidth with the oldes
 |---|---|---|
 | Before | 65.3 | 66.9 |
 | The plan names each split's host, and a slow one gets at most 1.5 times its share of the downloads | 64.6 | 56.2 |
-| Also, neither a download nor a read from a slow host is repeated before its deadline | 58.4 | 52.6 |
+| Also, neither a download nor a read from a slow host is repeated before its deadline | 58.9 | 52.6 |
 
 Without that host, the first three columns above become 44.3, 48.6 and 42.4 s.
 

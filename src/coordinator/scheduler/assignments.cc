@@ -16,6 +16,7 @@ constexpr double kStandbySpeed = 0.7;
 constexpr size_t kMaxWaitingWorkerCount = 64;
 // This many assignments may be held, however narrow the window is.
 constexpr size_t kMinAssignmentLimit = 256;
+constexpr size_t kMaxSkippedSplitCount = 256;  // Bounds an event's cost.
 // A reader that takes this many times the usual time is slow; beyond the second, it gets no split.
 constexpr double kMaxNormalReadTimeRatio = 1.2;
 constexpr size_t kMaxReadTimeRatio = 10;
@@ -162,9 +163,10 @@ protocol::UnitRange Scheduler::choose_part(UnitRange units) const {
 // congested.
 std::optional<protocol::UnitRange> Scheduler::skip_congested_hosts(const WorkerState& worker,
                                                                    std::optional<UnitRange> units) {
-  while (units && !is_urgent(*units)) {
+  for (size_t count = 0; units && !is_urgent(*units); ++count) {
+    if (count == kMaxSkippedSplitCount) return std::nullopt;
     const size_t split_index = get_split_index(units->begin);
-    if (!host_queues_.is_congested(split_index, read_limit_)) break;
+    if (!host_queues_.is_congested(split_index, read_limit_, now_)) break;
     units = find_unassigned_units(worker, split_ends_[split_index]);
   }
   return units;
@@ -201,7 +203,7 @@ std::optional<protocol::UnitRange> Scheduler::choose_split(const WorkerState& wo
     if (!split_end) break;
     split.end = std::min(entry->units.end, *split_end);
     if (entry->value.is_retry ||
-        host_queues_.is_congested(get_split_index(split.begin), read_limit_))
+        host_queues_.is_congested(get_split_index(split.begin), read_limit_, now_))
       continue;
     // In units by which the fleet's reads advance until this one would finish.
     const double delay =

@@ -128,7 +128,7 @@ void Scheduler::add_read(WorkerState& worker, const ReadState& read) {
   worker.reads.push_back(read);
   ++read_count_;
   ++fetch_count_;
-  host_queues_.add_fetch(get_split_index(read.units.begin));
+  host_queues_.add_fetch(get_split_index(read.units.begin), now_);
 }
 
 // Decoding is no load on a remote store, so the limit on reads neither counts nor times it.
@@ -137,7 +137,7 @@ void Scheduler::finish_fetch(const WorkerState& worker, ReadState& read) {
   read.fetched_at = now_;
   if (is_sample(worker, read)) {
     read_limit_.add_sample(now_ - read.started_at, fetch_count_);
-    host_queues_.add_sample(get_split_index(read.units.begin), now_ - read.started_at);
+    host_queues_.add_sample(get_split_index(read.units.begin), now_ - read.started_at, now_);
     // The probe wins if no earlier fetch of its units has finished.
     if (store_probe_.units.overlaps(read.units)) {
       store_probe_.units = {};

@@ -203,7 +203,7 @@ bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
       is_fetched && (!timing_.has_normal_speed(worker) ||
                      prediction.remaining_time >= 2 * timing_.get_read_time());
   if ((loads_store && !is_worker_slow) ||
-      host_queues_.is_slow(get_split_index(units.begin), read_limit_))
+      host_queues_.is_slow(get_split_index(units.begin), read_limit_, now_))
     return false;
   if (prediction.is_uncertain || move_credit_ < 1) return false;
   --move_credit_;

@@ -29,6 +29,7 @@ pb::JobSpec make_spec(const FleetOptions& options) {
   for (int index = 0; index < options.scheduling.split_unit_counts_size(); ++index) {
     spec.mutable_scheduling()->add_split_host_ids((index + 1) % options.store_host_shares.size());
   }
+  if (options.store_host_shares.size() == 1) spec.mutable_scheduling()->clear_split_host_ids();
   return spec;
 }
 
