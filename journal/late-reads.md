@@ -23,6 +23,7 @@
 | dfd6f0e | 2 | 3 of 3 | 4.1 s; 8.1 s; 9.2 s, at a load average of up to 170 |
 | Just before aad3d0a | 1, 4, 5, shuffled only | 3 of 3 | 2.7 s; 5.5 s; 6.4 s |
 | 8b5a93f | 2, 6 | 6 of 6 | 8.6 s; 9.0 s; 4.5 s |
+| Just before 9ab2a21 | 2 | 3 of 3 | 4.0 s; 6.9 s; 4.0 s |
 
 ## A slow worker or a slow store
 

@@ -69,7 +69,8 @@ start, and each halving costs one split's time on one core.
 | 7/8 | 42.8 | 43.9 | 39.0 |
 | Any, and no taper | | 41.6 | 37.0 |
 
-It stays 1/2, because 3/4 and 7/8 [lose quality on drifting input](amplified-pass.md).
+It stays 1/2, because 3/4 and 7/8 [lose quality on drifting input](amplified-pass.md). Exempting the last 0.5% saved 1.7 s, but made the predicted
+clicks vary by 2.2% between runs, not 0.5%.
 
 ## `useful_worker_count`
 
