@@ -184,6 +184,7 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   open_units_.erase_units(attempt.units);
   uncommitted_units_.erase(attempt.units);
 
+  utilization_.add_committed_units(attempt.units.size());
   winner.committed_unit_count += attempt.units.size();
   winner.fault_count = 0;
   winner.has_lost_units = winner.is_reassignment_counted = false;
@@ -293,7 +294,10 @@ void Scheduler::erase_worker(WorkerState& worker) {
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
   unassign_units(worker, protocol::kAllUnits, {.interrupted_at = interrupted_at});
   read_count_ -= worker.reads.size();
-  fetch_count_ -= std::ranges::count(worker.reads, false, &ReadState::is_fetched);
+  for (ReadState& read : worker.reads) {
+    read.is_timed = false;
+    finish_fetch(worker, read);
+  }
   grant_queue_.remove_worker(worker);
   read_queue_.remove_worker(worker);
   if (fixed_assignment_) fixed_assignment_->remove_worker(worker);
