@@ -160,3 +160,37 @@ None of these was kept. Variants were drawn at random for each call within one r
 
 Free lookups would only restore the release's CPU time. The goal needs fewer visits to each key: for example, a
 replica could keep a pull's row addresses for its push. Sharing sweeps among all of a server's pulls is also untried.
+
+## After pull groups and faster lookups
+
+[page-walks.md](page-walks.md) has the changes. **The goal is still missed, and 0.2.0 is still faster.** Three alternating runs on
+16 cores of an idle Zen 3 machine, in M keys/s:
+
+| Options | `45bbe1d` | `73bfdd4` |
+|---|---|---|
+| `--units 12000` | 78.0, 77.2, 74.2 | 60.3, 60.3, 59.0 |
+| Its CPU ns per key | 189, 188, 193 | 227, 219, 213 |
+| The same in Python | 62.0, 61.2, 61.3 | 58.3, 60.6, 54.6 |
+| Its CPU ns per key | 253, 255, 253 | 258, 245, 245 |
+| `--dimension 16 --units 1440` | 17.2, 18.6, 15.8 | 14.2, 14.2, 14.3 |
+| Its CPU ns per key | 1,025, 911, 964 | 974, 909, 894 |
+| `--keys-per-unit 100 --units 19200` | Not measured | 1.24, 1.23, 1.26 |
+| The same in Python | Not measured | 1.05, 0.99, 1.10 |
+
+The ratio at dimension 1 is 0.78, where the previous host gave 0.88 before the changes. The version before them did not run on this
+host. On a loaded Zen 5 it took 235 to 258 ns per key at 52.8, 53.1 and 26.5M keys/s, against 218 to 232 ns at 54.9, 48.9 and 27.9M now, and 183
+to 190 ns at 74.0, 72.1 and 36.8M for the release. So the changes save about 7% of the CPU time and show no gain in the rate.
+At dimension 16 all three were level there: 12.0-15.1, 13.3-15.4 and 13.6-14.2M.
+
+On Zen 3 the rate stayed near 60M while variants took from 205 to 228 ns, with about 12 of 16 cores busy. That suggests the disk, which gets 25
+bytes per key instead of 13, but no run there isolated it. On Zen 5, with both versions running at once, in ns per key:
+
+| | `45bbe1d` | Now |
+|---|---|---|
+| Servers | 94 | 115, of which 26 are lookups |
+| Workers | 58 | 64 |
+| Coordinators and etcd | 29 | 33 |
+
+The goal allows about 120 ns in all, so free lookups would not reach it. Keeping a pull's row addresses would save an estimated
+5 ns, because insertions move rows and the page walks remain; it was not built. The next step is fewer bytes for a 64-bit key that the
+server already has, in stages and in the WAL, which is what row IDs provided.
