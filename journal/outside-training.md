@@ -103,6 +103,12 @@ One run each, with 477M keys and one MinIO machine:
   one link, and got no backup although most workers were idle. Unordered request slots were a wrong guess: they are FIFO.
   An idle worker now backs up such a unit. With one slow read on loopback, a load takes 0.06 to 0.09 s instead of 2.0.
 
+With MinIO on 20 machines: planning took 3.5 to 4.9 s for 2,400 URLs and 1.5 s for generated rows, the warm start 4.8 s and the
+validation 3.2 s (7.2 s with `--init-model`, after a training of only 5 s). But the export took 13.5 and 14.5 s, and `copy_model.py` 7.5 s.
+It used each shard's first replica, and [placement by speed](server-speeds.md) had given one server 2.4 times the median's rows.
+Shards are now matched to holders so that all upload equally many (586ffb5). On loopback, 650 MB take 1.0 to 1.2 s against
+the copy's 0.7 to 1.0, and MinIO needs 45% more CPU time for them, as they are signed and in parts.
+
 ## One machine
 
 `benchmarks/main_job`'s command on 16 cores of an idle machine, alternating with 0.2.0. Seconds, as ranges of six
