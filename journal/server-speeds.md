@@ -15,19 +15,36 @@ active coordinator was at 92%, and cloud machines of one size differ by a factor
 | Own CPU time over own plus idle time, under the job's load | Chosen. |
 | Speeds in the commit log | Not built. Each server remembers its own and reports it in its hello, which needs no stored format, and a restart, perhaps on another machine, forgets it. |
 
-A speed is replicas per unit of utilization, relative to the mean. Placement divides replicas and read
-preferences by it. Samples of one second varied by 20% in that run, so replicas move only after 2 s of
-measurement, and only for a server that is 60% busy and a fifth slower than assumed. At the seal any difference
-counts, because the next job's first map is free.
+A speed is work per unit of utilization, relative to the mean. Work is a server's replicas plus the shards whose pulls
+it answers; the equal weights are a guess. Placement divides replicas and read preferences by the speed. They move
+only for a server that is 60% busy and a fifth slower than assumed. At the seal any difference counts, because the
+next job's first map is free.
 
 ## On the fleet
 
-Three runs of 3e9 generated rows had steady rates of 132, 129 and 112M examples/s. The first two moved replicas
-once. The third moved them four times in 30 s: workers shift pulls away from a busy server, which then looks fast
-and gets more replicas. In a long job on 8 servers, the one with the slowest pushes ended up with 21 of 96. Later
-estimates now need twice the change of the first. That bounds the churn, and was not timed by itself; the bias
-remains, and counting the pulls that each server answers should remove it. Without speeds, two other sets of
-machines gave 116 and 103M, so the gain is probable but not isolated.
+The first estimator divided replicas by the mean utilization of 2 s. Workers shift pulls away from a busy server, which
+then looked fast: in a long job on 8 servers, the slowest ended up with 21 of 96 replicas, and one job of three moved
+replicas four times in 30 s.
+
+These are units/s from second 7 to second 33 of a job on [24 saturated servers of 2 cores](degraded-fleet.md#method).
+Their speeds range from 0.57 to 1.33 by themselves. The slow server has one core.
+
+| Estimator | Equal machines | One slow server |
+|---|---|---|
+| None; a trial takes a quarter of the slow server's replicas | 3,120 | 2,720, 2,760 |
+| The first, at 3fa9c10 | | 3,120, 3,160 |
+| The same with pulls counted; never committed | 2,450 over 110 s | |
+| Quartiles of samples of 0.5 s | 3,350 | 2,930, 2,810 |
+| The same with paced checkpoints and grouped pulls, on other machines, at a0619dc | 3,470, 3,610 | 3,280, 3,280 |
+
+Counting pulls alone was a loss. A server that writes checkpoints is busy and sheds pulls, so it looked slow twice, and
+20 to 50 shards moved every 7 s. The bias had damped that noise. A speed now changes only as far as three quarters of the
+samples agree. Replayed on a recorded job, the first 2 s lower the highest relative load from 1.76 to 1.29, and 10 s to 1.23.
+
+In these short jobs the first estimator beat the quartiles, probably because it moved replicas once and they did so two or three
+times. In a long job the quartiles moved ten shards every 25 s, and one estimate of 1.6 gave a server 20 replicas. So a later
+estimate now needs 10 s of samples and a difference of 30%, and a speed rises by at most a quarter at a time. One job
+of 95 s, at 78% load, then moved replicas once for speeds. The slow server was not measured again.
 
 ## On one machine
 

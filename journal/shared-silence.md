@@ -48,10 +48,13 @@ One run each, on one machine, which was busy except for the last row.
 
 By pattern, over all of `src` and `include`, so other work of the same period is included.
 
-| | 0.1.0 | 0.2.0 | Now |
-|---|---|---|---|
-| Duration fields with a default in headers | 73 | 29 | 37 |
-| Named duration constants | 69 | 110 | 118 |
-| Backup triggers | 10 | 1 | 1 |
+| | 0.1.0 | 0.2.0 | Before c433966 | After |
+|---|---|---|---|---|
+| Duration options: public fields with a nonzero default in headers | 65 | 18 | 22 | 16 |
+| Named duration constants | 69 | 110 | 119 | 91 |
+| Those with a literal value, not derived from another | 69 | 88 | 96 | 68 |
+| Backup triggers | 10 | 1 | 1 | 1 |
+| Thousands of lines | 39 | 59 | 75 | 75 |
 
-The number of constants has not fallen. This work removed five, and splits and object stores added more.
+That commit replaced local names for the same few values by those of `rpc/timing.h`, which derive from the heartbeat
+interval and the reassignment deadline. It changed two status intervals from 250 to 200 ms, and removed no rule.
