@@ -52,4 +52,4 @@ part of a split downloads its row group again. [split-parts.md](split-parts.md) 
 ## `fm` in the main job
 
 Its workers wait for 63% of their time. The limit admits about 5 runs, each of the minimum length. At 2% in flight,
-which loses too much on pairwise signal, training took 6 s instead of 10. Shorter runs (`kMaxLengthRatio` of 32) are untried.
+which loses too much on pairwise signal, training took 6 s instead of 10. Shorter runs [also lose too much](packed-runs.md#fm).

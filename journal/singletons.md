@@ -65,3 +65,5 @@ cycle counters, so the bounds below are counted from the loops, at 3.5 GHz.
 
 Every stage is within about twice its bound, and no instruction stands out in the profile. The next factor would come from
 overlapping two rows' chains, which changes the order of updates.
+
+[Packed runs](packed-runs.md) later gave singletons null keys after all, because removing them cost more.

@@ -66,3 +66,5 @@ keys takes 8.1 instead of 10.7 ns per key.
 - **Large spare capacity in a run's arrays.** First touches were up to 30% of the job's CPU time, on a host that
   takes back free huge pages. Untouched capacity is free only until the allocator reuses it, so the arrays are sized
   closely, and each builder keeps one finished run's memory.
+
+[Packed runs](packed-runs.md) later replaced the spare run, the AVX-512 compression and the two-pass partitioning of a run.
