@@ -8,20 +8,13 @@
 
 namespace spotps::models {
 
-// What the searched settings of the factors are multiplied by. A large job can grow its factors
-// from less noise and with shorter first steps, which keeps that noise out of the rare keys.
-struct FactorMultipliers {
-  double learning_rate = 1;
-  double initial_accumulator = 1;
-  double initial_stddev = 1;
-};
+// Returns the multiple of the searched rate at the start of a cold job. It is 1 for an input that
+// the sample covers, and for any model but fm.
+float get_initial_factor_rate_ratio(const pb::Workload& workload);
 
-// They are 1 for an input that the sample covers, and for any model but fm.
-FactorMultipliers get_factor_multipliers(const pb::Workload& workload);
-
-// Returns the multiple of the table's rate at the start of a job. It is 1 in the same cases, and
-// approaches 1 as the share of a warm start's earlier examples grows.
-float get_initial_factor_rate_ratio(const pb::JobSpec& spec, const pb::Workload& workload);
+// Returns that multiple for spec's job. It approaches 1 as the share of a warm start's earlier
+// examples grows.
+float get_job_factor_rate_ratio(const pb::JobSpec& spec, const pb::Workload& workload);
 
 // Rescales the part of each key's factor accumulator that exceeds initial_rate_ratio times
 // initial_accumulator. remaining_fraction is the share of the job's rows that follow this pass.

@@ -42,7 +42,7 @@ LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
       job_unit_count_(spec.clock_count() * spec.partition_count()),
       unit_row_count_(static_cast<double>(spec.estimated_example_count()) /
                       static_cast<double>(job_unit_count_)),
-      initial_factor_rate_ratio_(get_initial_factor_rate_ratio(spec, workload)),
+      initial_factor_rate_ratio_(get_job_factor_rate_ratio(spec, workload)),
       shuffles_rows_(workload.layout().shuffle_block_size() > 0),
       codec_(spec.tables(kModelTable), workload),
       model_(make_learner_settings(codec_, workload)) {}

@@ -26,16 +26,12 @@ void add_column_groups(const JobOptions& options, const Hyperparameters& paramet
   weights.set_column_count(1);
   weights.set_l1(options.l1.value_or(0));
   if (workload.model().factor_count() == 0) return;
-  models::FactorMultipliers multipliers = models::get_factor_multipliers(workload);
-  // A given rate is kept, and SGD never outgrows its initial accumulator.
-  if (options.factor_learning_rate || options.optimizer == "sgd") {
-    multipliers = {.initial_stddev = multipliers.initial_stddev};
-  }
+  // A large job can grow its factors from less noise, which then stays out of the rare keys.
+  const float stddev_divisor = std::sqrt(models::get_initial_factor_rate_ratio(workload));
   pb::ColumnGroup& factors =
-      add_group(parameters.factor_learning_rate * multipliers.learning_rate,
-                parameters.factor_initial_accumulator * multipliers.initial_accumulator);
+      add_group(parameters.factor_learning_rate, parameters.factor_initial_accumulator);
   factors.set_column_count(workload.model().factor_count());
-  factors.set_initial_stddev(parameters.get_factor_stddev() * multipliers.initial_stddev *
+  factors.set_initial_stddev(parameters.get_factor_stddev() / stddev_divisor *
                              models::get_label_scale(workload.training(), 1));
   factors.set_shares_accumulator(true);
 }

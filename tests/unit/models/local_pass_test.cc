@@ -350,8 +350,6 @@ TEST(LocalPassTest, ConcurrentPassesAddUpToASequentialPassOverAllTheirRows) {
 TEST(LocalPassTest, OnlyFrequentFactorsTakeLongerFirstStepsInALargeJob) {
   for (const bool is_frequent : {false, true}) {
     Problem problem(pb::MODEL_FM, 16, 1);
-    // A key is frequent once its accumulator exceeds 3 times the initial one.
-    problem.spec.mutable_tables(0)->mutable_column_groups(1)->set_initial_accumulator(2);
     if (is_frequent) problem.add_history();
     const std::vector<float> small_job_changes = problem.train_table(/*has_singletons=*/false);
     problem.workload.mutable_manifest()->set_estimated_row_count(1'000'000'000);
@@ -363,7 +361,7 @@ TEST(LocalPassTest, OnlyFrequentFactorsTakeLongerFirstStepsInALargeJob) {
     EXPECT_EQ(changes[offset], small_job_changes[offset]);
     EXPECT_NEAR(
         compute_factor_norm(&changes[offset]) / compute_factor_norm(&small_job_changes[offset]),
-        is_frequent ? 3 : 1, 0.1);
+        is_frequent ? 6 : 1, 0.1);
   }
 }
 
