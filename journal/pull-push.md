@@ -174,16 +174,24 @@ replica could keep a pull's row addresses for its push. Sharing sweeps among all
 | Its CPU ns per key | 253, 255, 253 | 258, 245, 245 |
 | `--dimension 16 --units 1440` | 17.2, 18.6, 15.8 | 14.2, 14.2, 14.3 |
 | Its CPU ns per key | 1,025, 911, 964 | 974, 909, 894 |
-| `--keys-per-unit 100 --units 19200` | Not measured | 1.24, 1.23, 1.26 |
-| The same in Python | Not measured | 1.05, 0.99, 1.10 |
 
 The ratio at dimension 1 is 0.78, where the previous host gave 0.88 before the changes. The version before them did not run on this
 host. On a loaded Zen 5 it took 235 to 258 ns per key at 52.8, 53.1 and 26.5M keys/s, against 218 to 232 ns at 54.9, 48.9 and 27.9M now, and 183
 to 190 ns at 74.0, 72.1 and 36.8M for the release. So the changes save about 7% of the CPU time and show no gain in the rate.
 At dimension 16 all three were level there: 12.0-15.1, 13.3-15.4 and 13.6-14.2M.
 
-On Zen 3 the rate stayed near 60M while variants took from 205 to 228 ns, with about 12 of 16 cores busy. That suggests the disk, which gets 25
-bytes per key instead of 13, but no run there isolated it. On Zen 5, with both versions running at once, in ns per key:
+On 16 cores of a Zen 5 whose other cores were lightly used, alternating:
+
+| Options | `45bbe1d` | Now |
+|---|---|---|
+| `--units 12000` | 96.6, 90.3, 93.8 | 70.4, 61.5, 61.5 |
+| The same on tmpfs, not durable | 102.3, 103.7, 114.6 | 77.9, 82.6, 86.4 |
+| `--keys-per-unit 100 --units 19200` | 0.98, 1.09, 1.14 | 1.07, 1.22, 1.13 |
+| The same in Python | 0.78, 0.93, 0.73 | 0.87, 1.03, 0.80 |
+
+Another series there gave 56.9, 63.6 and 66.8M before the changes, and 57.3, 59.3 and 67.8M after them. **So the disk binds first:** it gets 25
+bytes per key instead of 13, and costs a quarter of the rate. We had assumed that CPU time did. Without the disk the ratio is still
+0.8. With both versions running at once on a loaded Zen 5, in ns per key:
 
 | | `45bbe1d` | Now |
 |---|---|---|
