@@ -28,15 +28,23 @@ files, and its index takes 6 more bytes per row.
 
 ## Remote input
 
-`benchmarks/remote_input` trains on 4M synthetic rows from a mock store with 30 to 100 ms of latency. Ranges of
-three runs with 4 workers, on one overloaded machine on which local text took 1.1 to 4.6 s:
+`benchmarks/remote_input` trains on 4M synthetic rows from a mock store with 30 to 100 ms of latency. Ranges of three runs on an
+idle machine of 32 cores, at 153684b, and at 8f7534c for shuffled gzip and zstd. Local text took 1.0 to 1.6 s, so the target of
+1.5 times that plus 2 s is about 3.9 s. Bold cells have runs that miss it.
 
-| Input | Times read in time order | Seconds | Times read shuffled | Seconds | Samples, MB |
+| Input | Order | Times read | Seconds, 4 workers | 100 workers | Samples, MB |
 |---|---|---|---|---|---|
-| One text object | 1.01-1.03 | 2.2-2.8 | 1.01 | 5.1-9.7 | 36 |
-| 2,000 gzip objects | 1.09-1.27 | 3.7-5.2 | 1.24-1.38 | 5.2-6.5 | 50 |
-| 11 zstd objects | 1.00-1.02 | 5.1-6.5 | 2.00-2.01 | 2.9-3.6 | 78 |
-| 4 Parquet files | 1.00 | 4.5-5.8 | 2.00-2.07 | 3.4-4.1 | 230 |
+| One text object | Time | 1.01-1.04 | 1.8-2.5 | 2.3-2.6 | 35 |
+| | Shuffled | 1.01-1.02 | 2.6-3.8 | 2.5-2.7 | |
+| 2,000 gzip objects | Time | 1.01-1.04 | 3.1-3.3 | 3.3-3.5 | 50 |
+| | Shuffled | 1.26-1.27 | **3.9-4.5** | **3.5-4.1** | |
+| 11 zstd objects | Time | 1.00-1.04 | 2.1-2.2 | 2.3-2.8 | 77 |
+| | Shuffled | 2.00-2.06 | 3.1-3.3 | **4.4-4.9** | |
+| 4 Parquet files | Time | 1.00-1.04 | 2.1-2.6 | 2.8-3.1 | 210 |
+| | Shuffled | 2.00-2.04 | 2.8-3.2 | 3.6-3.8 | |
+
+Shuffled zstd is two splits, each of which decompresses everything on one worker. Shuffled gzip took 4.2 to 4.7 s with four splits
+instead of eight, and with two sporadic 503 responses ending the request limit's fast growth.
 
 ## Simulated scheduling
 
@@ -48,8 +56,8 @@ revocations an hour, a fifth of them silent, 180 s boots and 20 workers at 30% s
 |---|---|---|---|
 | The night | 0.992 | 0.992 | 0.992 |
 | 60 times the revocations, all silent | 0.992 | 0.992 | 0.992 |
-| Every 20 s another 2% of the workers at 5% speed | 0.991 | 0.991 | 0.975 |
-| Half the fleet goes silent, in a 30 s run | 0.993 | 0.992 | 0.902 |
+| Every 20 s another 2% of the workers at 5% speed | 0.991 | 0.991 | 0.989 |
+| Half the fleet goes silent, in a 30 s run | 0.993 | 0.992 | 0.993 |
 
 `build/split_ablations` simulates 3e9 rows from a store. `benchmarks/scheduling/run compare` runs the night on real
 processes under each `--policy`, and `benchmarks/scheduling/commit_ceiling` measures the coordinator's commit rate.

@@ -15,7 +15,7 @@ part's last byte also had a margin of 2.25 MiB, which is more than most columns.
 | Estimate the margin from the footer's page counts; double a range that turns out short | Kept |
 | Keep the bytes of a worker's last two splits | Kept. It also serves compressed objects and shuffled splits. |
 | A seek hint: a reader reports each column's page at its part's end, and the coordinator attaches the nearest hint to an assignment | Kept. It has 1 KB, and losing it costs only bytes. |
-| Alternate between the next few splits, so that the previous part's hint has arrived | Kept. Three pairs of runs with 3 row groups per worker read 8 to 18% less; no gain with 4 row groups in all. |
+| Alternate between the next few splits, so that the previous part's hint has arrived | Kept. Three pairs of runs with 3 row groups per worker read 8 to 18% less; no gain with 4 row groups in all. It uses up part of the window: with 2 parts per worker, one run fell to 0.854. |
 | Fetch only the page headers | Not built: about 1,250 requests per part, in 31 round trips |
 | Guess a page's offset | Not built: a header does not give its first row |
 | The planner indexes the pages | Not built: it would read all of a small input, and not help a larger one |
@@ -52,8 +52,21 @@ and `remote-revocations`. The figures of 3fa9c10 are from a loaded machine and a
 The second row loses its 4% in the first 12 s, while 100 workers make their first read on 8 cores. A third run of it exhausted
 the machine's 32 GiB during that start.
 
+## DeepFM
+
+`benchmarks/remote_deep_model` runs 64 workers of the example on four remote row groups. Workers that hold an attempt, in each
+tenth of the training; one run each:
+
+| Options | Machine | Busy workers | Times read per epoch |
+|---|---|---|---|
+| `--epochs 4 --no-in-flight-limit` | 10 shared cores | 18, 49, 57, 63, 64, 64, 64, 64, 64, 61 | 15 |
+| Defaults: 25 epochs, about 97 units in flight | 32 idle cores | 16, 29, 29, 42, 19, 15, 13, 8, 5, 2 | 2.6 |
+
+The second run misses the goal: its workers waited for 68% of their time, and `status` blamed staleness. The cause is not
+established. The suspects are the limit's taper, which also narrows the window, and parts that stay too long for that window.
+
 ## Open
 
-The excess is now 0.1 to 0.2 GB for each worker, whatever the input's size, so it is a large factor only with fewer row groups than workers.
+The excess is now 0.1 to 0.2 GB for each worker in all four rows, so it is a large factor only with fewer row groups than workers.
 In the third row, a third of it is the first parts, which have no hint yet, and most of the rest is pages of 20,000 rows for parts of 3,000. Short first
 parts would help that row, but add reads to the fourth. A part takes a request for each column.
