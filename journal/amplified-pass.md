@@ -189,4 +189,5 @@ Default units have the same `n / L` at 400 features per row; that was not run.
 | The 1/3 in the factors' first rate | +0.07% to +0.21% on 2,000 rows and +0.07% on `interactions`, but -2.1% for `mf` on 300,000 ratings | Kept; `mf` deserves another look |
 | The cooldown | At most +0.04% on six inputs, but see rare clicks | Kept |
 
-That leaves 18 with the ramp's floor, and 19 with the sample's 8,192 clicks.
+That leaves 18 with the ramp's floor, and 19 with the sample's 8,192 clicks. [Later changes](job-end-and-calibration.md)
+removed the cooldown's length, and explain the predicted clicks.

@@ -17,7 +17,7 @@ Without delay, that is sequential AdaGrad.
 **Factors** follow the same rule, with one `H` for each key and `d = max(ρ², 1/L)`, or up to 1/2 if no key
 is frequent. The weights' `d` then doubles. In `fm`, frequent keys' factor steps fall linearly from `B` times
 AdaGrad's to `1 / sqrt(B)` times, and the initial factors are divided by `sqrt(B)`. `B` is the square root of the input's
-size over the sample's, at most 6.
+size over the sample's, at most 6. A warm start multiplies `B - 1` by its share of the model's examples.
 
 **Scales.** Labels, row weights and values are normalized. A key whose values are over 3 times larger or
 smaller than the input's has its own scale. Stored weights apply to the raw values. A feature whose mean
@@ -34,7 +34,7 @@ row's weights and factors, at least 1.
 | Ramp and taper | `1 / S` of the committed rows, earlier runs included, and 1/4 of the remaining ones; at least 1/32 of the cap |
 
 At 8%, a job of any size takes about 31 push latencies. A clock has 1/12 of the job. The last units run in input
-order. Frequent keys' steps shrink to 0 over the last 4,096 rows, unless the input drifts.
+order. Frequent keys' steps shrink to 0 over as many last rows as 1/10 of the sample has, unless neighbouring rows are similar in time order.
 
 | Searched | Starts at |
 |---|---|
@@ -45,14 +45,14 @@ order. Frequent keys' steps shrink to 0 over the last 4,096 rows, unless the inp
 
 Candidates are scored on `--validation`, whose reported loss is thus slightly optimistic. **Pass rows
 of the period that the model is for.** Without them, or if they are training files, a random 1/10 and the last 1/10 of the sample are
-held out. A value `n` steps (2 times; `A`: 4) from its start must gain `2 n²` in summed loss. The other order must
+held out; a small sample has up to 10 such folds. A value `n` steps (2 times; `A`: 4) from its start must gain `2 n²` in summed loss. The other order must
 gain 0.5%, more on a large input, and must not lose on those last rows, so a drifting log keeps its order.
 If one order wins, only its own kind of held-out rows counts from then on. If neighbouring rows are
 similar, each of the sample's last five tenths is also scored before it is trained on, which can raise the rate.
 `shuffle` reads 256 blocks for each unit, from its split.
 
-The tuned constants are 2, 1/2, 1/8, 6, 3, 8%, 1% (twice), 1/8, 1/4, 1/32 and the last 4,096 in the rule, and 0.5,
-1/3, 1/2, 1/10, 2, 0.5% and the sample's 8,192 clicks in the search: 19 in all. That omits the stability bound `d = 1/2`,
+The tuned constants are 2, 1/2, 1/8, 6, 3, 8%, 1% (twice), 1/8, 1/4 and 1/32 in the rule, and 0.5,
+1/3, 1/2, 1/10, 2, 0.5% and the sample's 8,192 clicks in the search: 18 in all. That omits the stability bound `d = 1/2`,
 the starts 1 and 0.06, and the bounds on cost: the sizes of samples, clocks, units and blocks, and the 20 epochs.
 
 ## Bytes for each key on the wire
