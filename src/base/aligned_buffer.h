@@ -25,13 +25,18 @@ class AlignedBuffer {
   // With a smaller alignment, the ends may be on small pages.
   AlignedBuffer(size_t size, size_t alignment);
 
+  // Returns a huge page outside the heap, where it would stay resident after its use.
+  static AlignedBuffer map_huge_page();
+
   std::byte* data() const { return data_.get(); }
   size_t size() const { return size_; }
   std::span<std::byte> span() const { return {data(), size_}; }
 
  private:
   struct Deleter {
-    void operator()(std::byte* data) const { std::free(data); }
+    void operator()(std::byte* data) const;
+
+    void* mapping;  // Null for heap memory.
   };
 
   std::unique_ptr<std::byte, Deleter> data_;

@@ -61,7 +61,8 @@ class LocalWriter final : public FileWriter {
   const std::string path_;
   std::unique_ptr<base::File> file_;
   std::unique_ptr<base::File> direct_file_;
-  base::AlignedBuffer buffer_{base::kHugePageBytes};  // Small pages halve the rate of direct I/O.
+  // Small pages halve the rate of direct I/O.
+  base::AlignedBuffer buffer_ = base::AlignedBuffer::map_huge_page();
   size_t buffered_size_ = 0;
   uint64_t written_size_ = 0;
 };
