@@ -70,12 +70,15 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
 }
 
 void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
-  group.add_count("--workers", options.worker_count, "Workers that `train` starts; no plan depends on it")->capture_default_str();
+  group
+      .add_count("--workers", options.worker_count,
+                 "Workers that `train` starts; no plan depends on it")
+      ->capture_default_str();
   group.add_count("--servers", options.server_count, "Servers at the start")->capture_default_str();
   group.add_count("--staleness", options.staleness_bound, "Staleness bound, in clocks")
       ->capture_default_str();
   group.add_count("--partitions", options.partition_count,
-                  "Units per clock [from the input, or 2 per worker]");
+                  "Units per clock [from the input, or 8]");
   group.add_count("--clocks", options.clock_count, "Clocks of a job without --data [100]");
   group.add_count("--unit-size", options.unit_size, "Rows per unit [from the input]");
   group.add_count("--shards", options.shard_count, "Virtual shards [6 per server, at least 24]");

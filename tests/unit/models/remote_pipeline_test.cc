@@ -87,10 +87,12 @@ class RemotePipelineTest : public testing::Test {
   // Sends the rest of the file from the offset that request asks for.
   void send_response(const std::string& request) {
     constexpr std::string_view kRangePrefix = "bytes=";
-    const size_t offset = std::stoul(request.substr(request.find(kRangePrefix) + kRangePrefix.size()));
+    const size_t offset =
+        std::stoul(request.substr(request.find(kRangePrefix) + kRangePrefix.size()));
     const std::string response = fmt::format(
         "HTTP/1.1 206 OK\r\nContent-Length: {}\r\nContent-Range: bytes {}-{}/{}\r\n\r\n{}",
-        contents_.size() - offset, offset, contents_.size() - 1, contents_.size(), contents_.substr(offset));
+        contents_.size() - offset, offset, contents_.size() - 1, contents_.size(),
+        contents_.substr(offset));
     EXPECT_EQ(send(sockets_.back(), response.data(), response.size(), MSG_NOSIGNAL),
               std::ssize(response));
   }
