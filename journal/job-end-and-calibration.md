@@ -63,7 +63,7 @@ factor `A` on `interactions` is 16, 64 and 1,024 at 3M, 25M and 200M rows, where
 
 | Factor `A` times | Rate times | `B` | Excess |
 |---|---|---|---|
-| 1 (kept) | 1 | 6 | +0.48%, +0.56% |
+| 1 (kept) | 1 | 6 | +0.44% to +0.56%; warm +0.69% |
 | 1, with a quarter of the rows in flight | 1 | 6 | +0.46% |
 | 21 | 1 or 2.1 | 6 | +0.59% or +0.75% |
 | 97 | 1.8 | 6 | +0.22% |
