@@ -140,3 +140,15 @@ It found one wrong comment and no wrong behavior.
 | WAL frame header, record types and field numbers; `StatusResponse` | `wal/encoder.go`, `wal.go`, `raft.proto`, `rpc.proto` at 3.4.23; `record.proto` at 3.5.16 | Agree |
 | An etcd that denies `Status` is recent enough | `v3rpc/maintenance.go` at eight releases | Holds. The comment omitted that 3.4.42 denies it too. |
 | Legacy lists | parquet-format, `LogicalTypes.md` | Rules 1, 2, 4 and 5 agree. Under rule 3, an unannotated group's only repeated field is left out of the column's name; its values are read. |
+
+## The page decoder of Parquet
+
+| Subject | Source | Result |
+|---|---|---|
+| Field IDs of the four page headers, `SchemaElement` and `LogicalType`; the default of `is_compressed` | parquet-format, `parquet.thrift` | Agree. `FILE` (19) and `FINITE_VECTOR` (20) count as unknown types. |
+| Levels in the deprecated `BIT_PACKED` encoding | `Encodings.md` | **Differs on purpose.** The specification packs from the most significant bit; the code's comment cites the order of Arrow and Impala. No such file was tried. |
+| One table with nulls, lists and structs, in 30 seeded combinations of codec, page version, page size, page index, checksums, and dictionary, delta and byte-stream-split encodings | pyarrow's writer, and 0.2.0's reading of the plain file | The same 61,180 feature counts, in both orders |
+| The files of parquet-testing below 100 KB, corrupt ones included | Seeds of `tools/fuzz-input` | No finding |
+
+The changes to the etcd client and the object store since 3fa9c10 concern timeouts, pacing and local writes. They alter no
+request's contents.

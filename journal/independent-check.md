@@ -388,3 +388,34 @@ logs were not read. Consecutive jobs of one term reuse attempt IDs; only the job
 | A repeated command for a bucket now succeeds | No: nothing then checked the refusal of another command there. Restored. |
 | Row IDs, key files, affinity, the partition table, trial elections, summed gradients | Their mechanisms are gone |
 | Blended updates, unit layouts, a corrupt initial model, another region, exit statuses, the rest | Moved or adapted. `LocalPassTest` and `SliceTest` were compared by their assertions only. |
+
+## The check after pull groups, the Parquet decoder and late reads
+
+Three checks that had been made by hand, or not at all, are now commands.
+
+| Command | Adds |
+|---|---|
+| The scenario `paused_splits` | `splits` with 16 MiB of input memory, and a pause of a job with runs: an object changes, and is restored |
+| `tools/check-threads` | ThreadSanitizer on workers, servers, coordinators and the submitter, in four jobs under faults. Parquet and remote input are not covered. |
+| `tools/check_release.py` | An earlier release's own program writes the models, binary input and unfinished job |
+
+Not covered by the history check: the values that built-in workers read, the compact formats of `lr` and `fm`, a real S3
+server, fdatasync, and timeouts that grow with the fleet.
+
+| | Finding | State |
+|---|---|---|
+| 24 | **No completion within 400 s** in `paused_splits` with shuffled Parquet. One read of the 48 faulty objects takes 5 to 23 s with that memory, and the scenario's workers live about 13 s, so few reads finish. | Open |
+| 25 | **A miss of P4's 10 s** in `paused_splits` with `--seeds 2 --bounds 3`: a hung read, far ahead of the oldest unit, was not repeated within 13 s. It probably waited for its new worker's memory. | Open; see [late-reads.md](late-reads.md) |
+| 26 | On 2 cores, a report named the bottleneck `staleness` for one busy worker: its time before the job counted as waiting. | Fixed |
+| 27 | `--help` gave the former default of `--partitions`. | Fixed |
+| 28 | `tools/fuzz-wire` ran 13 inputs a second, with 69% of its time in libFuzzer's entropic schedule. | Turned off |
+
+The loader's correction for finding 23 is sound. It moves `joined` only before grants that directly precede it. At worst
+that adds an earlier session's unstarted grant, which has no push and so cannot excuse a commit.
+
+| Changed test since 3fa9c10 | As strict? |
+|---|---|
+| `FeatureCompactionTest` | Its mechanism is gone. `RunIndexerTest` checks every feature under both instruction sets. |
+| `RetryOfALostPartDoesNotTakeTheRestOfItsSplit` | Its limit rose from 200 to 1,000 units, with an eighth of the workers. The first version passed without the fix. That the second fails without it was not verified independently. |
+| `SpeedMeterTest`, "spare server" | Another exact expectation, for a changed estimator |
+| `PlacementTest`, `HeldInputTest`, `CommitGroupTest`, two failover cases of `SchedulerTest` | Yes |
