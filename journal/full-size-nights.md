@@ -22,3 +22,14 @@ In the fourth run, a server that shared its 8 GiB with an etcd member stopped wi
 0.7 GB, the documented `6R + 3 GiB` is about 7.3 GB, so the disk had almost no margin and none for etcd. We did
 not record what filled it, so whether the server kept to that bound is not established. Experiments
 afterwards showed that the bound failed during a long catch-up: [disk-space.md](disk-space.md).
+
+## The long night
+
+`benchmarks/scheduling/run long-night` runs 970 workers, 24 servers and three coordinators with their etcd members on one
+machine for 30 minutes, in integer mode with emulated compute. Its 250 ms units ask for 3,880 commits a second. An 8-core
+virtual machine reaches about 1,300, with 0.2.0 too, so it needs `--compute-time-ms 2000`. Longer units hide more of a stall.
+
+A first run, at 0483dfa, was exact, with an efficiency of 0.979. Descriptors, the servers' and workers' memory, and the
+servers' disk use were level over the last 20 minutes. A coordinator grew from 38 to 46 MB, and etcd's database from 3.0 to
+5.5 MB. Repeated work was 1.05%: there were 6,609 backups, yet the 20 slow workers won nearly all their units. One lossy
+link hit a server that was down; the scenario now names its target.

@@ -419,3 +419,16 @@ that adds an earlier session's unstarted grant, which has no push and so cannot 
 | `RetryOfALostPartDoesNotTakeTheRestOfItsSplit` | Its limit rose from 200 to 1,000 units, with an eighth of the workers. The first version passed without the fix. That the second fails without it was not verified independently. |
 | `SpeedMeterTest`, "spare server" | Another exact expectation, for a changed estimator |
 | `PlacementTest`, `HeldInputTest`, `CommitGroupTest`, two failover cases of `SchedulerTest` | Yes |
+
+The checks ran once at e1e5226, beside each other and `.ci/run`, at a load average of 65 to 155. `docs/testing.md` has the
+summary.
+
+| Check | Result |
+|---|---|
+| `tools/check-history --jobs 5` | 53 of 55 runs passed, with 401,148 reads, 240,616 acknowledgements and 2,849 rejections. In `splits`, a read was repeated within 5.2 s. In `overlaps`, a reassignment took 15.4 s and a stall 16.6 s. |
+| `paused_splits` | Every count was exact. In time order a slow read waited 10.4 s (finding 25). Shuffled (finding 24), it finished this time, but a killed worker's run waited 75.8 s and the oldest unit 37.8 s. |
+| `tools/check_mutations.py` | 20,000 unmodified seeds pass; the last mutation is caught at seed 5,442 |
+| The fuzzers | 18,000 text, 88,000 Parquet and 18,000 wire inputs, after two earlier rounds on the same corpora. That is a shallow search. |
+| A `debootstrap --variant=minbase` root with `make` | Packages and the first build are from a107ece; the changed files were then rebuilt. 650 Python tests passed. |
+| Seven files of timing-sensitive cluster tests, on 2 cores of the then idle machine, at 91ee3a3 | 81 of 81 passed |
+| The manual of 0.1.0: the README's commands, the fault scenario, and the NumPy, `LocalCluster` and PyTorch programs | They work. The scenario's check needs the upgrade step for `--partitions`. |
