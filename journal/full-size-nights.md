@@ -33,3 +33,7 @@ A first run, at 0483dfa, was exact, with an efficiency of 0.979. Descriptors, th
 servers' disk use were level over the last 20 minutes. A coordinator grew from 38 to 46 MB, and etcd's database from 3.0 to
 5.5 MB. Repeated work was 1.05%: there were 6,609 backups, yet the 20 slow workers won nearly all their units. One lossy
 link hit a server that was down; the scenario now names its target.
+
+At e1e5226, on another such machine, the run was exact and level too, but its efficiency was **0.921**, where 0.97 is the target.
+It had 1,152 reassignments instead of 788, and 15,488 rejected pushes instead of 8,649; the slowest reassignment took 6.6 s. The
+code, the machine and that lossy link all differ between the runs, so a regression is neither shown nor excluded.

@@ -37,6 +37,12 @@ rest probably comes from etcd and the coordinator sharing a saturated disk, link
 copied; that is not verified. At 75% load on 24 smaller servers the gap was 1.5 s ([degraded-fleet.md](degraded-fleet.md)). Untried: fewer replicas on
 the coordinators' machines during a catch-up, and no evictions while etcd is slow or replicas are being restored.
 
+## Exactness
+
+Three integer jobs read the Parquet input: the one above, whose submitter was also restarted; one on 16 workers without injected faults; and one
+with a power loss of all servers. Each model has 477,230,343 rows, whose counts add up to 39 for each of the 3e9 input rows, and the
+same order-independent 64-bit digest.
+
 ## `fm` on the fleet
 
 With 6e8 `scale=2,pairwise` rows on 25 machines, 9f26fed ran at 7.8 and 6.7M examples/s, and 0.2.0 at 7.3M. Its servers took 0.9 us per
