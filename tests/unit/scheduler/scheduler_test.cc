@@ -35,6 +35,17 @@ class SchedulerTest : public ::testing::Test {
     scheduler_->add_worker(worker_id, hello, now_);
   }
 
+  // Worker 2 reports an idle reader, and worker 1 a pending read of units 0 to 9.
+  void report_pending_read(uint32_t waiting_ms, uint32_t inactive_ms) {
+    pb::WorkerReport report;
+    report.mutable_input()->set_read_depth(1);
+    scheduler_->handle_report(2, report, now_);
+    report.mutable_input()->add_unprepared_ranges()->set_end(10);
+    report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(waiting_ms);
+    report.mutable_input()->set_inactive_ms(inactive_ms);
+    scheduler_->handle_report(1, report, now_);
+  }
+
   std::vector<protocol::UnitId> take_grants(WorkerId worker_id) {
     SchedulerEffects effects = scheduler_->take_effects(now_);
     std::vector<protocol::UnitId> units;
@@ -181,13 +192,7 @@ TEST_F(SchedulerTest, FailoverDoesNotRestartTheTimeoutOfAHungOrSlowRead) {
     start_job(spec);
     add_worker(1, 1);
     add_worker(2, 1);
-    pb::WorkerReport report;
-    report.mutable_input()->set_read_depth(1);
-    scheduler_->handle_report(2, report, now_);
-    report.mutable_input()->add_unprepared_ranges()->set_end(10);
-    report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(waiting_ms);
-    report.mutable_input()->set_inactive_ms(inactive_ms);
-    scheduler_->handle_report(1, report, now_);
+    report_pending_read(waiting_ms, inactive_ms);
     now_ += SchedulerOptions().tick_interval;
     scheduler_->tick(now_);
     EXPECT_EQ(scheduler_->take_effects(now_).updates[2].assignments_size(), expected_count);
@@ -270,13 +275,7 @@ TEST_F(SchedulerTest, HungReadMovesDuringAWarmStart) {
   start_job(spec);
   add_worker(1, 1);
   add_worker(2, 1);
-  pb::WorkerReport report;
-  report.mutable_input()->set_read_depth(1);
-  scheduler_->handle_report(2, report, now_);
-  report.mutable_input()->add_unprepared_ranges()->set_end(10);
-  report.mutable_input()->mutable_unprepared_ranges(0)->set_waiting_ms(4000);
-  report.mutable_input()->set_inactive_ms(4000);
-  scheduler_->handle_report(1, report, now_);
+  report_pending_read(4000, 4000);
   scheduler_->tick(now_);
   EXPECT_EQ(scheduler_->take_effects(now_).updates[2].assignments_size(), 1);
 }
