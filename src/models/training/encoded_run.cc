@@ -55,13 +55,18 @@ void RunCollector::start_examples(EncodedRun& run, size_t expected_feature_count
 }
 
 void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {
+  const size_t first_offset = run.get_feature_count();
   run.append_rows(batch);
+  // Values of 1 are normalized too, even in a run that has no others.
+  if (is_predictive_ && training_.value_scale() != 1) run.values.resize(run.get_feature_count(), 1);
   indexer_.add_rows(batch.keys, batch.row_offsets.first(batch.get_row_count()), run);
   if (!is_predictive_) return;
   // Singletons share one scale.
   const float max_value = get_max_value_of_input_scale(training_);
-  for (size_t index = 0; index < batch.values.size(); ++index) {
-    if (std::abs(batch.values[index]) > max_value) indexer_.pin_added_key(batch.keys[index]);
+  for (size_t offset = first_offset; offset < run.values.size(); ++offset) {
+    if (std::abs(run.values[offset]) > max_value) {
+      indexer_.pin_added_key(batch.keys[offset - first_offset]);
+    }
   }
 }
 

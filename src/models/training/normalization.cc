@@ -43,6 +43,9 @@ float get_max_value_of_input_scale(const pb::TrainingSettings& training) {
 void normalize_examples(const pb::TrainingSettings& training, UnitExamples& examples,
                         std::vector<float>& key_scales) {
   for (float& label : examples.labels) label /= static_cast<float>(training.label_stddev());
+  if (examples.weights.empty() && training.weight_scale() != 1) {
+    examples.weights.assign(examples.get_row_count(), 1);
+  }
   for (float& weight : examples.weights) weight /= training.weight_scale();
   key_scales.clear();
   if (examples.values.empty()) return;

@@ -1,0 +1,63 @@
+"""Row weights and sampling rates count the same in every unit, file and figure."""
+
+import numpy as np
+import pytest
+
+from harness import run_spotps
+from planted_clicks import FinishedJob, draw_clicks, write_csv
+
+
+def test_scaling_all_weights_does_not_change_the_model(tmp_path):
+    nights = [(draw_clicks(20_000, 1), 20), (draw_clicks(40_000, 2, weight_seed=5), 1)]
+    held_out = write_csv(tmp_path / "held-out.csv", draw_clicks(2000, 3))
+
+    def predict_with_scale(scale):
+        paths = [write_csv(tmp_path / f"{weight}-{scale}.csv",
+                           rows | {"w": np.full(len(rows["label"]), weight * scale)})
+                 for rows, weight in nights]
+        return FinishedJob(tmp_path / f"out-{scale}", "--data", *paths, "--weight-column", "w",
+                           "--order", "time").predict_rows(held_out)
+
+    expected = predict_with_scale(2)
+    for scale in (1, 0.05):  # Each gives one file the weight 1.
+        assert np.abs(predict_with_scale(scale) - expected).mean() < 0.003
+
+
+@pytest.fixture
+def sampled_path(tmp_path):
+    """A converted file with the sampling rate 0.1."""
+    run_spotps("convert", "--data", write_csv(tmp_path / "sampled.csv", draw_clicks(5000, 1)),
+               "--output", tmp_path / "sampled.bin", "--negative-sampling-rate", 0.1)
+    return tmp_path / "sampled.bin"
+
+
+def test_rate_of_a_converted_file_applies_to_text_files_only_if_given(tmp_path, sampled_path):
+    text_path = write_csv(tmp_path / "text.csv", draw_clicks(5000, 2))
+    for paths in ([sampled_path, text_path], [text_path, sampled_path]):
+        job = FinishedJob(tmp_path / "refused", "--data", *paths, expected_status=1)
+        assert "text.csv has no stored rate; pass --negative-sampling-rate 0.1" in job.log
+    job = FinishedJob(tmp_path / "out", "--data", sampled_path, text_path,
+                      "--negative-sampling-rate", 0.1)
+    assert job.predict_rows(text_path).mean() < 0.05
+    run_spotps("predict", "--model", job.model_directory, "--data", sampled_path, text_path)
+
+
+def test_rate_of_a_converted_validation_file_overrides_nothing(tmp_path, sampled_path):
+    text_path = write_csv(tmp_path / "text.csv", draw_clicks(5000, 2))
+    arguments = [tmp_path / "out", "--data", text_path, "--validation", sampled_path]
+    assert "pass --validation-negative-sampling-rate 0.1" in FinishedJob(
+        *arguments, text_path, expected_status=1).log
+    assert "but --validation-negative-sampling-rate is 1" in FinishedJob(
+        *arguments, "--validation-negative-sampling-rate", 1, expected_status=1).log
+
+
+@pytest.mark.parametrize("rate", [0.001, 0.00001])
+def test_gate_rejects_a_ruined_model_at_a_low_sampling_rate(tmp_path, rate):
+    arguments = ["--negative-sampling-rate", rate, "--validation-negative-sampling-rate", rate,
+                 "--validation", write_csv(tmp_path / "held-out.csv", draw_clicks(10_000, 1)),
+                 "--learning-rate", 0.3]
+    FinishedJob(tmp_path / "sound", *arguments,
+                "--data", write_csv(tmp_path / "sound.csv", draw_clicks(50_000, 2)))
+    unrelated_path = write_csv(tmp_path / "unrelated.csv", draw_clicks(50_000, 3, weight_seed=5))
+    job = FinishedJob(tmp_path / "ruined", *arguments, "--data", unrelated_path, expected_status=3)
+    assert "worse than a constant prediction: on 10000 validation rows" in job.log
