@@ -199,8 +199,39 @@ Status inspect_candidates(std::vector<Candidate>& candidates, pb::InputFormat gi
   });
 }
 
+// An input has one sampling rate. That of a converted file must equal the command's, and applies to
+// files of other formats only if the command gives it.
+Status check_converted_rate(const std::vector<Candidate>& candidates, const InputOptions& options) {
+  const auto converted = std::ranges::find_if(candidates, [](const Candidate& candidate) {
+    return candidate.binary_schema.negative_sampling_rate() != 0;
+  });
+  if (converted == candidates.end() || options.label_type == pb::LABEL_IGNORED) return {};
+  const double rate = converted->binary_schema.negative_sampling_rate();
+  const double given_rate = options.schema.negative_sampling_rate();
+  const std::string_view option =
+      options.is_scoring ? "--validation-negative-sampling-rate" : "--negative-sampling-rate";
+  const std::string description =
+      fmt::format("{} was converted with --negative-sampling-rate {}",
+                  object_store::redact_location(converted->result.file.location()), rate);
+  if (given_rate == rate || (given_rate == 0 && rate == 1)) return {};
+  if (given_rate != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "{}, but {} is {}", description, option,
+                      given_rate);
+  }
+  const auto other = std::ranges::find_if(candidates, [](const Candidate& candidate) {
+    return candidate.result.file.format() != pb::FORMAT_BINARY && !candidate.header.is_empty;
+  });
+  if (other == candidates.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}, but {} has no stored rate; pass {} {} if all files have that rate, and "
+                    "otherwise use --weight-column",
+                    description, object_store::redact_location(other->result.file.location()),
+                    option, rate);
+}
+
 Status apply_binary_schemas(const std::vector<Candidate>& candidates,
                             const pb::InputSchema& given_schema, InputOptions& options) {
+  RETURN_IF_ERROR(check_converted_rate(candidates, options));
   const pb::InputSchema* first_schema = nullptr;
   for (const Candidate& candidate : candidates) {
     const pb::InputSchema& schema = candidate.binary_schema;
