@@ -43,6 +43,18 @@ void LossAccumulator::add_example(float prediction, float label, float weight,
   }
 }
 
+// Returns the variance of the weighted clicks over the variance that unweighted rows of the same
+// total weight would have. The weighted loss sum divided by it is a log-likelihood.
+double LossAccumulator::compute_click_dispersion() const {
+  const double mean = label_sum_ / weight_sum_;
+  const double squared_weight_sum = moments_[0][0];
+  if (mean <= 0 || mean >= 1) return squared_weight_sum / weight_sum_;
+  const double click_square_sum = moments_[0][1];
+  const double non_click_square_sum = std::max(squared_weight_sum - click_square_sum, 0.0);
+  return (click_square_sum * (1 - mean) / mean + non_click_square_sum * mean / (1 - mean)) /
+         weight_sum_;
+}
+
 LossComparison LossAccumulator::compare_with_initial_model(double lost_share) const {
   if (weight_sum_ == 0) return {.row_count = row_count_};
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
@@ -78,7 +90,7 @@ LossComparison LossAccumulator::compare_with_initial_model(double lost_share) co
   const double min_difference =
       is_squared_loss ? constant_loss * std::expm1(2 * kMinLogLikelihoodRatio /
                                                    std::max(effective_row_count - 1, 1.0))
-                      : kMinLogLikelihoodRatio / effective_row_count;
+                      : kMinLogLikelihoodRatio * compute_click_dispersion() / weight_sum_;
   double margin =
       std::max(kStandardErrorCount * stddev / std::sqrt(effective_row_count), min_difference);
   // Real labels that are all equal give no scale for the error, and a few clicks alone do not show

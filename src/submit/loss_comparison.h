@@ -34,6 +34,8 @@ class LossAccumulator {
   LossComparison compare_with_initial_model(double lost_share) const;
 
  private:
+  double compute_click_dispersion() const;
+
   pb::ModelKind kind_;
   uint64_t row_count_ = 0;
   double label_offset_ = 0;  // Subtracted from real labels, against cancellation.
