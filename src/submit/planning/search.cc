@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <map>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "base/ordered_tasks.h"
 #include "models/model.h"
 #include "models/training/local_pass.h"
+#include "submit/planning/rare_keys.h"
 
 namespace spotps::submit {
 namespace {
@@ -387,11 +389,25 @@ class Search {
   size_t trained_feature_count_ = 0;
 };
 
+// A sample of ratings has whole users, and the extrapolation assumes AdaGrad.
+bool extrapolates_rate(const JobOptions& options, const pb::Workload& workload,
+                       const SampledRows& sample) {
+  constexpr double kMinSizeRatio = 1.5;
+  return !options.learning_rate && options.optimizer != "sgd" && sample.input_row_count > 0 &&
+         !models::get_model(workload.model().kind()).has_real_labels() &&
+         workload.manifest().estimated_row_count() > kMinSizeRatio * sample.input_row_count;
+}
+
 }  // namespace
 
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample) {
-  return Search(options, workload, sample).run();
+  if (!extrapolates_rate(options, workload, sample)) return Search(options, workload, sample).run();
+  std::future<KeyClasses> key_classes = std::async(std::launch::async, [&] {
+    return measure_key_classes(sample, workload, make_defaults(options, workload, sample));
+  });
+  const Hyperparameters parameters = Search(options, workload, sample).run();
+  return raise_rate_for_rare_keys(key_classes.get(), parameters);
 }
 
 }  // namespace spotps::submit
