@@ -36,6 +36,11 @@ constexpr double kMaxLearningRate = 0.3;
 
 bool takes_gradients(const pb::TableSpec& table) { return table.optimizer() != pb::OPTIMIZER_ADD; }
 
+// table_text is a value of --table.
+bool has_option(const std::string& table_text, std::string_view name) {
+  return absl::StrContains(table_text, fmt::format(":{}=", name));
+}
+
 // Returns the length of the chain of dependent updates that a model needs; the reciprocal is the
 // fraction of the job that may be in flight. row_count is 0 if unknown.
 double choose_round_count(double row_count) {
@@ -50,12 +55,12 @@ void scale_defaults_to_input(const std::string& text, const pb::Manifest& manife
   if (table.optimizer() != pb::OPTIMIZER_DAMPED_ADAGRAD) return;
   const double feature_count = std::max(manifest.mean_feature_count(), 1.0);
   pb::ColumnGroup& group = *table.mutable_column_groups(0);
-  if (!absl::StrContains(text, ":learning_rate=")) {
+  if (!has_option(text, "learning_rate")) {
     group.set_learning_rate(std::min(
         {kRowLearningRate / feature_count,
          kRowNormLearningRate / std::sqrt(feature_count * table.dimension()), kMaxLearningRate}));
   }
-  if (!absl::StrContains(text, ":damping=")) {
+  if (!has_option(text, "damping")) {
     group.set_damping(feature_count * std::max(table.dimension() / 8.0, 1.0));
   }
 }
@@ -67,9 +72,9 @@ Status add_tables(const JobOptions& options, const pb::Workload& workload, pb::J
       return make_error(ErrorCode::kInvalidArgument, "--table defines \"{}\" twice", table.name());
     }
     if (table.value_type() == pb::FLOAT32 && !protocol::is_windowed(table.optimizer())) {
-      if (table.admission_count() == 0)
+      if (!has_option(text, "admission_count"))
         table.set_admission_count(options.admission_count.value_or(0));
-      if (table.expiry_run_count() == 0)
+      if (!has_option(text, "expiry_runs"))
         table.set_expiry_run_count(options.expiry_run_count.value_or(0));
     }
     if (workload.has_manifest()) scale_defaults_to_input(text, workload.manifest(), table);
