@@ -19,6 +19,7 @@ struct TableInfo {
   uint32_t stored_row_bytes = 0;   // Bytes for each key in an assignment.
   std::string optimizer;           // As in --table.
   uint64_t initial_row_count = 0;  // The rows that a warm start has loaded.
+  uint32_t expiry_run_count = 0;   // 0 if rows do not expire.
 };
 
 // The immutable description of a job.

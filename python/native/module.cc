@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "binding_support.h"
+#include "client/runtime/encoded_access.h"
 #include "models/workload.h"
 #include "protocol/window_state.h"
 #include "spotps/worker.h"
@@ -71,6 +72,13 @@ void assign_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
   }));
 }
 
+void assign_values(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
+                   const Array<float>& values) {
+  raise_if_error(shared.call([&](Unit& unit) {
+    return client::EncodedAccess::assign_values(unit, table, view_array(keys), view_array(values));
+  }));
+}
+
 // Returns nullptr, and has ended the unit, if its input cannot be read.
 std::shared_ptr<Examples> read_examples(SharedUnit& shared) {
   const auto examples = shared.call(&Unit::read_examples);
@@ -89,7 +97,8 @@ void bind_job(py::module_& module) {
       .def_readonly("update_dimension", &TableInfo::update_dimension)
       .def_readonly("stored_row_bytes", &TableInfo::stored_row_bytes)
       .def_readonly("optimizer", &TableInfo::optimizer)
-      .def_readonly("initial_row_count", &TableInfo::initial_row_count);
+      .def_readonly("initial_row_count", &TableInfo::initial_row_count)
+      .def_readonly("expiry_run_count", &TableInfo::expiry_run_count);
   py::class_<JobInfo>(module, "JobInfo")
       .def_readonly("job_id", &JobInfo::job_id)
       .def_readonly("partition_count", &JobInfo::partition_count)
@@ -132,6 +141,10 @@ void bind_unit(py::module_& module) {
       .def("read_examples", &read_examples)
       .def("start_pulls", &start_pulls)
       .def("assign", &assign_rows)
+      .def("assign_values", &assign_values)
+      .def(
+          "require_observed_commits",
+          [](SharedUnit& shared) { shared.call(&client::EncodedAccess::require_observed_commits); })
       .def("update", &update_rows<float>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update", &update_rows<int64_t>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("set_metrics",

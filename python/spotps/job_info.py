@@ -21,6 +21,7 @@ class TableInfo:
     stored_row_bytes: int
     optimizer: str
     initial_row_count: int  # The rows that a warm start has loaded.
+    expiry_run_count: int = 0  # 0 if rows do not expire.
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,7 @@ def convert_job_info(job: _native.JobInfo) -> JobInfo:
         table.name: TableInfo(table.name, index,
                               np.dtype("int64" if table.is_integer else "float32"),
                               table.dimension, table.update_dimension, table.stored_row_bytes,
-                              table.optimizer, table.initial_row_count)
+                              table.optimizer, table.initial_row_count, table.expiry_run_count)
         for index, table in enumerate(job.tables)
     }
     return JobInfo(job.job_id, job.partition_count, job.clock_count, job.staleness_bound, job.seed,

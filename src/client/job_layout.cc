@@ -33,7 +33,8 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
          .stored_row_bytes = row.row_bytes,
          .optimizer = std::string(protocol::get_optimizer_name(table.optimizer())),
          .initial_row_count =
-             initial_rows == spec.initial_row_counts().end() ? 0 : initial_rows->second});
+             initial_rows == spec.initial_row_counts().end() ? 0 : initial_rows->second,
+         .expiry_run_count = table.expiry_run_count()});
   }
 }
 

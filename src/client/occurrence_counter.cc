@@ -10,9 +10,9 @@ OccurrenceCounter::OccurrenceCounter(const Examples* examples) {
   for (const uint64_t key : examples->keys) ++unreported_counts_[key];
 }
 
-std::vector<float> OccurrenceCounter::append_counts(std::span<const uint64_t> keys,
-                                                    std::span<const float> values,
-                                                    size_t dimension) {
+Status OccurrenceCounter::append_counts(
+    std::span<const uint64_t> keys, std::span<const float> values, size_t dimension,
+    absl::FunctionRef<Status(std::span<const float>)> add_rows) {
   std::vector<float> rows;
   rows.reserve(values.size() + keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -21,7 +21,14 @@ std::vector<float> OccurrenceCounter::append_counts(std::span<const uint64_t> ke
     const auto entry = unreported_counts_.find(keys[index]);
     rows.push_back(entry == unreported_counts_.end() ? 1 : std::exchange(entry->second, 0));
   }
-  return rows;
+  Status status = add_rows(rows);
+  if (status.ok()) return status;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const auto entry = unreported_counts_.find(keys[index]);
+    if (entry != unreported_counts_.end())
+      entry->second += rows[index * (dimension + 1) + dimension];
+  }
+  return status;
 }
 
 }  // namespace spotps::client

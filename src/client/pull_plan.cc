@@ -5,7 +5,7 @@
 namespace spotps::client {
 
 Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
-                                  std::span<const uint64_t> keys) {
+                                  std::span<const uint64_t> keys, protocol::Operation operation) {
   RETURN_IF_ERROR(layout.check_table(table));
   const size_t max_key_count =
       kMaxRequestBytes / (sizeof(uint64_t) + layout.rows[table].pull_bytes);
@@ -14,12 +14,14 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
                       "a pull of table \"{}\" has {} keys; expected at most {}",
                       layout.info.tables[table].name, keys.size(), max_key_count);
   }
-  return PullPlan(layout, table, keys);
+  return PullPlan(layout, table, keys, operation);
 }
 
-PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys)
+PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
+                   protocol::Operation operation)
     : layout_(&layout),
-      partition_(table, keys, layout.shard_count, layout.rows[table].pull_bytes) {}
+      partition_(table, keys, layout.shard_count, layout.rows[table].pull_bytes,
+                 KeyPartition::Duplicates::kKeepAll, operation) {}
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,

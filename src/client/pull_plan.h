@@ -11,8 +11,10 @@ namespace spotps::client {
 // Encodes the requests of one pull and decodes its answer. The layout must outlive it.
 class PullPlan {
  public:
+  // operation is kRead or kReadExported.
   static Result<PullPlan> create(const JobLayout& layout, TableId table,
-                                 std::span<const uint64_t> keys);
+                                 std::span<const uint64_t> keys,
+                                 protocol::Operation operation = protocol::Operation::kRead);
 
   // Returns a read for each shard that has some of the keys.
   std::vector<ShardRead> encode_reads() const { return partition_.get_slices().get_reads(); }
@@ -26,7 +28,8 @@ class PullPlan {
   const KeyPartition& get_partition() const { return partition_; }
 
  private:
-  PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys);
+  PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
+           protocol::Operation operation);
 
   const JobLayout* layout_;
   KeyPartition partition_;

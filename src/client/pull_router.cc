@@ -114,6 +114,7 @@ void PullRouter::handle_reply(Batch batch, base::Duration latency, const Status&
                                                            pull.reads[index].slice};
   }
   pull.result.progress = std::min(pull.result.progress, reply.progress());
+  pull.result.max_log_index = std::max(pull.result.max_log_index, reply.max_log_index());
   pull.remaining_read_count -= batch.read_indexes.size();
   if (pull.remaining_read_count == 0) finish_pull(batch.pull_id, {});
 }

@@ -26,6 +26,7 @@ struct PulledValues {
   std::vector<base::Buffer> values;                          // For each ShardRead, in order.
   uint64_t progress = std::numeric_limits<uint64_t>::max();  // The lowest PullReply.progress.
   std::vector<RetainedRead> retained_reads;                  // For each shard, or empty.
+  protocol::LogIndex max_log_index = 0;                      // The highest PullReply.max_log_index.
 };
 
 }  // namespace spotps::client

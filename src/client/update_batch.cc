@@ -1,18 +1,28 @@
 #include "client/update_batch.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
 #include "base/vectorize.h"
 #include "client/duplicate_keys.h"
 #include "client/row_copy.h"
+#include "net/transport.h"
 
 namespace spotps::client {
 namespace {
 
 // Below this many buffered keys, duplicates are summed only at the push.
 constexpr size_t kMinSummingKeyCount = size_t{1} << 20;
+
+// Smaller assignments are collected, so that the headers of their blocks add at most 1% to a push.
+constexpr size_t kMinAssignedBytesPerShard = 4096;
+
+// The order in which a unit's writes take effect.
+constexpr std::array kWriteOrder = {
+    protocol::Operation::kAssignIfAbsent, protocol::Operation::kAssign,
+    protocol::Operation::kAssignValues, protocol::Operation::kUpdate};
 
 constexpr int32_t kMaxFloat32Bits = 0x7f7fffff;
 constexpr int32_t kMaxBfloat16Bits = 0x7f7f7fff;  // A larger float32 rounds to infinity.
@@ -104,14 +114,41 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
-  const auto duplicates = operation == protocol::Operation::kAssign
-                              ? KeyPartition::Duplicates::kKeepLast
-                              : KeyPartition::Duplicates::kKeepFirst;
+  AssignedRows& assigned = assigned_rows_[{table, operation}];
+  const size_t min_bytes = kMinAssignedBytesPerShard * layout_->shard_count;
+  if (assigned.keys.empty() && rows.size() >= min_bytes) {
+    encode_assignments(table, operation, keys, rows);
+    return {};
+  }
+  assigned.keys.insert(assigned.keys.end(), keys.begin(), keys.end());
+  assigned.rows.insert(assigned.rows.end(), rows.begin(), rows.end());
+  if (assigned.rows.size() >= min_bytes) {
+    encode_assignments(table, operation, assigned.keys, assigned.rows);
+    assigned = {};
+  }
+  return {};
+}
+
+Status UpdateBatch::add_value_assignments(TableId table, std::span<const uint64_t> keys,
+                                          std::span<const float> values) {
+  RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),
+                                        /*is_update=*/false));
+  RETURN_IF_ERROR(check_request_size(keys.size_bytes() + values.size_bytes()));
+  encode_assignments(table, protocol::Operation::kAssignValues, keys, std::as_bytes(values));
+  return {};
+}
+
+void UpdateBatch::encode_assignments(TableId table, protocol::Operation operation,
+                                     std::span<const uint64_t> keys,
+                                     std::span<const std::byte> rows) {
+  if (keys.empty()) return;
+  const auto duplicates = operation == protocol::Operation::kAssignIfAbsent
+                              ? KeyPartition::Duplicates::kKeepFirst
+                              : KeyPartition::Duplicates::kKeepLast;
   encode_rows(
       KeyPartition(table, keys, layout_->shard_count, layout_->rows[table].pull_bytes, duplicates),
-      operation, row_bytes,
+      operation, rows.size() / keys.size(),
       /*is_bfloat16=*/false, rows);
-  return {};
 }
 
 template <typename Value>
@@ -189,12 +226,29 @@ Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
     const auto encode_table = [&, table = table](auto& rows) { return encode_sums(table, rows); };
     RETURN_IF_ERROR(std::visit(encode_table, variant));
   }
+  for (const auto& [target, assigned] : assigned_rows_) {
+    encode_assignments(target.first, target.second, assigned.keys, assigned.rows);
+  }
   size_t request_bytes = 0;
-  for (const EncodedRows& rows : encoded_rows_) request_bytes += rows.request_bytes;
+  const size_t slice_header_bytes = protocol::compute_slice_size({});
+  size_t payload_bytes = layout_->shard_count * slice_header_bytes;
+  for (const EncodedRows& rows : encoded_rows_) {
+    request_bytes += rows.request_bytes;
+    for (const base::Buffer& slice : rows.slices)
+      payload_bytes += slice.size() - slice_header_bytes;
+  }
   RETURN_IF_ERROR(check_request_size(request_bytes));
+  // One server may hold every shard.
+  if (payload_bytes > net::kMaxFramePayloadBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the unit's updates take {} bytes with their headers; expected at most {}",
+                      payload_bytes, net::kMaxFramePayloadBytes);
+  }
   if (encoded_rows_.size() == 1) return std::move(encoded_rows_[0].slices);
 
-  std::ranges::stable_sort(encoded_rows_, std::greater(), &EncodedRows::operation);
+  std::ranges::stable_sort(encoded_rows_, {}, [](const EncodedRows& rows) {
+    return std::ranges::find(kWriteOrder, rows.operation);
+  });
   std::vector<base::Buffer> slices;
   std::vector<base::Buffer> parts;
   for (protocol::ShardId shard = 0; shard < layout_->shard_count; ++shard) {

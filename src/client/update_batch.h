@@ -34,6 +34,10 @@ class UpdateBatch {
                          std::span<const std::byte> rows,
                          protocol::Operation operation = protocol::Operation::kAssign);
 
+  // See Operation::kAssignValues. These follow the other assignments. Requires distinct keys.
+  Status add_value_assignments(TableId table, std::span<const uint64_t> keys,
+                               std::span<const float> values);
+
   // Returns a checksummed slice for each shard. Assignments precede updates.
   Result<std::vector<base::Buffer>> encode_slices() &&;
 
@@ -53,6 +57,12 @@ class UpdateBatch {
     size_t summed_key_count = 0;  // The size of keys after the last summing.
   };
 
+  // The rows of consecutive small assignments, which share their blocks.
+  struct AssignedRows {
+    std::vector<uint64_t> keys;
+    std::vector<std::byte> rows;
+  };
+
   template <typename Value>
   Status check_updates(TableId table, size_t key_count, std::span<const Value> values) const;
   template <typename Value>
@@ -61,12 +71,15 @@ class UpdateBatch {
   Status encode_sums(TableId table, UnsummedRows<Value>& rows);
   template <typename Value>
   void encode_updates(const KeyPartition& partition, std::span<const Value> values);
+  void encode_assignments(TableId table, protocol::Operation operation,
+                          std::span<const uint64_t> keys, std::span<const std::byte> rows);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
                    uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
+  std::map<std::pair<TableId, protocol::Operation>, AssignedRows> assigned_rows_;
   std::vector<EncodedRows> encoded_rows_;
   std::map<TableId, std::shared_ptr<const PullPlan>> last_pulls_;
 };

@@ -148,6 +148,10 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
       });
 }
 
+void WorkerSession::require_observed_commits() {
+  min_pull_log_index_ = std::max(min_pull_log_index_, max_pulled_log_index_);
+}
+
 void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffer> slices,
                          const UnitMetrics& metrics, PushCallback callback) {
   const auto entry = attempts_.find(attempt_id);
@@ -155,21 +159,31 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
     return post_result(executor_, std::move(callback), PushOutcome::kRejected);
   }
   Attempt& attempt = entry->second;
-  SPOTPS_CHECK(attempt.phase != pb::ATTEMPT_PUSHING && slices.size() == spec_.shard_count());
+  SPOTPS_CHECK(!attempt.push_callback && slices.size() == spec_.shard_count());
   attempt.push_callback = std::move(callback);
+  pb::UnitMetrics commit_metrics;
+  commit_metrics.set_example_count(metrics.example_count);
+  commit_metrics.set_loss_sum(metrics.loss_sum);
+  commit_metrics.set_label_sum(metrics.label_sum);
+  commit_metrics.set_bad_row_count(metrics.bad_row_count);
+  attempt.waiting_push = {std::move(slices), std::move(commit_metrics)};
+  start_waiting_push(attempt);
+}
+
+// A revoked attempt cannot commit, so its push need not wait.
+void WorkerSession::start_waiting_push(Attempt& attempt) {
+  if (!attempt.waiting_push || (attempt.pull_count > 0 && !attempt.is_revoked)) return;
+  WaitingPush push = *std::exchange(attempt.waiting_push, std::nullopt);
   set_phase(attempt, pb::ATTEMPT_PUSHING);
   notify_event(attempt, AttemptEvent::kPushStarted);
   schedule_report();
 
   pb::CommitRequest commit;
-  commit.set_attempt_id(attempt_id);
-  commit.mutable_metrics()->set_example_count(metrics.example_count);
-  commit.mutable_metrics()->set_loss_sum(metrics.loss_sum);
-  commit.mutable_metrics()->set_label_sum(metrics.label_sum);
-  commit.mutable_metrics()->set_bad_row_count(metrics.bad_row_count);
+  commit.set_attempt_id(attempt.grant.attempt_id);
+  *commit.mutable_metrics() = std::move(push.metrics);
   if (attempt.read_progress) commit.set_read_progress(*attempt.read_progress);
-  push_tracker_.start_push(std::move(commit), std::move(slices), std::move(attempt.retained_reads),
-                           attempt.is_revoked);
+  push_tracker_.start_push(std::move(commit), std::move(push.slices),
+                           std::move(attempt.retained_reads), attempt.is_revoked || is_stopped_);
 }
 
 void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
@@ -320,15 +334,17 @@ void WorkerSession::handle_job_phase(const pb::WorkerUpdate& update) {
 
 void WorkerSession::handle_pull_result(protocol::AttemptId attempt_id,
                                        const Result<PulledValues>& result) {
+  if (result.ok()) max_pulled_log_index_ = std::max(max_pulled_log_index_, result->max_log_index);
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || entry->second.phase != pb::ATTEMPT_PULLING) return;
   Attempt& attempt = entry->second;
   if (--attempt.pull_count == 0) set_phase(attempt, pb::ATTEMPT_COMPUTING);
-  if (!result.ok()) return;
+  if (!result.ok()) return start_waiting_push(attempt);
   if (!result->retained_reads.empty()) attempt.retained_reads = result->retained_reads;
   attempt.read_progress =
       std::min(attempt.read_progress.value_or(result->progress), result->progress);
   notify_event(attempt, AttemptEvent::kPullFinished);
+  start_waiting_push(attempt);
 }
 
 void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
@@ -385,6 +401,7 @@ void WorkerSession::revoke_attempt(protocol::AttemptId attempt_id) {
   notify_event(entry->second, AttemptEvent::kRevoked);
   if (entry->second.phase == pb::ATTEMPT_QUEUED) return release_attempt(attempt_id);
   push_tracker_.revoke_push(attempt_id);
+  start_waiting_push(entry->second);
 }
 
 void WorkerSession::release_queued_attempts() {

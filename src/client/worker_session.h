@@ -98,8 +98,11 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   // Also serves a revoked attempt. Fails with kAborted once the session has ended.
   void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);
 
+  // Makes all later pulls include each commit of which a finished pull has returned any row.
+  void require_observed_commits();
+
   // slices has one checksummed slice for each shard. An error is a server's refusal, and has failed
-  // the attempt.
+  // the attempt. The push waits for the attempt's pulls, which could otherwise read its updates.
   void push(protocol::AttemptId attempt_id, std::vector<base::Buffer> slices,
             const UnitMetrics& metrics, PushCallback callback);
 
@@ -117,6 +120,11 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void stop(const Status& status);
 
  private:
+  struct WaitingPush {
+    std::vector<base::Buffer> slices;
+    pb::UnitMetrics metrics;
+  };
+
   struct Attempt {
     Grant grant;
     PreparedRun prepared;
@@ -129,6 +137,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     bool has_retaining_pull = false;
     std::vector<RetainedRead> retained_reads;
     PushCallback push_callback;
+    std::optional<WaitingPush> waiting_push;
   };
 
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
@@ -141,6 +150,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void handle_update(const pb::WorkerUpdate& update);
   void handle_job_phase(const pb::WorkerUpdate& update);
   void handle_pull_result(protocol::AttemptId attempt_id, const Result<PulledValues>& result);
+  void start_waiting_push(Attempt& attempt);
   void handle_push_outcome(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
                            protocol::LogIndex log_index);
   void update_shard_map(const pb::ShardMap& map);
@@ -178,6 +188,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   std::map<protocol::AttemptId, Attempt> attempts_;
   protocol::AttemptId highest_attempt_id_ = 0;
   protocol::LogIndex min_pull_log_index_ = 0;
+  protocol::LogIndex max_pulled_log_index_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;

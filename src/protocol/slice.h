@@ -39,6 +39,11 @@ enum class Operation : uint8_t {
   kReadValues,
   kBlend,
   kStep,  // Has kStepParameterBytes of parameters.
+  // `dimension` float32 values for each key, which replace the stored ones. A NaN, which no table
+  // holds, keeps its column. The row keeps its state, and counts as updated.
+  kAssignValues,
+  // As kRead, but a row that an exported model would lack reads as zeros.
+  kReadExported,
 };
 
 // Of the weights in a compact operation. Other operations have kFloat32, and ignore it.
@@ -48,14 +53,17 @@ constexpr size_t kStepParameterBytes = 40;
 
 constexpr bool is_read(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kReadState ||
-         operation == Operation::kReadValues;
+         operation == Operation::kReadValues || operation == Operation::kReadExported;
 }
 
+// Returns whether operation has whole stored rows.
 constexpr bool is_assignment(Operation operation) {
   return operation == Operation::kAssign || operation == Operation::kAssignIfAbsent;
 }
 
-constexpr bool is_compact(Operation operation) { return operation >= Operation::kReadState; }
+constexpr bool is_compact(Operation operation) {
+  return operation >= Operation::kReadState && operation <= Operation::kStep;
+}
 
 struct BlockHeader {
   uint32_t table = 0;

@@ -134,6 +134,8 @@ struct FtrlRule {
     const float gradient_scale =
         precision / (precision + group.damping * staleness_fraction * *block.accumulator);
     for (size_t index = 0; index < block.column_count; ++index) {
+      // The penalty would shrink an initial or assigned value, even a frozen one.
+      if (updates[index] == 0) continue;
       apply_proximal_step(group, precision, gradient_scale * updates[index], block.values[index],
                           block.l1_terms[index]);
     }

@@ -15,12 +15,15 @@ namespace spotps::protocol {
 constexpr uint32_t kMaxRowMatrixCount = 8;
 
 // A row's values are consecutive row-major matrices. The list ends at the first descriptor whose
-// shape is empty or does not fit. A row without descriptors is one vector with scales of 1.
+// shape is empty or does not fit. A row without descriptors is one vector with scales of 1 and
+// no bias.
 struct RowMatrix {
   float row_count = 0;
   float column_count = 0;
-  float step_scale = 0;   // Multiplies muon's learning rate.
-  float decay_scale = 0;  // Multiplies weight_decay.
+  float step_scale = 0;  // Multiplies muon's learning rate.
+  // Its magnitude multiplies weight_decay. If it is positive, the last column is a bias: a
+  // parameter of its own, which may be frozen while the other columns are trained, or the reverse.
+  float decay_scale = 0;
 };
 
 constexpr uint32_t kRowMatrixValueCount = kMaxRowMatrixCount * sizeof(RowMatrix) / sizeof(float);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/vectorize.h"
+#include "protocol/update_rules.h"
 
 namespace spotps::table {
 namespace {
@@ -21,9 +23,22 @@ bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
   return true;
 }
 
+// Operation::kAssignValues.
+void assign_values(const protocol::RowLayout& layout, protocol::WireValues<float> values,
+                   std::span<std::byte* const> rows) {
+  for (std::byte* const row : rows) {
+    for (size_t column = 0; column < layout.dimension; ++column) {
+      if (!std::isnan(values[column])) reinterpret_cast<float*>(row)[column] = values[column];
+    }
+    protocol::write_row_metadata(layout, {}, row);
+    values = values.skip(layout.dimension);
+  }
+}
+
 }  // namespace
 
-TableSchema::TableSchema(const pb::JobSpec& spec) : shard_count_(spec.shard_count()) {
+TableSchema::TableSchema(const pb::JobSpec& spec)
+    : shard_count_(spec.shard_count()), table_specs_(spec.tables().begin(), spec.tables().end()) {
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size()));
@@ -89,6 +104,14 @@ void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
         .read_rows({keys.data(), count}, rows.subspan(offset, count),
                    output + offset * reply_bytes);
   }
+  if (block.operation != protocol::Operation::kReadExported) return;
+  const protocol::RowLayout& layout = get_kernel(block.table).get_layout();
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index] == nullptr ||
+        !protocol::is_row_exported(table_specs_[block.table], layout, rows[index])) {
+      std::fill_n(output + index * reply_bytes, reply_bytes, std::byte{0});
+    }
+  }
 }
 
 void TableSchema::apply_updates(const protocol::Block& block, size_t first_index,
@@ -98,6 +121,9 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
                                                         staleness_fraction);
   }
   const std::byte* const updates = block.values + first_index * block.row_bytes;
+  if (block.operation == protocol::Operation::kAssignValues) {
+    return assign_values(get_kernel(block.table).get_layout(), {updates}, rows);
+  }
   const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
   if (window_optimizer == nullptr) {
     return get_kernel(block.table).apply_updates(rows, updates, staleness_fraction);
@@ -130,6 +156,7 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   const CompactKernel* const compact_kernel =
       protocol::is_compact(block.operation) ? compact_kernels_[block.table].get() : nullptr;
   if (block.key_count == 0 && compact_kernel == nullptr) return {};
+  if (block.operation == protocol::Operation::kAssignValues) return validate_assigned_values(block);
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
   size_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
@@ -149,6 +176,23 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   }
   return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
                     name);
+}
+
+Status TableSchema::validate_assigned_values(const protocol::Block& block) const {
+  const pb::TableSpec& spec = table_specs_[block.table];
+  if (spec.value_type() != pb::FLOAT32 || block.row_bytes != spec.dimension() * sizeof(float)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an assignment of values to table {} has row_bytes {}; expected a float32 "
+                      "table and {} values",
+                      spec.name(), block.row_bytes, spec.dimension());
+  }
+  const protocol::WireValues<float> values{block.values};
+  for (size_t index = 0; index < size_t{block.key_count} * spec.dimension(); ++index) {
+    if (!std::isinf(values[index])) continue;
+    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains infinity",
+                      spec.name());
+  }
+  return {};
 }
 
 }  // namespace spotps::table

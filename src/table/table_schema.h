@@ -55,9 +55,11 @@ class TableSchema {
  private:
   Status validate_table(const protocol::Block& block) const;
   Status validate_block_values(const protocol::Block& block) const;
+  Status validate_assigned_values(const protocol::Block& block) const;
 
   uint32_t shard_count_;
   std::vector<std::string> table_names_;
+  std::vector<pb::TableSpec> table_specs_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
   std::vector<std::unique_ptr<CompactKernel>> compact_kernels_;  // nullptr without blends_updates.
   std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;

@@ -26,7 +26,33 @@ struct MatrixView {
   std::span<float> values;
   std::span<float> gradients;
   std::span<float> momenta;
+  // The columns of the parameters that have a gradient.
+  size_t first_column = 0;
+  size_t end_column = 0;
+
+  // Calls visit with the index of each value in those columns.
+  template <typename Visit>
+  void for_each_index(Visit visit) const {
+    const auto column_count = static_cast<size_t>(descriptor.column_count);
+    for (size_t offset = 0; offset < values.size(); offset += column_count) {
+      for (size_t column = first_column; column < end_column; ++column) visit(offset + column);
+    }
+  }
 };
+
+void select_updated_columns(MatrixView& matrix) {
+  const auto column_count = static_cast<size_t>(matrix.descriptor.column_count);
+  const size_t bias_column = column_count - (matrix.descriptor.decay_scale > 0 ? 1 : 0);
+  const auto is_nonzero = [](float gradient) { return gradient != 0; };
+  matrix.first_column = matrix.end_column = bias_column;
+  for (size_t offset = 0; offset < matrix.gradients.size(); offset += column_count) {
+    const std::span<const float> gradients = matrix.gradients.subspan(offset, column_count);
+    if (std::ranges::any_of(gradients.first(bias_column), is_nonzero)) matrix.first_column = 0;
+    if (std::ranges::any_of(gradients.subspan(bias_column), is_nonzero)) {
+      matrix.end_column = column_count;
+    }
+  }
+}
 
 // Returns the matrices that have a gradient. Workers assign the descriptors, so they are checked.
 std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
@@ -40,6 +66,7 @@ std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
                         {row + offset, size},
                         {gradients + offset, size},
                         {gradients + dimension + offset, size}});
+    select_updated_columns(matrices.back());
     offset += size;
   };
   for (const protocol::RowMatrix& descriptor :
@@ -51,10 +78,9 @@ std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
     if (!is_valid) break;
     add_matrix(descriptor);
   }
-  if (matrices.empty()) add_matrix({1, static_cast<float>(dimension), 1, 1});
-  std::erase_if(matrices, [](const MatrixView& matrix) {
-    return std::ranges::all_of(matrix.gradients, [](float gradient) { return gradient == 0; });
-  });
+  if (matrices.empty()) add_matrix({1, static_cast<float>(dimension), 1, -1});
+  std::erase_if(matrices,
+                [](const MatrixView& matrix) { return matrix.first_column == matrix.end_column; });
   return matrices;
 }
 
@@ -62,39 +88,39 @@ float update_average(float average, float decay, float sample) {
   return decay * average + (1 - decay) * sample;
 }
 
-// A value without momentum, such as a frozen bias or a padding vector, does not decay.
+// A value without momentum, such as a padding vector, does not decay.
 void update_momenta_and_decay(const MatrixView& matrix, float decay) {
-  const float retained_fraction = std::max(1 - decay * matrix.descriptor.decay_scale, 0.0F);
-  for (size_t index = 0; index < matrix.values.size(); ++index) {
+  const float retained_fraction =
+      std::max(1 - decay * std::abs(matrix.descriptor.decay_scale), 0.0F);
+  matrix.for_each_index([&](size_t index) {
     float& momentum = matrix.momenta[index];
     momentum = update_average(momentum, kMomentumDecay, matrix.gradients[index]);
     if (std::abs(momentum) < kMinMomentum) momentum = 0;
     if (momentum != 0) matrix.values[index] *= retained_fraction;
-  }
+  });
 }
 
 void take_muon_step(const MatrixView& matrix, float learning_rate) {
   const std::span<float> directions = matrix.gradients;
-  for (size_t index = 0; index < directions.size(); ++index) {
+  matrix.for_each_index([&](size_t index) {
     directions[index] = update_average(matrix.momenta[index], kMomentumDecay, directions[index]);
-  }
+  });
   orthogonalize_matrix(directions, static_cast<size_t>(matrix.descriptor.row_count),
                        static_cast<size_t>(matrix.descriptor.column_count));
   const float step_size = learning_rate * matrix.descriptor.step_scale;
-  for (size_t index = 0; index < directions.size(); ++index) {
-    matrix.values[index] -= step_size * directions[index];
-  }
+  matrix.for_each_index(
+      [&](size_t index) { matrix.values[index] -= step_size * directions[index]; });
 }
 
 void take_adam_step(const MatrixView& matrix, float* second_moments,
                     std::span<const float, 2> bias_corrections, float learning_rate) {
-  for (size_t index = 0; index < matrix.values.size(); ++index) {
+  matrix.for_each_index([&](size_t index) {
     const float gradient = matrix.gradients[index];
     second_moments[index] =
         update_average(second_moments[index], kSecondMomentDecay, gradient * gradient);
     matrix.values[index] -= learning_rate / bias_corrections[0] * matrix.momenta[index] /
                             (std::sqrt(second_moments[index] / bias_corrections[1]) + kAdamEpsilon);
-  }
+  });
 }
 
 template <typename Element>

@@ -21,7 +21,8 @@ class WindowOptimizer {
   // Adds one key's pushed wire values to its row.
   void add_gradient(std::byte* row, const std::byte* wire_values) const;
 
-  // Closes the row's window. A matrix whose gradient sum is zero stays as it is, with its momentum.
+  // Closes the row's window. A matrix, or its bias or its other columns, whose gradient sum is zero
+  // stays as it is, with its momentum.
   void take_step(std::byte* row, int64_t previous_window_number, int64_t window_number) const;
 
  private:

@@ -154,7 +154,7 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 8);
+    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 10);
     header.precision = static_cast<protocol::Precision>(input_.read_integer() % 3);
     header.extra_bit_count = input_.read_integer() % 5 * 8;
     header.row_bytes = input_.read_integer();

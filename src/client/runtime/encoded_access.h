@@ -7,13 +7,21 @@
 
 namespace spotps::client {
 
-// Unit::pull and Unit::update_pulled for a caller that has already encoded its keys, and that reads
-// and writes its rows in wire format.
+// The operations of a unit that only the library's own models use.
 struct EncodedAccess {
+  // Unit::pull and Unit::update_pulled for a caller that has already encoded its keys, and that
+  // reads and writes its rows in wire format.
   static Result<PulledValues> pull(Unit& unit, const KeySlices& keys);
 
   // slices is a result of KeySlices::encode_writes.
   static Status update(Unit& unit, TableId table, std::vector<base::Buffer> slices);
+
+  // See UpdateBatch::add_value_assignments.
+  static Status assign_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
+                              std::span<const float> values);
+
+  // See WorkerSession::require_observed_commits.
+  static void require_observed_commits(const Unit& unit);
 };
 
 }  // namespace spotps::client

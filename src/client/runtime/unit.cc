@@ -56,6 +56,17 @@ Status client::EncodedAccess::update(Unit& unit, TableId table, std::vector<base
   return unit.state_->updates.add_encoded_updates(table, std::move(slices));
 }
 
+Status client::EncodedAccess::assign_values(Unit& unit, TableId table,
+                                            std::span<const uint64_t> keys,
+                                            std::span<const float> values) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  return unit.state_->updates.add_value_assignments(table, keys, values);
+}
+
+void client::EncodedAccess::require_observed_commits(const Unit& unit) {
+  unit.state_->runtime->require_observed_commits();
+}
+
 bool PendingPull::is_ready() const { return state_->completion->is_ready(); }
 
 Status PendingPull::wait(std::span<float> values) const { return wait_for_values(*state_, values); }
@@ -122,8 +133,11 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
   std::vector<PendingPull> pulls;
   std::vector<client::ShardRead> reads;
   size_t request_bytes = 0;
+  const auto operation =
+      is_validation() ? protocol::Operation::kReadExported : protocol::Operation::kRead;
   for (const auto& [table, keys] : requests) {
-    ASSIGN_OR_RETURN(client::PullPlan plan, client::PullPlan::create(layout, table, keys));
+    ASSIGN_OR_RETURN(client::PullPlan plan,
+                     client::PullPlan::create(layout, table, keys, operation));
     request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
     const size_t first_read_index = reads.size();
     std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
@@ -153,8 +167,9 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<con
   }
   client::OccurrenceCounter& counter =
       state_->occurrence_counters.try_emplace(table, state_->examples.get()).first->second;
-  return state_->updates.add_updates<float>(table, keys,
-                                            counter.append_counts(keys, values, row.dimension));
+  return counter.append_counts(keys, values, row.dimension, [&](std::span<const float> rows) {
+    return state_->updates.add_updates(table, keys, rows);
+  });
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys,

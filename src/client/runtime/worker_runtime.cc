@@ -174,6 +174,10 @@ std::shared_ptr<PullCompletion> WorkerRuntime::start_pull(protocol::AttemptId at
   return completion;
 }
 
+void WorkerRuntime::require_observed_commits() {
+  loop_.post([this] { session_->require_observed_commits(); });
+}
+
 std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId attempt_id,
                                                           std::vector<base::Buffer> slices,
                                                           const UnitMetrics& metrics) {

@@ -67,6 +67,7 @@ class WorkerRuntime {
 
   std::shared_ptr<PullCompletion> start_pull(protocol::AttemptId attempt_id,
                                              std::vector<ShardRead> reads);
+  void require_observed_commits();
   std::shared_ptr<PushCompletion> start_push(protocol::AttemptId attempt_id,
                                              std::vector<base::Buffer> slices,
                                              const UnitMetrics& metrics);

@@ -185,6 +185,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   // Call it on the event loop.
   void send_values() {
     PullService& service = *handle_->service;
+    reply_.mutable_pull_reply()->set_max_log_index(service.replicas_.get_log().get_last_index());
     reply_.mutable_pull_reply()->set_is_retained(
         retaining_attempt_id_ != 0 && std::ranges::all_of(reads_, &Read::are_keys_distinct) &&
         service.retained_pulls_.add_slices(retaining_attempt_id_, std::move(slices_)));

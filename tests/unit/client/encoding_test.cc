@@ -255,6 +255,21 @@ TEST(UpdateBatchTest, SendsTheAssignmentThatWinsAmongDuplicates) {
   }
 }
 
+TEST(UpdateBatchTest, SmallAssignmentsShareTheirBlocks) {
+  constexpr uint64_t kKeyCount = 20'000;
+  const JobLayout layout = make_layout("t:float32:1:add");
+  const std::vector<float> row = {1};
+  UpdateBatch batch(layout);
+  for (uint64_t key = 0; key < kKeyCount; ++key) {
+    ASSERT_TRUE(batch.add_assignments(0, Keys{key}, as_bytes(std::span(row))).ok());
+  }
+  const std::vector<base::Buffer> slices = *UpdateBatch(batch).encode_slices();
+  size_t byte_count = 0;
+  for (const base::Buffer& slice : slices) byte_count += slice.size();
+  EXPECT_LT(byte_count, kKeyCount * (sizeof(uint64_t) + sizeof(float)) * 101 / 100);
+  EXPECT_EQ(decode_rows<float>(std::move(batch)).size(), kKeyCount);
+}
+
 TEST(UpdateBatchTest, AssignsWholeStoredRows) {
   const JobLayout layout = make_layout("t:float32:1:adagrad");
   const std::vector<float> rows = {1, 2, 3, 4};
