@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -9,10 +11,14 @@ import torch
 from numpy.typing import NDArray
 
 from spotps.cluster import Table
-from spotps.job_info import find_table
+from spotps.job_info import JobInfo, find_table
 from spotps.model import Model
-from spotps.torch.dense_layout import DenseLayout, Values, list_float_parameters
+from spotps.torch.dense_buffers import convert_buffer
+from spotps.torch.dense_layout import (FORMAT_VERSION, DenseLayout, get_header_version,
+                                       list_float_parameters)
+from spotps.torch.dense_rows import FIRST_PARAMETER_KEY, Keys, Values
 from spotps.torch.dense_version_1 import load_from_model, load_from_warm_start
+from spotps.torch.dense_version_2 import load_version_2_buffers
 from spotps.torch.matrix_packing import choose_dimension, list_matrices
 from spotps.torch.table_module import TableModule
 from spotps.unit import Unit
@@ -27,7 +33,7 @@ class Dense(TableModule):
     """
 
     _layout: DenseLayout
-    _pulled_buffer_rows: Values
+    _pulled_buffers: dict[str, bytes]
 
     def __init__(self, table: str, module: torch.nn.Module, *, optimizer: str = "muon",
                  **options: float | str) -> None:
@@ -35,7 +41,7 @@ class Dense(TableModule):
         self.module = module
         self._optimizer = optimizer
         self._options = options
-        self._job_id: int | None = None
+        self._job: JobInfo | None = None
         self._has_read_header = False
         self._has_loaded_model = False
 
@@ -44,6 +50,7 @@ class Dense(TableModule):
         return self.module(*arguments, **keyword_arguments)
 
     def make_table(self) -> Table:
+        self._check_parameter_types()
         matrices = list_matrices(self.module, list(list_float_parameters(self.module).values()))
         return Table(self.table, "float32", choose_dimension(matrices), self._optimizer,
                      self._options)
@@ -51,59 +58,102 @@ class Dense(TableModule):
     def attach_model(self, model: Model) -> None:
         table = model[self.table]
         layout = DenseLayout(self.module, table.dimension, table.optimizer)
-        if layout.has_header(self.table, table.lookup(layout.header_keys)):
-            layout.load_tensors(table.lookup(layout.tensor_keys))
+        header_rows = table.lookup(layout.header_keys)
+        if get_header_version(header_rows) is not None:
+            self._load_stored_rows(layout, header_rows, table.lookup)
         elif len(table) == 0:
             raise ValueError(f"table {self.table!r} of the model has no rows")
+        elif table.keys[-1] >= FIRST_PARAMETER_KEY:
+            raise ValueError(f"table {self.table!r} of the model has no Dense header; its rows "
+                             "have expired, or no Dense module wrote them")
         else:
             load_from_model(self.module, model, self.table)
         self._has_loaded_model = True
         super().attach_model(model)
 
     def list_known_keys(self, unit: Unit) -> NDArray[np.uint64]:
-        if unit.job.job_id != self._job_id:
+        # Each Worker has its own JobInfo, and has to observe the header itself.
+        if unit.job is not self._job:
             table = find_table(unit.job.tables, self.table)
             self._layout = DenseLayout(self.module, table.dimension, table.optimizer)
-            self._job_id = unit.job.job_id
+            self._job = unit.job
             self._has_read_header = False
-        return self._layout.tensor_keys if self._has_read_header else self._layout.keys
+        return self._layout.tensor_keys if self._has_read_header else self._layout.header_keys
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
+        self._check_parameter_types()
         super().attach_unit(unit, rows)
-        layout = self._layout
-        tensor_rows = rows[self.table][:len(layout.tensor_keys)]
-        if not self._has_read_header:
-            header_rows = rows[self.table][len(layout.tensor_keys):]
-            self._has_read_header = layout.has_header(self.table, header_rows)
         if self._has_read_header:
-            self._load_pulled_rows(unit, tensor_rows)
-        elif unit.job.tables[self.table].initial_row_count > 0 and not self._has_loaded_model:
-            load_from_warm_start(self.module, unit, self.table)
-        # In a warm start, the first unit's assignment keeps the constant rows from expiring.
-        if not self._has_read_header or unit.clock == unit.partition == 0:
-            unit.assign(self.table, layout.keys, layout.encode_stored_rows(), if_absent=True)
-        if len(layout.buffer_keys) > 0:
-            self._pulled_buffer_rows = layout.encode_buffers()
-        for parameter in layout.list_parameters():
+            self._layout.load_tensors(rows[self.table])
+        else:
+            self._load_or_initialize_table(unit, rows[self.table])
+        self._pulled_buffers = {name: convert_buffer(name, tensor).tobytes()
+                                for name, tensor in self._layout.get_buffers().items()}
+        for parameter in self._layout.list_parameters():
             parameter.grad = None
 
     def buffer_updates(self, unit: Unit) -> None:
         layout = self._layout
+        changed_buffers = {name: tensor for name, tensor in layout.get_buffers().items()
+                           if convert_buffer(name, tensor).tobytes() != self._pulled_buffers[name]}
+        buffer_rows = layout.buffers.encode_rows(changed_buffers, np.nan)
         gradients = layout.encode_parameters(
             torch.zeros_like(parameter) if parameter.grad is None else parameter.grad.to_dense()
             for parameter in layout.list_parameters())
         has_gradient = gradients.any(axis=1)
         unit.update(self.table, layout.parameter_keys[has_gradient], gradients[has_gradient])
-        if len(layout.buffer_keys) > 0:
-            rows = layout.encode_buffers()
-            has_changed = (rows != self._pulled_buffer_rows).any(axis=1)
-            unit.assign(self.table, layout.buffer_keys[has_changed], rows[has_changed])
+        has_changed = ~np.isnan(buffer_rows).all(axis=1)
+        self._assign_values(unit, layout.buffers.keys[has_changed], buffer_rows[has_changed])
+        table = unit.job.tables[self.table]
+        if table.expiry_run_count > 0 and table.initial_row_count > 0:
+            # Any unit may be the job's only one that uses the module, so each renews every row.
+            keys = np.concatenate([layout.parameter_keys[~has_gradient],
+                                   layout.buffers.keys[~has_changed], layout.header_keys])
+            self._assign_values(unit, keys,
+                                np.full((len(keys), layout.dimension), np.nan, np.float32))
 
-    def _load_pulled_rows(self, unit: Unit, rows: Values) -> None:
-        # Until the bound covers clock 0, a read may have only a part of the initial values.
-        if unit.clock <= unit.job.staleness_bound:
-            is_absent = ~rows.any(axis=1)
-            if is_absent.any():
-                own_rows = self._layout.encode_stored_rows()[:len(rows), :rows.shape[1]]
-                rows[is_absent] = own_rows[is_absent]
-        self._layout.load_tensors(rows)
+    def _check_parameter_types(self) -> None:
+        for name, parameter in self.module.named_parameters():
+            if parameter.requires_grad and not parameter.is_floating_point():
+                raise ValueError(
+                    f"parameter {name!r} of table {self.table!r} has dtype {parameter.dtype}, "
+                    "which cannot be trained; keep a real parameter and use torch.view_as_complex, "
+                    "or set its requires_grad to False")
+
+    def _assign_values(self, unit: Unit, keys: Keys, rows: Values) -> None:
+        """Buffers the values of rows, except those that are NaN."""
+        unit._native_unit.assign_values(unit.job.tables[self.table].index, keys, rows)
+
+    def _load_stored_rows(self, layout: DenseLayout, header_rows: Values,
+                          read_rows: Callable[[Keys], Values]) -> None:
+        layout.adopt_header(self.table, header_rows)
+        if get_header_version(header_rows) == FORMAT_VERSION:
+            layout.load_tensors(read_rows(layout.tensor_keys))
+        else:
+            layout.load_parameters(read_rows(layout.parameter_keys))
+            load_version_2_buffers(list(layout.get_buffers().values()), layout.dimension, read_rows)
+
+    def _load_or_initialize_table(self, unit: Unit, header_rows: Values) -> None:
+        layout = self._layout
+        pull_rows = functools.partial(unit.pull, self.table)
+        # One commit writes the header and all other rows, but a pull may return only some of them.
+        version = None
+        while (pulled_version := get_header_version(header_rows)) != version:
+            version = pulled_version
+            unit._native_unit.require_observed_commits()
+            header_rows = pull_rows(layout.header_keys)
+        if version is not None:
+            self._load_stored_rows(layout, header_rows, pull_rows)
+        elif unit.job.tables[self.table].initial_row_count > 0 and not self._has_loaded_model:
+            load_from_warm_start(self.module, unit, self.table)
+        self._has_read_header = version == FORMAT_VERSION
+        if self._has_read_header:
+            return
+        unit.assign(self.table, layout.buffers.keys,
+                    layout.buffers.encode_rows(layout.get_buffers(), 0), if_absent=True)
+        if version is None:
+            unit.assign(self.table, layout.parameter_keys, layout.encode_stored_parameters(),
+                        if_absent=True)
+            unit.assign(self.table, layout.header_keys, layout.encode_header_rows(), if_absent=True)
+        else:
+            self._assign_values(unit, layout.header_keys, layout.encode_header_rows())

@@ -9,23 +9,33 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from spotps._native import max_row_matrix_count
-from spotps.torch.matrix_packing import list_matrices, pack_blocks
+from spotps.torch.dense_buffers import BufferLayout, convert_buffer
+from spotps.torch.dense_rows import FIRST_HEADER_KEY, FIRST_PARAMETER_KEY, Keys, Values, make_keys
+from spotps.torch.matrix_packing import Block, list_matrices, pack_blocks
 
-Keys = NDArray[np.uint64]
-Values = NDArray[np.float32]
-
-HEADER_MAGIC = b"SPD\x02"  # The last byte is the format version.
-# Version 1 has the keys from 0.
-FIRST_PARAMETER_KEY, FIRST_BUFFER_KEY, FIRST_HEADER_KEY = 1 << 32, 2 << 32, 3 << 32
+# The header has a byte in each value: the magic number, the version, and a digest of the names and
+# shapes. From version 3 there follow a digest of the parameters' positions, whether each parameter
+# is a layer's weight, and the NumPy kind and item size of each buffer.
+HEADER_MAGIC = b"SPD"
+FORMAT_VERSION = 3
+DIGEST_SIZE = 8
+SHAPE_DIGEST_OFFSET = len(HEADER_MAGIC) + 1
+POSITION_DIGEST_OFFSET = SHAPE_DIGEST_OFFSET + DIGEST_SIZE
+LAYER_FLAG_OFFSET = POSITION_DIGEST_OFFSET + DIGEST_SIZE
 WINDOWED_OPTIMIZERS = ("muon", "adam")
-STORED_INFINITY = 2.0**127  # Tables hold only finite values.
 
 
-def make_keys(first_key: int, value_count: int, dimension: int) -> Keys:
-    return np.arange(first_key, first_key + -(-value_count // dimension), dtype=np.uint64)
+def compute_digest(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=DIGEST_SIZE).digest()
+
+
+def get_header_version(header_rows: Values) -> int | None:
+    """Returns None for rows without a header."""
+    *magic, version = header_rows.reshape(-1)[:SHAPE_DIGEST_OFFSET].tolist()
+    is_header = magic == list(HEADER_MAGIC) and version in range(2, 256)
+    return int(version) if is_header else None
 
 
 def list_float_parameters(module: torch.nn.Module) -> dict[str, torch.Tensor]:
@@ -47,99 +57,112 @@ def fill_tensors(tensors: Sequence[torch.Tensor], values: Values) -> None:
             tensor.copy_(chunk.view(tensor.shape))
 
 
-def encode_buffer(tensor: torch.Tensor) -> torch.Tensor:
-    """Integers and booleans are stored byte by byte, which is exact."""
-    if tensor.is_floating_point():
-        return tensor.float().clamp(-STORED_INFINITY, STORED_INFINITY)
-    return torch.tensor(np.frombuffer(tensor.detach().cpu().numpy().tobytes(), np.uint8))
-
-
-def decode_buffer(values: Values, tensor: torch.Tensor) -> None:
-    if tensor.is_floating_point():
-        is_infinite = abs(values) == STORED_INFINITY
-        fill_tensors([tensor], np.where(is_infinite, np.copysign(np.inf, values), values))
-    else:
-        fill_tensors([tensor], values.astype(np.uint8).view(tensor.detach().cpu().numpy().dtype))
-
-
 class DenseLayout:
     """Three ranges of keys: the parameters, frozen or not; the buffers; and a header that
-    identifies their names and shapes."""
+    determines the other two."""
 
     def __init__(self, module: torch.nn.Module, dimension: int, optimizer: str) -> None:
         self._module = module
-        self._dimension = dimension
+        self.dimension = dimension
+        self._is_windowed = optimizer in WINDOWED_OPTIMIZERS
         parameters = list_float_parameters(module)
         persistent_names = module.state_dict().keys()
         self._parameter_names = list(parameters)
         self._buffer_names = [
             name for name, _ in [*module.named_parameters(), *module.named_buffers()]
             if name in persistent_names and name not in parameters]
-        self._buffer_sizes = [encode_buffer(tensor).numel() for tensor in self._list_buffers()]
         shapes = [[name, *operator.attrgetter(name)(module).shape]
                   for name in self._parameter_names + self._buffer_names]
-        digest = hashlib.blake2b(json.dumps(shapes).encode(), digest_size=8).digest()
-        self._header = list(HEADER_MAGIC + digest)
+        self._shape_digest = compute_digest(json.dumps(shapes).encode())
+        self._arrange_parameters()
+        buffers = self.get_buffers()
+        self.buffers = BufferLayout(
+            buffers, [convert_buffer(*entry).dtype for entry in buffers.items()], dimension)
+        self.header_keys = make_keys(FIRST_HEADER_KEY, len(self._encode_header()), dimension)
 
-        # The position of each parameter value among the values of the parameter rows.
-        self._positions = np.arange(sum(tensor.numel() for tensor in parameters.values()))
-        self._descriptors = np.zeros((-(-len(self._positions) // dimension), 0), np.float32)
-        if optimizer in WINDOWED_OPTIMIZERS:
-            self._arrange_matrices()
-        self.parameter_keys = make_keys(FIRST_PARAMETER_KEY, len(self._descriptors), 1)
-        self.buffer_keys = make_keys(FIRST_BUFFER_KEY, sum(self._buffer_sizes), dimension)
-        self.header_keys = make_keys(FIRST_HEADER_KEY, len(self._header), dimension)
-        self.tensor_keys: Keys = np.concatenate([self.parameter_keys, self.buffer_keys])
-        self.keys: Keys = np.concatenate([self.tensor_keys, self.header_keys])
+    @property
+    def tensor_keys(self) -> Keys:
+        return np.concatenate([self.parameter_keys, self.buffers.keys])
 
     def list_parameters(self) -> list[torch.Tensor]:
         return [operator.attrgetter(name)(self._module) for name in self._parameter_names]
 
-    def has_header(self, table: str, header_rows: Values) -> bool:
-        """Returns false for rows without a header. Raises ValueError for another module's."""
-        header = header_rows.reshape(-1)[:len(self._header)].tolist()
-        if header[:3] == self._header[:3] and header != self._header:
+    def get_buffers(self) -> dict[str, torch.Tensor]:
+        return {name: operator.attrgetter(name)(self._module) for name in self._buffer_names}
+
+    def adopt_header(self, table: str, header_rows: Values) -> None:
+        """Takes the layout of a whole header. Raises ValueError for another module's."""
+        version = get_header_version(header_rows)
+        if version not in (2, FORMAT_VERSION):
+            raise ValueError(f"table {table!r} has Dense format version {version}; expected at "
+                             f"most {FORMAT_VERSION}")
+        header = header_rows.astype(np.uint8).tobytes()
+        if header[SHAPE_DIGEST_OFFSET:POSITION_DIGEST_OFFSET] != self._shape_digest:
             raise ValueError(f"table {table!r} stores a module whose parameters or buffers have "
                              f"other names or shapes than those of {self._module}")
-        return bool(header == self._header)
+        if version == 2:
+            return
+        position_digest = header[POSITION_DIGEST_OFFSET:LAYER_FLAG_OFFSET]
+        if position_digest != self._position_digest:
+            self._arrange_parameters([parameter for parameter, is_layer
+                                      in zip(self.list_parameters(), header[LAYER_FLAG_OFFSET:])
+                                      if is_layer])
+        if position_digest != self._position_digest:
+            raise ValueError(f"table {table!r} stores a module whose shared parameters belong to "
+                             f"other classes of submodules than those of {self._module}")
+        codes = header[LAYER_FLAG_OFFSET + len(self._parameter_names):]
+        dtypes = [np.dtype(f"{chr(kind)}{size}")
+                  for _, kind, size in zip(self._buffer_names, codes[::2], codes[1::2])]
+        self.buffers = BufferLayout(self.get_buffers(), dtypes, self.dimension)
 
-    def encode_stored_rows(self) -> Values:
-        """Returns the rows of keys, with the state that the table's optimizer starts from."""
-        rows = np.vstack([self.encode_parameters(self.list_parameters()), self.encode_buffers(),
-                          self._pad_rows(np.array(self._header, np.float32))])
-        rows = np.pad(rows, [(0, 0), (0, self._descriptors.shape[1])])
-        rows[:len(self._descriptors), self._dimension:] = self._descriptors
-        return rows
+    def encode_stored_parameters(self) -> Values:
+        """Returns the rows of parameter_keys, with the state that the optimizer starts from."""
+        return np.hstack([self.encode_parameters(self.list_parameters()), self._descriptors])
 
     def encode_parameters(self, tensors: Iterable[torch.Tensor]) -> Values:
         """Returns the rows of parameter_keys for the parameters, or for their gradients."""
-        rows = np.zeros((len(self.parameter_keys), self._dimension), np.float32)
+        rows = np.zeros((len(self.parameter_keys), self.dimension), np.float32)
         rows.reshape(-1)[self._positions] = concatenate_tensors(tensors)
         return rows
 
-    def encode_buffers(self) -> Values:
-        return self._pad_rows(concatenate_tensors(map(encode_buffer, self._list_buffers())))
+    def encode_header_rows(self) -> Values:
+        values = np.frombuffer(self._encode_header(), np.uint8).astype(np.float32)
+        return np.pad(values, (0, -len(values) % self.dimension)).reshape(-1, self.dimension)
+
+    def load_parameters(self, rows: Values) -> None:
+        """Copies the rows of parameter_keys into the module."""
+        fill_tensors(self.list_parameters(), rows.take(self._positions))
 
     def load_tensors(self, rows: Values) -> None:
         """Copies the rows of tensor_keys into the module."""
-        values = rows.reshape(-1)
-        fill_tensors(self.list_parameters(), values.take(self._positions))
-        offset = len(self.parameter_keys) * self._dimension
-        for tensor, size in zip(self._list_buffers(), self._buffer_sizes):
-            decode_buffer(values[offset:offset + size], tensor)
-            offset += size
+        self.load_parameters(rows)
+        self.buffers.load_buffers(self.get_buffers(), rows[len(self.parameter_keys):])
 
-    def _list_buffers(self) -> list[torch.Tensor]:
-        return [operator.attrgetter(name)(self._module) for name in self._buffer_names]
+    def _encode_header(self) -> bytes:
+        codes = [code for dtype in self.buffers.dtypes.values()
+                 for code in (ord(dtype.kind), dtype.itemsize)]
+        return bytes([*HEADER_MAGIC, FORMAT_VERSION, *self._shape_digest, *self._position_digest,
+                      *self._layer_flags, *codes])
 
-    def _pad_rows(self, values: Values) -> Values:
-        return np.pad(values, (0, -len(values) % self._dimension)).reshape(-1, self._dimension)
+    def _arrange_parameters(self, layer_weights: Sequence[torch.Tensor] | None = None) -> None:
+        parameters = self.list_parameters()
+        offsets = np.cumsum([0, *(tensor.numel() for tensor in parameters)])
+        # The position of each parameter value among the values of the parameter rows.
+        self._positions = np.arange(offsets[-1], dtype=np.int64)
+        self._descriptors = np.zeros((-(-offsets[-1] // self.dimension), 0), np.float32)
+        layer_offsets = set()
+        if self._is_windowed:
+            matrices = list_matrices(self._module, parameters, layer_weights)
+            layer_offsets = {matrix.indexes[0, 0] for matrix in matrices if matrix.is_layer}
+            self._place_blocks(pack_blocks(matrices, self.dimension))
+        self._layer_flags = [offset in layer_offsets for offset in offsets[:-1]]
+        self._position_digest = compute_digest(self._positions.tobytes())
+        self.parameter_keys = make_keys(FIRST_PARAMETER_KEY, len(self._descriptors), 1)
 
-    def _arrange_matrices(self) -> None:
-        rows = pack_blocks(list_matrices(self._module, self.list_parameters()), self._dimension)
+    def _place_blocks(self, rows: Sequence[Sequence[Block]]) -> None:
         self._descriptors = np.zeros((len(rows), 4 * max_row_matrix_count), np.float32)
         for row_index, blocks in enumerate(rows):
-            position = row_index * self._dimension
+            position = row_index * self.dimension
             for descriptor, block in zip(self._descriptors[row_index].reshape(-1, 4), blocks):
                 descriptor[:] = *block.indexes.shape, block.step_scale, block.decay_scale
                 self._positions[block.indexes.ravel()] = position + np.arange(block.indexes.size)

@@ -11,7 +11,8 @@ import torch
 from numpy.typing import NDArray
 
 from spotps.model import Model
-from spotps.torch.dense_layout import Values, fill_tensors
+from spotps.torch.dense_layout import fill_tensors
+from spotps.torch.dense_rows import Values
 from spotps.unit import Unit
 
 Parameters = list[torch.nn.Parameter]

@@ -24,7 +24,7 @@ class Block:
 
     indexes: NDArray[np.int64]  # 2-D; into the concatenation of all parameters.
     step_scale: float
-    decay_scale: float
+    decay_scale: float  # Positive only if the last column is a bias.
 
 
 @dataclass(frozen=True)
@@ -33,6 +33,7 @@ class Matrix:
 
     indexes: NDArray[np.int64]
     is_layer: bool
+    has_bias: bool = False
 
     def split_blocks(self, max_size: int) -> Iterator[Block]:
         output_count, input_count = self.indexes.shape
@@ -44,13 +45,20 @@ class Matrix:
             for indexes in np.array_split(rows, split_counts[1], axis=1):
                 if self.is_layer:
                     fraction = max(indexes.shape) / max(output_count, input_count)
-                    yield Block(indexes, math.sqrt(output_count / input_count * fraction), 1)
+                    has_bias = self.has_bias and indexes[0, -1] == rows[0, -1]
+                    yield Block(indexes, math.sqrt(output_count / input_count * fraction),
+                                1 if has_bias else -1)
                 else:
                     yield Block(indexes, VECTOR_STEP_SCALE * math.sqrt(indexes.size), 0)
 
 
-def list_matrices(module: torch.nn.Module, parameters: Sequence[torch.Tensor]) -> list[Matrix]:
-    """Returns matrices that cover each value of parameters, which belong to module, once."""
+def list_matrices(module: torch.nn.Module, parameters: Sequence[torch.Tensor],
+                  layer_weights: Sequence[torch.Tensor] | None = None) -> list[Matrix]:
+    """Returns matrices that cover each value of parameters, which belong to module, once.
+
+    layer_weights are the parameters that form layers. By default the submodules' classes decide.
+    """
+    layer_ids = None if layer_weights is None else set(map(id, layer_weights))
     indexes = {}
     offset = 0
     for parameter in parameters:
@@ -59,16 +67,17 @@ def list_matrices(module: torch.nn.Module, parameters: Sequence[torch.Tensor]) -
         offset += parameter.numel()
     matrices = []
     for submodule in module.modules():
-        if isinstance(submodule, ELEMENTWISE_MODULES):
-            continue
         for name, weight in submodule.named_parameters(recurse=False):
-            if weight.ndim < 2 or id(weight) not in indexes:
+            is_layer = (not isinstance(submodule, ELEMENTWISE_MODULES) if layer_ids is None
+                        else id(weight) in layer_ids)
+            if not is_layer or weight.ndim < 2 or id(weight) not in indexes:
                 continue
             columns = [indexes.pop(id(weight)).reshape(len(weight), -1)]
             bias_id = id(getattr(submodule, name.replace("weight", "bias"), None))
             if bias_id in indexes and indexes[bias_id].shape == (len(weight),):
                 columns.append(indexes.pop(bias_id))
-            matrices.append(Matrix(np.column_stack(columns), is_layer=True))
+            matrices.append(Matrix(np.column_stack(columns), is_layer=True,
+                                   has_bias=len(columns) > 1))
     return matrices + [Matrix(vector.reshape(1, -1), is_layer=False) for vector in indexes.values()]
 
 

@@ -1,0 +1,112 @@
+"""The rows of a Dense module's buffers. This is a stored format; see docs/model-format.md.
+
+A buffer is a sequence of groups, each of which is decoded on its own. A group lies in one row if it
+fits one, because a pull may return two rows as of different commits.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from spotps.torch.dense_rows import FIRST_BUFFER_KEY, Values, make_keys
+
+# Tables hold only finite values. A group of float32 values therefore ends with a bit mask of those
+# that are not finite, which are stored without this bit. Other types are stored byte by byte.
+HIGHEST_EXPONENT_BIT = np.uint32(1 << 30)
+MAX_GROUP_FLOAT_COUNT = 8
+
+
+def convert_buffer(name: str, tensor: torch.Tensor) -> NDArray[Any]:
+    """Returns a flat array of the same values, which may share the tensor's memory."""
+    if tensor.is_floating_point() and tensor.element_size() < 4:
+        tensor = tensor.float()
+    try:
+        array: NDArray[Any] = tensor.detach().cpu().resolve_conj().numpy()
+    except TypeError as error:
+        raise ValueError(f"buffer {name!r} cannot be stored: {error}") from None
+    return np.ascontiguousarray(array).reshape(-1)
+
+
+def encode_groups(array: NDArray[Any], group_size: int) -> Values:
+    if array.dtype != np.float32:
+        return array.view(np.uint8).reshape(-1, group_size).astype(np.float32)
+    floats = np.pad(array, (0, -len(array) % (group_size - 1))).reshape(-1, group_size - 1)
+    is_nonfinite = ~np.isfinite(floats)
+    floats.view(np.uint32)[is_nonfinite] ^= HIGHEST_EXPONENT_BIT
+    return np.hstack([floats, np.packbits(is_nonfinite, axis=1, bitorder="little")])
+
+
+def decode_groups(groups: Values, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """The inverse of encode_groups, with its padding."""
+    if dtype != np.float32:
+        return groups.astype(np.uint8).reshape(-1).view(dtype)
+    max_float = np.finfo(np.float32).max  # wire=bfloat16 rounds it to infinity.
+    floats: Values = groups[:, :-1].clip(-max_float, max_float)
+    is_nonfinite = np.unpackbits(groups[:, -1:].astype(np.uint8), axis=1, count=floats.shape[1],
+                                 bitorder="little").view(bool)
+    floats.view(np.uint32)[is_nonfinite] ^= HIGHEST_EXPONENT_BIT
+    return floats.reshape(-1)
+
+
+def place_groups(group_count: int, group_size: int, offset: int,
+                 dimension: int) -> NDArray[np.int64]:
+    """Returns the position, at least offset, of each group's values among those of all rows."""
+    row_size = dimension if group_size <= dimension else group_size
+    row_capacity = row_size // group_size
+    first_row, first_column = divmod(offset, row_size)
+    first_slot = row_capacity - (row_size - first_column) // group_size
+    rows, slots = np.divmod(first_slot + np.arange(group_count), row_capacity)
+    starts = (first_row + rows) * row_size + row_size % group_size + slots * group_size
+    positions: NDArray[np.int64] = starts[:, None] + np.arange(group_size)
+    return positions
+
+
+class BufferLayout:
+    """The positions of buffers that are stored with dtypes."""
+
+    def __init__(self, buffers: Mapping[str, torch.Tensor], dtypes: Sequence[np.dtype[Any]],
+                 dimension: int) -> None:
+        self.dtypes = dict(zip(buffers, dtypes))
+        self._dimension = dimension
+        self._sizes = {name: tensor.numel() for name, tensor in buffers.items()}
+        self._positions = {}
+        offset = 0
+        for name, dtype in self.dtypes.items():
+            group_count, group_size = self._sizes[name], dtype.itemsize
+            if dtype == np.float32:
+                float_count = min(max(dimension - 1, 1), MAX_GROUP_FLOAT_COUNT)
+                group_count, group_size = -(-group_count // float_count), float_count + 1
+            self._positions[name] = place_groups(group_count, group_size, offset, dimension)
+            offset = int(self._positions[name].max(initial=offset - 1)) + 1
+        self.keys = make_keys(FIRST_BUFFER_KEY, offset, dimension)
+
+    def encode_rows(self, buffers: Mapping[str, torch.Tensor], fill_value: float) -> Values:
+        """Returns the rows of keys, with fill_value outside the given buffers."""
+        rows = np.full((len(self.keys), self._dimension), fill_value, np.float32)
+        for name, tensor in buffers.items():
+            positions = self._positions[name]
+            rows.reshape(-1)[positions] = encode_groups(self._convert_exactly(name, tensor),
+                                                        positions.shape[1])
+        return rows
+
+    def load_buffers(self, buffers: Mapping[str, torch.Tensor], rows: Values) -> None:
+        """Copies the rows of keys into buffers."""
+        for name, tensor in buffers.items():
+            array = decode_groups(rows.take(self._positions[name]), self.dtypes[name])
+            tensor.detach().copy_(torch.from_numpy(array[:self._sizes[name]]).view(tensor.shape))
+
+    def _convert_exactly(self, name: str, tensor: torch.Tensor) -> NDArray[Any]:
+        array = convert_buffer(name, tensor)
+        if len(array) != self._sizes[name]:
+            raise ValueError(f"buffer {name!r} has {len(array)} values; expected the "
+                             f"{self._sizes[name]} that its table stores")
+        stored_array = array.astype(self.dtypes[name], copy=False)
+        if stored_array is not array and not np.array_equal(stored_array, array, equal_nan=True):
+            raise ValueError(f"buffer {name!r} has {array.dtype} values that do not fit "
+                             f"{stored_array.dtype}, which its table stores")
+        return stored_array
