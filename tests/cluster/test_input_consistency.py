@@ -1,0 +1,94 @@
+"""The same rows give the same result however they are stored, or are refused."""
+
+import numpy as np
+import pytest
+
+import spotps
+from harness import read_export, run_spotps
+from parquet_files import write_parquet_files
+
+
+def run_train(output_directory, *arguments, check=True):
+    return run_spotps("train", "--workers", 1, "--servers", 2, "--coordinator-count", 1,
+                      "--output", output_directory, *arguments, check=check)
+
+
+def convert_text(path, text, *arguments):
+    """Writes text to path, and returns the path of its converted file."""
+    path.write_text(text)
+    run_spotps("convert", "--data", path, "--output", path.with_suffix(".spotps"), *arguments)
+    return path.with_suffix(".spotps")
+
+
+def read_counts(output_directory):
+    """Returns the sorted (row count, click count) of an integer model's keys."""
+    return sorted(read_export(output_directory / "model")["sums"].values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a boolean and a text column count as the same type")
+def test_converted_files_have_one_key_for_each_boolean(tmp_path):
+    text = "label,flag\n" + "1,Y\n0,N\n" * 100
+    paths = [convert_text(tmp_path / "1.csv", text),
+             convert_text(tmp_path / "2.csv", text + "0,U\n")]
+    result = run_train(tmp_path / "out", "--model", "integer", "--data", *paths, check=False)
+    if result.returncode == 0:
+        assert read_counts(tmp_path / "out") == [(1, 0), (200, 0), (200, 200)]
+    else:
+        assert "was converted with other options" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the binary reader ignores --max-bad-rows for labels")
+def test_invalid_label_of_converted_file_is_skipped(tmp_path):
+    path = convert_text(tmp_path / "clicks.csv", "label,site\n" + "1,a\n0,a\n" * 100 + "2,a\n",
+                        "--max-bad-rows", 1)
+    run_train(tmp_path / "out", "--model", "integer", "--data", path, "--max-bad-rows", 1)
+    assert read_counts(tmp_path / "out") == [(200, 100)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the pages' value counts are not compared with their column chunk's")
+def test_parquet_page_with_excess_value_count_is_refused(tmp_path):
+    path = tmp_path / "rows.parquet"
+    columns = {"site": [f"s{row % 5}" if row % 3 else None for row in range(3000)],
+               "label": [int(row % 5 == 0) for row in range(3000)]}
+    write_parquet_files((path, columns, {"max_rows_per_page": 1001, "compression": "none"}))
+    # Thrift's encodings of the 32-bit fields 1001 and 1003.
+    path.write_bytes(path.read_bytes().replace(b"\x15\xd2\x0f", b"\x15\xd6\x0f", 1))
+    result = run_train(tmp_path / "out", "--model", "integer", "--data", path, check=False)
+    assert "is not a readable Parquet file" in result.stderr
+
+
+ROW = {"ad": 123456789, "user": 2**53 + 5, "hour": "2024-01-31 00:00:00", "day": "2024-01-31"}
+
+
+@pytest.fixture(scope="module")
+def model_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("model")
+    rows = (f"1,{','.join(map(str, ROW.values()))}\n"
+            f"0,223456789,{2**53 + 105},2024-01-31 01:00:00,2024-02-01\n")
+    (directory / "train.csv").write_text(f"label,{','.join(ROW)}\n" + rows * 100)
+    run_train(directory / "out", "--data", directory / "train.csv")
+    return directory / "out" / "model"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only doubles and scientific text are checked")
+@pytest.mark.parametrize("cells", [{"ad": np.float32(ROW["ad"])},
+                                   {"user": str(float(ROW["user"]))}], ids=["float32", "text"])
+def test_rounded_identifier_is_refused(model_directory, cells):
+    try:
+        outcome = spotps.Predictor(model_directory).predict([ROW | cells])
+    except ValueError as error:
+        outcome = error
+    assert "has lost digits" in str(outcome)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a date and its midnight have separate keys")
+@pytest.mark.parametrize("cells", [{"hour": ROW["day"]}, {"day": np.datetime64(ROW["day"], "ns")}],
+                         ids=["date", "timestamp"])
+def test_date_and_its_midnight_have_one_key(model_directory, cells):
+    actual, expected = spotps.Predictor(model_directory).predict([ROW | cells, ROW])
+    assert actual == expected
