@@ -25,17 +25,19 @@ constexpr long kConnectTimeoutSeconds = 5;
 constexpr uint64_t kStallByteCount = 10 << 10;
 constexpr long kLongRunningTimeoutSeconds = 15L * 60;
 constexpr int kPollTimeoutMs = 100;
-constexpr long kRetriedStatusCodes[] = {408, 429, 500, 502, 503, 504};
+constexpr long kRetriedStatusCodes[] = {408, 500, 502, 504};
 // These come with status 400 or 409. STS also reports InvalidIdentityToken for a valid token, when
 // it cannot fetch the identity provider's keys.
 constexpr const char* kRetriedAwsErrorCodes[] = {"RequestTimeout", "ConditionalRequestConflict",
-                                                 "Throttling", "IDPCommunicationError",
-                                                 "InvalidIdentityToken"};
+                                                 "IDPCommunicationError", "InvalidIdentityToken"};
+constexpr const char* kThrottlingAwsErrorCodes[] = {"Throttling", "ThrottlingException",
+                                                    "KMS.ThrottlingException"};
 
 struct Transfer {
   const HttpRequest& request;
   CURL* handle = nullptr;
   bool is_cut_off = false;
+  bool has_complete_headers = false;
   HttpAttempt attempt;
   char error_text[CURL_ERROR_SIZE] = {};
 };
@@ -59,6 +61,14 @@ size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* t
   response.body.append(data + copied_size, appended_size);
   transfer->is_cut_off = copied_size + appended_size < size;
   return copied_size + appended_size;
+}
+
+// libcurl 7.88 reports success for a response that ends before the empty line after its headers.
+size_t record_header_line(char* data, size_t /*element_size*/, size_t size, Transfer* transfer) {
+  const std::string_view line(data, size);
+  if (line.starts_with("HTTP/")) transfer->has_complete_headers = false;
+  if (line == "\r\n" || line == "\n") transfer->has_complete_headers = true;
+  return size;
 }
 
 int record_connection(Transfer* transfer, char* /*remote_address*/, char* /*local_address*/,
@@ -211,6 +221,8 @@ CURLcode perform_transfer(CURLM* multi_handle, Transfer& transfer) {
   base::get_curl().easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   base::get_curl().easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   base::get_curl().easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
+  base::get_curl().easy_setopt(handle, CURLOPT_HEADERFUNCTION, record_header_line);
+  base::get_curl().easy_setopt(handle, CURLOPT_HEADERDATA, &transfer);
   base::get_curl().easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text);
   base::get_curl().easy_setopt(handle, CURLOPT_PREREQFUNCTION, record_connection);
   base::get_curl().easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
@@ -235,11 +247,18 @@ bool is_permanent_error(CURLcode code) {
          code == CURLE_TOO_MANY_REDIRECTS;
 }
 
-bool is_transient_response(const HttpRequest& request, const HttpResponse& response) {
-  // CompleteMultipartUpload sends status 200 before it knows its result.
-  const bool has_late_error = request.method == "POST" && response.status_code == 200 &&
-                              response.body.find("<Error>") != std::string::npos;
-  return has_late_error || absl::c_linear_search(kRetriedStatusCodes, response.status_code) ||
+// CompleteMultipartUpload sends status 200 before it knows its result, and the end of a body
+// without a declared length cannot be told from a broken connection.
+bool lacks_result(const HttpRequest& request, const HttpResponse& response) {
+  if (!request.expects_xml || response.status_code != 200) return false;
+  pugi::xml_document document;
+  return !document.load_buffer(response.body.data(), response.body.size()) ||
+         document.child("Error");
+}
+
+bool is_transient_response(const HttpResponse& response) {
+  return response.is_throttled() ||
+         absl::c_linear_search(kRetriedStatusCodes, response.status_code) ||
          absl::c_any_of(kRetriedAwsErrorCodes,
                         [&](const char* code) { return response.has_aws_error_code(code); });
 }
@@ -256,7 +275,13 @@ Status get_transfer_status(const Transfer& transfer, CURLcode code) {
                                            : base::get_curl().easy_strerror(code)};
   }
   const HttpResponse& response = transfer.attempt.response;
-  if (!is_transient_response(transfer.request, response)) return {};
+  if (!transfer.has_complete_headers) {
+    return {ErrorCode::kUnavailable, "the connection closed inside the response's headers"};
+  }
+  if (lacks_result(transfer.request, response)) {
+    return {ErrorCode::kUnavailable, "the response has no result" + describe_aws_error(response)};
+  }
+  if (!is_transient_response(response)) return {};
   return {ErrorCode::kUnavailable,
           make_http_error(response).message() + describe_aws_error(response)};
 }
@@ -276,6 +301,12 @@ std::string HttpResponse::find_element(std::string_view name) const {
   pugi::xml_document document;
   document.load_buffer(body.data(), body.size());
   return document.find_node([&](pugi::xml_node node) { return node.name() == name; }).child_value();
+}
+
+bool HttpResponse::is_throttled() const {
+  return status_code == 429 || status_code == 503 ||
+         absl::c_any_of(kThrottlingAwsErrorCodes,
+                        [&](const char* code) { return has_aws_error_code(code); });
 }
 
 std::string get_url_origin(const std::string& url) {
@@ -314,7 +345,9 @@ HttpAttempt send_request_once(const HttpRequest& request) {
 
 Status make_http_error(const HttpResponse& response) {
   ErrorCode code = response.status_code == 404 ? ErrorCode::kNotFound : ErrorCode::kIoError;
-  if (response.status_code == 401 || response.status_code == 403) {
+  // An expired signed URL of Cloud Storage, or of S3 with temporary credentials, has status 400.
+  if (response.status_code == 401 || response.status_code == 403 ||
+      response.has_aws_error_code("ExpiredToken")) {
     code = ErrorCode::kPermissionDenied;
   }
   return make_error(code, "HTTP status {}", response.status_code);

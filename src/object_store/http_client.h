@@ -43,6 +43,8 @@ struct HttpRequest {
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);
   // The server may work for minutes, and meanwhile sends single bytes.
   bool is_long_running = false;
+  // A response with status 200 is retried unless it is a complete XML document other than an error.
+  bool expects_xml = false;
   RetryPolicy retry;
 };
 
@@ -60,6 +62,8 @@ struct HttpResponse {
 
   // Returns the text of the body's first XML element with this name, or "".
   std::string find_element(std::string_view name) const;
+
+  bool is_throttled() const;
 
   bool has_aws_error_code(std::string_view code) const {
     return status_code >= 400 && find_element("Code") == code;

@@ -111,7 +111,7 @@ std::shared_ptr<ReadBuffer> ReadBuffer::get_shared_buffer() {
   const std::lock_guard lock(reference.mutex);
   std::shared_ptr<ReadBuffer> buffer = reference.buffer.lock();
   if (!buffer) {
-    reference.buffer = buffer = std::make_shared<ReadBuffer>(kSharedCapacity, get_outage_timeout());
+    reference.buffer = buffer = std::make_shared<ReadBuffer>(kSharedCapacity, std::nullopt);
   }
   return buffer;
 }
@@ -193,9 +193,9 @@ std::vector<ReadBuffer::Block*> ReadBuffer::cover_range(const Source& source, By
 }
 
 void ReadBuffer::start_request(Block& block, const Source& source) {
-  block.request =
-      std::make_shared<RangeRequest>(source.get_file(), block.range.begin,
-                                     block.range.end - block.range.begin, retry_timeout_, rank_);
+  block.request = std::make_shared<RangeRequest>(
+      source.get_file(), block.range.begin, block.range.end - block.range.begin,
+      retry_timeout_.value_or(get_outage_timeout()), rank_);
 }
 
 void ReadBuffer::start_queued_requests() {

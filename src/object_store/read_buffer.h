@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "object_store/byte_source.h"
 
@@ -18,7 +19,9 @@ class RangeRequest;
 class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
  public:
   // The requests of the buffer with the lowest rank are sent first.
-  ReadBuffer(uint64_t capacity, std::chrono::milliseconds retry_timeout, uint64_t rank = 0)
+  // Without retry_timeout, each request takes the process's current outage timeout.
+  ReadBuffer(uint64_t capacity, std::optional<std::chrono::milliseconds> retry_timeout,
+             uint64_t rank = 0)
       : capacity_(capacity), retry_timeout_(retry_timeout), rank_(rank) {}
 
   // Returns the buffer of all readers that have none of their own. It is freed with its last
@@ -66,7 +69,7 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
   void remove_block(Block& block);
 
   const uint64_t capacity_;
-  const std::chrono::milliseconds retry_timeout_;
+  const std::optional<std::chrono::milliseconds> retry_timeout_;
   const uint64_t rank_;
 
   std::mutex mutex_;

@@ -95,6 +95,11 @@ Result<S3ListPage> fetch_list_page(const std::string& prefix, const std::string&
       send_s3_request(make_s3_list_target(prefix, continuation_token),
                       {.max_body_size = kMaxListingBodySize, .retry = retry});
   if (!response.ok()) return make_read_error(prefix, response.status());
+  // A listing without matches has status 200. A gateway without a backend also answers 404.
+  if (response->status_code == 404 &&
+      !(continuation_token.empty() && response->has_aws_error_code("NoSuchBucket"))) {
+    return Status(ErrorCode::kIoError, make_response_error(prefix, *response).message());
+  }
   if (response->status_code != 200) return make_response_error(prefix, *response);
   auto page = parse_s3_list_page(parse_s3_url(prefix).bucket, response->body);
   if (!page || (!continuation_token.empty() && page->continuation_token == continuation_token)) {
@@ -102,6 +107,25 @@ Result<S3ListPage> fetch_list_page(const std::string& prefix, const std::string&
                       redact_location(prefix));
   }
   return *std::move(page);
+}
+
+// Returns kNotFound for an S3 object only if the store has shown that it is absent. S3 answers 403
+// for an absent key if a policy allows listing only under certain prefixes, and a 404 without an
+// error code may be a gateway's. A listing decides both cases.
+Status make_object_error(const std::string& url, const HttpResponse& response,
+                         const RetryPolicy& retry) {
+  Status error = make_response_error(url, response);
+  const bool is_ambiguous = response.status_code == 403 ||
+                            (response.status_code == 404 && response.find_element("Code").empty());
+  if (!is_s3_url(url) || !is_ambiguous) return error;
+  const Result<S3ListPage> page = fetch_list_page(url, "", retry);
+  // A key precedes every other key that starts with it.
+  if (page.ok() && (page->files.empty() ? page->continuation_token.empty()
+                                        : page->files.front().location != url)) {
+    return make_read_error(url, {ErrorCode::kNotFound, "the object does not exist"});
+  }
+  if (error.code() != ErrorCode::kNotFound) return error;
+  return {ErrorCode::kIoError, error.message()};
 }
 
 // Answers from the listing of listed_prefix where it can, and otherwise sends requests.
@@ -155,7 +179,7 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
     const Result<FileInfo> object = describe_remote_file(url, retry);
     if (object.ok()) return std::vector{*object};
     if (object.status().code() == ErrorCode::kUnavailable) return object.status();
-    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes.
+    // A policy may allow the listing of "key/", and nothing that shows whether "key" exists.
     if (object.status().code() != ErrorCode::kNotFound) object_error = object.status();
     location.key += '/';
   }
@@ -177,7 +201,7 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
 class RemoteSource final : public ByteSource {
  public:
   RemoteSource(const FileInfo& file, const RetryPolicy& retry)
-      : file_(file), client_(file.location, retry) {}
+      : file_(file), retry_(retry), client_(file.location, retry) {}
 
   Status read_at(uint64_t offset, std::span<char> bytes) override {
     while (!bytes.empty()) {
@@ -205,7 +229,7 @@ class RemoteSource final : public ByteSource {
     }
     const bool is_whole_file = response.status_code == 200 && bytes.size() == file_.byte_count;
     if (response.status_code != 206 && !is_whole_file)
-      return make_response_error(file_.location, response);
+      return make_object_error(file_.location, response, retry_);
     const bool is_valid =
         is_whole_file ? response.body.size() == bytes.size() : has_valid_range(response, offset);
     if (!is_valid) {
@@ -233,6 +257,7 @@ class RemoteSource final : public ByteSource {
   }
 
   const FileInfo file_;
+  const RetryPolicy retry_;
   RangeClient client_;
   std::chrono::milliseconds rate_window_ = kFirstRateWindow;
 };
@@ -263,11 +288,14 @@ Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy&
   char first_byte[1] = {};
   ASSIGN_OR_RETURN(const HttpResponse response,
                    RangeClient(url, retry).fetch_range(0, first_byte, ""));
-  const bool is_empty =
-      response.status_code == 416 || (response.status_code == 200 && response.body.empty());
+  // Without a declared length, a body may be empty because the connection has broken.
+  const bool has_length =
+      response.headers.contains("content-length") || response.headers.contains("transfer-encoding");
+  const bool is_empty = response.status_code == 416 ||
+                        (response.status_code == 200 && response.body.empty() && has_length);
   const std::optional<uint64_t> size = is_empty ? 0 : get_file_size(response);
   if (!size || (!is_empty && response.status_code != 206)) {
-    return make_response_error(url, response);
+    return make_object_error(url, response, retry);
   }
   return FileInfo{url, *size, get_version(response)};
 }

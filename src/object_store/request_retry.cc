@@ -125,7 +125,7 @@ Result<HttpResponse> retry_request(HttpRequest request,
     if (attempt.is_stalled) {
       request.stall_timeout = std::min(2 * request.stall_timeout, kMaxStallTimeout);
     }
-    const bool is_throttled = response.status_code == 429 || response.status_code == 503;
+    const bool is_throttled = response.is_throttled();
     host.limiter.record_failure(attempt.status, is_throttled, send_time);
     // Neither the wait for the first slot nor throttling is an outage while other requests succeed.
     if (is_throttled || attempt_count == 1) {

@@ -24,17 +24,19 @@ class S3Object {
  public:
   S3Object(std::string url, RetryPolicy retry) : url_(std::move(url)), retry_(std::move(retry)) {}
 
-  // query is in canonical form.
+  // query is in canonical form. request.headers has the conditions of the write, if any.
   Result<HttpResponse> send_request(HttpRequest request, std::string query = "",
                                     S3Dialect dialect = S3Dialect::kAmazon) const {
     const bool is_deletion = request.method == "DELETE";
+    const bool has_condition = !request.headers.empty();
     if (!is_deletion) request.headers.emplace_back("Content-Type: application/octet-stream");
     request.retry = retry_;
     Result<HttpResponse> response =
         send_s3_request({parse_s3_url(url_), std::move(query), dialect}, std::move(request));
     if (response.ok() && response->status_code / 100 == 2) return response;
     const Status error = response.ok() ? make_s3_error(*response) : response.status();
-    const bool is_condition_false = response.ok() && response->status_code == 412;
+    // Cloud Storage also answers 412 to a write that violates a constraint of the organization.
+    const bool is_condition_false = has_condition && response.ok() && response->status_code == 412;
     return make_error(is_condition_false ? ErrorCode::kFailedPrecondition : error.code(),
                       "cannot {} {}: {}", is_deletion ? "delete" : "write", url_, error.message());
   }
@@ -130,7 +132,7 @@ class S3Writer final : public FileWriter {
  private:
   Status start_upload() {
     ASSIGN_OR_RETURN(const HttpResponse response,
-                     object_.send_request({.method = "POST"}, "?uploads="));
+                     object_.send_request({.method = "POST", .expects_xml = true}, "?uploads="));
     pugi::xml_document document;
     document.load_string(response.body.c_str());
     upload_id_ = encode_uri(document.document_element().child_value("UploadId"));
@@ -169,7 +171,8 @@ class S3Writer final : public FileWriter {
                               .body = body.view(),
                               .max_body_size = 1 << 20,  // White space precedes the result.
                               .stall_timeout = std::chrono::minutes(1),
-                              .is_long_running = true};
+                              .is_long_running = true,
+                              .expects_xml = true};
     return object_.send_request(request, "?uploadId=" + upload_id_).status();
   }
 
@@ -186,7 +189,8 @@ class S3Writer final : public FileWriter {
 // Returns whether the store refuses to replace the object.
 Result<bool> probe_condition(const S3Object& object, S3Dialect dialect) {
   ASSIGN_OR_RETURN(const bool is_refused, object.put_if_absent("", dialect));
-  if (is_refused) return true;
+  // The object is new, so a retry has met the first try's, or the store refuses every write.
+  if (is_refused) RETURN_IF_ERROR(object.send_request({.method = "PUT"}).status());
   return object.put_if_absent("", dialect);
 }
 
@@ -232,16 +236,8 @@ class S3Directory final : public Directory {
   }
 
   Result<uint64_t> get_file_size(const std::string& name) override {
-    const std::string url = locate_file(name);
-    const Result<FileInfo> file = describe_remote_file(url, retry_);
-    if (file.ok()) return file->byte_count;
-    if (file.status().code() != ErrorCode::kPermissionDenied) return file.status();
-    // S3 answers 403 for an absent key if a policy allows listing only under certain prefixes.
-    const auto listing = list_s3_prefix(url, retry_);
-    if (!listing.ok() || (!listing->empty() && listing->front().location == url)) {
-      return file.status();
-    }
-    return make_error(ErrorCode::kNotFound, "cannot read {}: the object does not exist", url);
+    ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(locate_file(name), retry_));
+    return file.byte_count;
   }
 
   Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,

@@ -65,6 +65,13 @@ class StorageHandler(BaseHTTPRequestHandler):
         url = urlsplit(self.path)
         if self.fault == "disconnect":
             self.close_connection = True
+        elif self.fault == "cut_headers":
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nServer: mock\r\n")
+            self.close_connection = True
+        elif isinstance(self.fault, tuple):
+            status_code, error_code = self.fault
+            self.send_body(status_code, f"<Error><Code>{error_code}</Code></Error>".encode()
+                           if error_code else b"no backend")
         elif self.fault == "unavailable":
             self.send_body(503)
         elif self.fault == "request_timeout":
@@ -135,6 +142,8 @@ class StorageHandler(BaseHTTPRequestHandler):
             self.send_body(200, headers={"ETag": f'"{part_number}"'})
         elif self.fault == "late_error":
             self.send_body(200, b"  <Error><Code>InternalError</Code></Error>")
+        elif self.fault == "cut_completion":
+            self.send_white_space(duration_seconds=0)
         else:
             if self.fault == "slow_completion":
                 self.send_white_space(duration_seconds=12)
@@ -145,7 +154,7 @@ class StorageHandler(BaseHTTPRequestHandler):
             if self.fault == "slow_completion":
                 self.wfile.write(b"<Result/>")
             else:
-                self.send_body(200)
+                self.send_body(200, b"<Result/>")
 
     def send_white_space(self, duration_seconds):
         self.send_response(200)
@@ -221,7 +230,8 @@ class StorageHandler(BaseHTTPRequestHandler):
 
 
 class StorageServer(ThreadingHTTPServer):
-    """select_fault() returns None, or the name of the fault to apply to the next request.
+    """select_fault() returns None, or the name of the fault to apply to the next request, or the
+    status and the S3 error code (None for a gateway's response) with which to refuse it.
     select_request_fault(handler) does the same for a given request, and may block to delay it."""
 
     request_queue_size = 1024

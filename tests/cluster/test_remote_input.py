@@ -73,7 +73,8 @@ def test_s3_training_is_exact_while_requests_fail(server, start_train, tmp_path,
     (["request_timeout", None, None, None], "clicks/", "wrote 9000 rows"),
     (["shorten_range"], "clicks/", "wrote 9000 rows"),
     (["deny_absent_key"], "clicks", "wrote 9000 rows"),
-    (["deny_absent_key"], "absent", "HTTP status 403 (AccessDenied")])
+    (["deny_absent_key"], "absent", "no file matches s3://bucket/absent"),
+    (["deny"], "absent", "HTTP status 403 (AccessDenied")])
 def test_documented_s3_responses(server, tmp_path, criteo_text, faults, location, expected_message):
     for key, contents in make_objects(criteo_text).items():
         server.put_object(f"/bucket/{key}", contents)
