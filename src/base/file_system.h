@@ -80,4 +80,7 @@ class FileSystem {
 
 FileSystem& get_posix_file_system();
 
+// As write_file_atomically of the POSIX file system, for contents that only the owner may read.
+Status write_private_file(const std::string& path, std::string_view contents);
+
 }  // namespace spotps::base

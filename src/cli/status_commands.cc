@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -139,7 +140,16 @@ void add_cancel_command(CLI::App& app) {
   const auto options = std::make_shared<CancelOptions>();
   CLI::App& command = *app.add_subcommand("cancel", "End the current job and delete its work");
   add_request_options(command, *options);
-  command.add_option("--job-id", options->job_id, "Cancel only this job, as in `spotps status`");
+  // 0 would select whichever job is running, and CLI11 converts an empty value to it.
+  const auto set_job_id = [options](const std::string& text) {
+    if (absl::SimpleAtoi(text, &options->job_id) && options->job_id != 0) return;
+    throw CLI::ValidationError("--job-id",
+                               fmt::format("the value is \"{}\"; expected a job ID", text));
+  };
+  command
+      .add_option_function<std::string>("--job-id", set_job_id,
+                                        "Cancel only this job, as in `spotps status`")
+      ->type_name("ID");
   set_command_action(command, [options] { return cancel_job(*options); });
 }
 

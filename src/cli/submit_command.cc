@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "base/directory_lock.h"
 #include "base/file_system.h"
 #include "cli/command.h"
@@ -23,14 +25,19 @@ struct SubmitOptions {
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
-// A new job is planned, and its errors are reported, without waiting long for the cluster.
+// A new job is planned while no coordinator answers. Its errors count only once it is known that
+// the cluster has no job to resume.
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   submit::RunOptions first_contact = command.run;
   first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
   Result<pb::JobReply> job = submit::fetch_latest_job(first_contact);
-  std::optional<pb::JobSpec> new_spec;
+  std::optional<Result<pb::JobSpec>> new_spec;
   if (!job.ok()) {
-    ASSIGN_OR_RETURN(new_spec, submit::make_new_spec(command));
+    new_spec = submit::make_new_spec(command);
+    if (!new_spec->ok()) {
+      spdlog::warn("{}; waiting for a coordinator, which may have a job to resume",
+                   new_spec->status().message());
+    }
     job = submit::fetch_latest_job(command.run);
     RETURN_IF_ERROR(job.status());
   }
@@ -52,8 +59,8 @@ Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
-  ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run));
-  if (has_model) return submit::confirm_published_model(run);
+  ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
+  if (has_model) return submit::confirm_published_model(run).status();
   const std::string scratch_directory = run.output_directory + "/converted-input";
   ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;

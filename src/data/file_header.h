@@ -7,6 +7,8 @@
 
 namespace spotps::data {
 
+// CSV files are searched for quoted newlines in this many bytes in all.
+inline constexpr uint64_t kTotalQuoteSampleSize = 32 << 20;
 // A CSV file is searched for quoted newlines in at least this many bytes.
 inline constexpr uint64_t kMinQuoteSampleSize = 128 << 10;
 

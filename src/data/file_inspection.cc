@@ -22,9 +22,6 @@
 namespace spotps::data {
 namespace {
 
-// CSV files are searched for quoted newlines in this many bytes in all.
-constexpr uint64_t kTotalQuoteSampleSize = 32 << 20;
-
 // The stored bytes of a streamed file from which its rows are estimated, and its cells sampled.
 constexpr uint64_t kDensitySampleSize = 1 << 20;
 constexpr uint64_t kReservoirSampleSize = 8 << 20;

@@ -2,7 +2,11 @@
 
 #include <zstd.h>
 
+#include <algorithm>
+
+#include "base/file_system.h"
 #include "base/hash.h"
+#include "data/input_files.h"
 #include "object_store/directory.h"
 
 namespace spotps::models {
@@ -25,6 +29,19 @@ Result<std::string> read_workload_file(const pb::PackedWorkload& packed) {
       frame.status().message());
 }
 
+// Returns whether a location has a user name, a password or a query.
+bool has_secrets(const std::string& serialized_workload) {
+  pb::Workload workload;
+  if (!workload.ParseFromString(serialized_workload)) return false;
+  const auto has_secret = [](const pb::InputFile& file) {
+    const std::string& location = data::get_source_file(file).location();
+    return object_store::redact_location(location) != location;
+  };
+  return std::ranges::any_of(workload.manifest().files(), has_secret) ||
+         std::ranges::any_of(workload.validation_manifest().files(), has_secret) ||
+         std::ranges::any_of(workload.rowless_files(), has_secret);
+}
+
 // Returns "" if even the summary is too large.
 std::string summarize_workload(const std::string& serialized_workload) {
   pb::Workload workload;
@@ -34,6 +51,7 @@ std::string summarize_workload(const std::string& serialized_workload) {
     manifest.clear_layouts();
   };
   remove_files(*workload.mutable_manifest());
+  workload.clear_rowless_files();
   if (workload.has_validation_manifest()) remove_files(*workload.mutable_validation_manifest());
   return workload.ByteSizeLong() <= kMaxInlineBytes ? workload.SerializeAsString() : "";
 }
@@ -56,7 +74,10 @@ Result<std::string> pack_workload(const std::string& serialized_workload,
   }
   packed.set_directory(directory);
   ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
-  RETURN_IF_ERROR(files->write_file(get_file_name(packed), frame));
+  const std::string name = get_file_name(packed);
+  RETURN_IF_ERROR(!object_store::is_url(directory) && has_secrets(serialized_workload)
+                      ? base::write_private_file(files->locate_file(name), frame)
+                      : files->write_file(name, frame));
   // Concatenated messages are parsed as one.
   return summarize_workload(serialized_workload) + workload.SerializeAsString();
 }

@@ -8,6 +8,7 @@
 #include "models/store/load_units.h"
 #include "object_store/byte_source.h"
 #include "object_store/file_patterns.h"
+#include "object_store/name_order.h"
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
@@ -51,8 +52,8 @@ Result<std::vector<std::string>> list_published_models(const RunOptions& options
         models.push_back(directory);
       }
     }
-    if (!models.empty()) break;
   }
+  std::ranges::sort(models, object_store::precedes_in_name_order);
   std::ranges::reverse(models);
   return models;
 }
@@ -68,6 +69,10 @@ std::string resolve_links(const std::string& location) {
 }
 
 bool is_model_pattern(const std::string& location) {
+  // In a URL other than s3:// a question mark starts the query, which may be secret.
+  if (!location.starts_with("s3://") && !object_store::check_is_local_path(location).ok()) {
+    return false;
+  }
   std::error_code error;  // The listing of a pattern reports it.
   return location.find_first_of("*?[{") != std::string::npos &&
          !std::filesystem::exists(location, error);
@@ -86,7 +91,7 @@ Status select_last_init_model(RunOptions& options) {
   if (!matches_own_model(options)) {
     return make_error(ErrorCode::kNotFound,
                       "--init-model {} matches no published model, and not this job's either",
-                      options.init_model_pattern);
+                      object_store::redact_location(options.init_model_pattern));
   }
   spdlog::warn("--init-model {} matches no published model yet; starting without one",
                options.init_model_pattern);

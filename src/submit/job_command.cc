@@ -1,5 +1,10 @@
 #include "submit/job_command.h"
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <filesystem>
 
 #include "base/hash.h"
@@ -14,6 +19,33 @@ namespace {
 
 constexpr const char* kOptionsSetting = "options-fingerprint";
 constexpr const char* kInputSetting = "input-fingerprint";
+constexpr const char* kDetailsSetting = "details-fingerprint";
+
+// In lowercase: those of S3, Cloud Storage, their CDNs, Alibaba OSS and OAuth.
+constexpr std::string_view kSigningPrefixes[] = {"x-amz-", "x-goog-", "x-oss-"};
+constexpr std::string_view kSigningParameters[] = {
+    "access_token", "awsaccesskeyid", "expires", "googleaccessid", "key-pair-id",
+    "keyname",      "ossaccesskeyid", "policy",  "security-token", "sig",
+    "signature"};
+// Those of an Azure shared access signature. Without "sig" such short names may mean anything.
+constexpr std::string_view kAzureSigningParameters[] = {
+    "saoid", "scid", "sdd", "se",  "ses", "si",  "sip", "ske", "skoid", "sks", "skt",
+    "sktid", "skv",  "sp",  "spr", "sr",  "srt", "ss",  "st",  "suoid", "sv"};
+
+std::string get_parameter_name(const std::string& parameter) {
+  return absl::AsciiStrToLower(parameter.substr(0, parameter.find('=')));
+}
+
+uint64_t compute_details_fingerprint(const JobOptions& job, const RunOptions& run,
+                                     const std::string& worker_command) {
+  uint64_t hash = base::hash_bytes(worker_command);
+  for (const auto* locations : {&job.input.locations, &run.validation_paths}) {
+    for (const std::string& location : *locations) {
+      hash = base::hash_bytes(get_selecting_query(location), hash);
+    }
+  }
+  return hash;
+}
 
 bool is_absent(const std::string& path) {
   std::error_code error;
@@ -68,6 +100,32 @@ std::string normalize_location(const std::string& location) {
   return error ? location : (path / "").lexically_normal().string();
 }
 
+std::string get_selecting_query(const std::string& location) {
+  const size_t query_index = location.find('?');
+  if (!object_store::is_url(location) || location.starts_with("s3://") ||
+      query_index == std::string::npos) {
+    return "";
+  }
+  std::vector<std::string> parameters =
+      absl::StrSplit(location.substr(query_index + 1), '&', absl::SkipEmpty());
+  const bool has_azure_signature = std::ranges::count(parameters, "sig", get_parameter_name) > 0;
+  std::erase_if(parameters, [&](const std::string& parameter) {
+    const std::string name = get_parameter_name(parameter);
+    return absl::c_linear_search(kSigningParameters, name) ||
+           (has_azure_signature && absl::c_linear_search(kAzureSigningParameters, name)) ||
+           absl::c_any_of(kSigningPrefixes,
+                          [&](std::string_view prefix) { return name.starts_with(prefix); });
+  });
+  // Signers order the parameters differently.
+  std::ranges::stable_sort(parameters, {}, get_parameter_name);
+  return absl::StrJoin(parameters, "&");
+}
+
+std::string identify_location(const std::string& location) {
+  return normalize_location(object_store::redact_location(location)) + "?" +
+         get_selecting_query(location);
+}
+
 bool is_expired_url(const std::string& location, const Status& error) {
   return error.code() == ErrorCode::kPermissionDenied && location.starts_with("http") &&
          object_store::is_url(location) && location.find('?') != std::string::npos;
@@ -99,16 +157,21 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
   return hash;
 }
 
-Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run) {
+Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
+                                         const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
   ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input));
-  return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
-                         fmt::format("{:016x}", input_hash)};
+  return CommandIdentity{
+      fmt::format("{:016x}", compute_options_fingerprint(job, run)),
+      fmt::format("{:016x}", input_hash),
+      fmt::format("{:016x}", compute_details_fingerprint(job, run, worker_command)),
+      compute_command_fingerprint(job, run), job.input.locations};
 }
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
   (*metadata.mutable_job_settings())[kOptionsSetting] = identity.options_fingerprint;
   (*metadata.mutable_job_settings())[kInputSetting] = identity.input_fingerprint;
+  (*metadata.mutable_job_settings())[kDetailsSetting] = identity.details_fingerprint;
 }
 
 Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
@@ -123,6 +186,10 @@ Status check_command_identity(const CommandIdentity& identity, const pb::ModelMe
   }
   if (settings.at(kOptionsSetting) != identity.options_fingerprint) {
     return make_refusal("its command had other options");
+  }
+  if (settings.contains(kDetailsSetting) &&
+      settings.at(kDetailsSetting) != identity.details_fingerprint) {
+    return make_refusal("its command had another --worker-command or a URL with another query");
   }
   if (settings.at(kInputSetting) != identity.input_fingerprint) {
     return make_refusal("files of --data have been added, changed or removed since");

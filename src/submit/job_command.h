@@ -14,11 +14,19 @@ struct JobCommand {
   const JobOptions& job;
   const RunOptions& run;
   std::string scratch_directory;  // See plan_job.
+  // The job's state is in --output, which is thus the job's own wherever it has been moved.
+  bool is_job_in_output = false;
 };
 
-// Removes the working directory's influence from a path, and the signature from a URL. Stored
+// Removes the working directory's influence from a path, and the query from a URL. Stored
 // fingerprints depend on the result, which may have a password.
 std::string normalize_location(const std::string& location);
+
+// Returns the query of an HTTP URL without the parameters that sign it: what selects its contents.
+std::string get_selecting_query(const std::string& location);
+
+// Returns a text that is equal for two locations if and only if they name the same file.
+std::string identify_location(const std::string& location);
 
 // Returns whether error is a store's refusal of the signature in location.
 bool is_expired_url(const std::string& location, const Status& error);
@@ -30,7 +38,8 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
 uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run);
 
 // Validates the options and lists the input, into job.input.listings unless that is null.
-Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run);
+Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
+                                         const std::string& worker_command);
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
 

@@ -2,6 +2,7 @@
 
 #include "models/model.h"
 #include "models/store/stored_model.h"
+#include "object_store/byte_source.h"
 #include "submit/job_errors.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/model_settings.h"
@@ -20,7 +21,8 @@ Result<JobOptions> add_model_input_options(JobOptions options,
   schema.set_reserves_intercept_key(models::get_model(kind).is_predictive());
   if (init_model_directory.empty() || options.input.locations.empty()) return options;
   const Result<pb::ModelMetadata> metadata = models::read_model_metadata(init_model_directory);
-  RETURN_IF_ERROR(name_option("--init-model " + init_model_directory, metadata.status()));
+  RETURN_IF_ERROR(name_option("--init-model " + object_store::redact_location(init_model_directory),
+                              metadata.status()));
   // prepare_job refuses a model of another type.
   if (metadata->model() == options.model) {
     options.input.model_schema = metadata->input_schema();

@@ -1,6 +1,9 @@
 #include "submit/job_output.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <set>
@@ -9,18 +12,35 @@
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/random.h"
 #include "models/store/stored_model.h"
+#include "object_store/local_directory.h"
 #include "object_store/s3_requests.h"
+#include "protocol/message_json.h"
 #include "table/shard_writer.h"
 
 namespace spotps::submit {
 namespace {
 
-// Publishes by renaming a directory. The command's lock on the output excludes other writers.
+constexpr const char* kCommitHistoryName = "commits.tsv";
+constexpr const char* kReportName = "report.json";
+constexpr std::string_view kClaimedDirectoryPrefix = ".model-";
+
+Status overwrite_reports(object_store::Directory& directory, const JobReports& reports) {
+  RETURN_IF_ERROR(directory.write_file(kCommitHistoryName, reports.commit_history));
+  return directory.write_file(kReportName, reports.report);
+}
+
+// Publishes by renaming a directory. The command's lock excludes other writers only until the
+// output is deleted, so an export renames model.partial to a name of its own before it completes or
+// removes that directory.
 class LocalOutput final : public JobOutput {
  public:
   ~LocalOutput() override {
-    if (is_exporting_) static_cast<void>(files_.remove_path(get_partial_path()));
+    if (partial_descriptor_ < 0) return;
+    static_cast<void>(claim_partial_directory());
+    static_cast<void>(files_.remove_path(get_claimed_path()));
+    ::close(partial_descriptor_);
   }
 
   Result<bool> has_model() override { return check_path_exists(get_model_location()); }
@@ -30,9 +50,24 @@ class LocalOutput final : public JobOutput {
   }
 
   Status begin_export() override {
-    is_exporting_ = true;
-    RETURN_IF_ERROR(files_.remove_path(get_partial_path()));
-    return files_.create_directories(get_partial_path());
+    RETURN_IF_ERROR(check_is_writable());
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, get_directory().list_names());
+    for (const std::string& name : names) {
+      if (name != kPartialModelName && !name.starts_with(kClaimedDirectoryPrefix)) continue;
+      RETURN_IF_ERROR(files_.rename_path(get_directory().locate_file(name), get_claimed_path()));
+      RETURN_IF_ERROR(files_.remove_path(get_claimed_path()));
+    }
+    RETURN_IF_ERROR(files_.create_directories(get_claimed_path()));
+    // The descriptor keeps the inode's number from being reused.
+    partial_descriptor_ = ::open(get_claimed_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (partial_descriptor_ < 0) return make_errno_error("open", get_claimed_path());
+    return files_.rename_path(get_claimed_path(), get_partial_path());
+  }
+
+  Status write_reports(const JobReports& reports) override {
+    RETURN_IF_ERROR(check_is_own_directory(get_partial_path()));
+    ASSIGN_OR_RETURN(const bool is_published, has_model());
+    return is_published ? Status() : overwrite_reports(get_directory(), reports);
   }
 
   Result<std::string> publish_model(const pb::ModelMetadata& metadata) override {
@@ -47,17 +82,44 @@ class LocalOutput final : public JobOutput {
 
  private:
   std::string get_partial_path() { return get_directory().locate_file(kPartialModelName); }
+  std::string get_claimed_path() { return get_directory().locate_file(claimed_name_); }
+
+  Status check_is_own_directory(const std::string& path) {
+    struct stat own_attributes {};
+    struct stat attributes {};
+    if (::fstat(partial_descriptor_, &own_attributes) == 0 &&
+        ::stat(path.c_str(), &attributes) == 0 && attributes.st_dev == own_attributes.st_dev &&
+        attributes.st_ino == own_attributes.st_ino) {
+      return {};
+    }
+    return make_error(ErrorCode::kAborted,
+                      "{} was deleted or replaced during the export; repeat the command",
+                      get_partial_path());
+  }
+
+  Status claim_partial_directory() {
+    RETURN_IF_ERROR(check_is_own_directory(get_partial_path()));
+    RETURN_IF_ERROR(files_.rename_path(get_partial_path(), get_claimed_path()));
+    return check_is_own_directory(get_claimed_path());
+  }
 
   Result<std::string> rename_model(const pb::ModelMetadata& metadata, const std::string& path) {
-    RETURN_IF_ERROR(get_part_directory().write_file(models::kManifestName,
-                                                    models::format_model_metadata(metadata)));
-    RETURN_IF_ERROR(files_.rename_path(get_partial_path(), path));
+    RETURN_IF_ERROR(claim_partial_directory());
+    const auto directory = object_store::make_local_directory(get_claimed_path());
+    RETURN_IF_ERROR(check_parts_exist(*directory, metadata));
+    RETURN_IF_ERROR(
+        directory->write_file(models::kManifestName, models::format_model_metadata(metadata)));
+    RETURN_IF_ERROR(files_.rename_path(get_claimed_path(), path));
     RETURN_IF_ERROR(files_.sync_directory(get_directory().locate_file("")));
+    // A deletion of the output may have been under way. The servers then keep their files.
+    RETURN_IF_ERROR(check_parts_exist(*object_store::make_local_directory(path), metadata));
     return path;
   }
 
   base::FileSystem& files_ = base::get_posix_file_system();
-  bool is_exporting_ = false;
+  const std::string claimed_name_ =
+      fmt::format("{}{:016x}", kClaimedDirectoryPrefix, base::generate_system_random());
+  int partial_descriptor_ = -1;  // Of the directory that begin_export has created.
 };
 
 // Publishes by creating the manifest if it is absent. No part is ever overwritten, because each
@@ -79,12 +141,27 @@ class BucketOutput final : public JobOutput {
 
   Status begin_export() override { return {}; }
 
+  // Another job may publish at any moment. So a file is replaced only if its contents are kept for
+  // restore_reports, and is otherwise created conditionally.
+  Status write_reports(const JobReports& reports) override {
+    reports_ = reports;
+    ASSIGN_OR_RETURN(previous_reports_, read_reports());
+    ASSIGN_OR_RETURN(const bool is_published, has_model());
+    if (is_published) return {};
+    if (previous_reports_) return overwrite_reports(get_directory(), reports);
+    RETURN_IF_ERROR(
+        get_directory().write_file_if_absent(kCommitHistoryName, reports.commit_history));
+    return get_directory().write_file_if_absent(kReportName, reports.report);
+  }
+
   Result<std::string> publish_model(const pb::ModelMetadata& metadata) override {
+    RETURN_IF_ERROR(check_parts_exist(get_part_directory(), metadata));
     RETURN_IF_ERROR(get_part_directory().write_file_if_absent(
         models::kManifestName, models::format_model_metadata(metadata)));
     // Another submitter of this job may have been first, with other parts.
     ASSIGN_OR_RETURN(const pb::ModelMetadata published_metadata,
                      models::read_model_metadata(get_model_location()));
+    RETURN_IF_ERROR(restore_reports(published_metadata.job_id()));
     if (published_metadata.job_id() != metadata.job_id()) {
       return make_error(ErrorCode::kAborted,
                         "job {} has published {}; repeat the command with another --output",
@@ -98,12 +175,48 @@ class BucketOutput final : public JobOutput {
 
   Result<std::string> keep_rejected_model(const pb::ModelMetadata& metadata) override {
     const std::string name = get_rejected_manifest_name(metadata.job_id());
+    RETURN_IF_ERROR(check_parts_exist(get_part_directory(), metadata));
     RETURN_IF_ERROR(
         get_part_directory().write_file_if_absent(name, models::format_model_metadata(metadata)));
+    RETURN_IF_ERROR(get_part_directory().get_file_size(name).status());
+    ASSIGN_OR_RETURN(const bool is_published, has_model());
+    if (is_published) {
+      ASSIGN_OR_RETURN(const pb::ModelMetadata published_metadata,
+                       models::read_model_metadata(get_model_location()));
+      RETURN_IF_ERROR(restore_reports(published_metadata.job_id()));
+    }
     return get_part_directory().locate_file(name);
   }
 
  private:
+  static bool describes_job(const std::optional<JobReports>& reports, uint64_t job_id) {
+    if (!reports) return false;
+    const auto report = protocol::Json::parse(reports->report, nullptr, /*allow_exceptions=*/false);
+    return report.contains("job_id") && report["job_id"] == fmt::to_string(job_id);
+  }
+
+  // Returns nullopt if either file is absent.
+  Result<std::optional<JobReports>> read_reports() {
+    Result<std::string> report = get_directory().read_file(kReportName);
+    Result<std::string> history =
+        report.ok() ? get_directory().read_file(kCommitHistoryName) : report.status();
+    if (history.status().code() == ErrorCode::kNotFound) return std::optional<JobReports>();
+    RETURN_IF_ERROR(history.status());
+    return std::optional(JobReports{*std::move(history), *std::move(report)});
+  }
+
+  // Writes the published job's reports again, if this process has them and they were replaced.
+  Status restore_reports(uint64_t published_job_id) {
+    const auto& reports = describes_job(reports_, published_job_id) ? reports_ : previous_reports_;
+    if (!describes_job(reports, published_job_id)) return {};
+    const Result<std::optional<JobReports>> stored_reports = read_reports();
+    if (stored_reports.ok() && describes_job(*stored_reports, published_job_id) &&
+        (*stored_reports)->commit_history == reports->commit_history) {
+      return {};
+    }
+    return overwrite_reports(get_directory(), *reports);
+  }
+
   static std::string get_rejected_manifest_name(uint64_t job_id) {
     return fmt::format("rejected-{}.json", job_id);
   }
@@ -123,6 +236,9 @@ class BucketOutput final : public JobOutput {
       return get_part_directory().remove_file(names[index]);
     });
   }
+
+  std::optional<JobReports> reports_;
+  std::optional<JobReports> previous_reports_;  // What the output had before write_reports.
 };
 
 Result<std::string> make_default_work_directory(const std::string& url) {
@@ -139,6 +255,18 @@ Result<std::string> make_default_work_directory(const std::string& url) {
 }
 
 }  // namespace
+
+Status check_parts_exist(object_store::Directory& directory, const pb::ModelMetadata& metadata) {
+  std::vector<std::pair<std::string, uint64_t>> file_sizes;
+  for (const pb::ModelTable& table : metadata.tables()) {
+    for (const pb::ModelPart& part : table.parts()) {
+      file_sizes.emplace_back(part.file(), models::get_part_file_size(table.spec(), part));
+    }
+  }
+  return base::run_parallel_tasks(file_sizes.size(), base::kIoThreadCount, [&](uint64_t index) {
+    return directory.check_file_size(file_sizes[index].first, file_sizes[index].second);
+  });
+}
 
 Result<bool> check_path_exists(const std::string& path) {
   std::error_code error;

@@ -13,6 +13,12 @@ namespace spotps::submit {
 inline constexpr const char* kPartialModelName = "model.partial";
 inline constexpr const char* kRejectedModelName = "rejected-model";
 
+// The contents of the files that describe a model.
+struct JobReports {
+  std::string commit_history;
+  std::string report;
+};
+
 // The value of --output: a local directory or an S3 prefix, whose model is absent or complete.
 class JobOutput {
  public:
@@ -34,8 +40,11 @@ class JobOutput {
   // Precedes the writing of parts.
   virtual Status begin_export() = 0;
 
-  // Each makes the durable parts that metadata names into a model, atomically, and returns its
-  // location. The first never replaces a model.
+  // Writes commits.tsv and report.json, unless a model exists. Precedes the two functions below.
+  virtual Status write_reports(const JobReports& reports) = 0;
+
+  // Each verifies the durable parts that metadata names, makes them into a model, atomically, and
+  // returns its location. The first never replaces a model.
   virtual Result<std::string> publish_model(const pb::ModelMetadata& metadata) = 0;
   virtual Result<std::string> keep_rejected_model(const pb::ModelMetadata& metadata) = 0;
 
@@ -43,6 +52,9 @@ class JobOutput {
   std::unique_ptr<object_store::Directory> directory_;
   std::unique_ptr<object_store::Directory> part_directory_;
 };
+
+// Fails unless directory has every part of the model, with its size.
+Status check_parts_exist(object_store::Directory& directory, const pb::ModelMetadata& metadata);
 
 Result<bool> check_path_exists(const std::string& path);
 

@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "models/store/model_input.h"
 #include "submit/commit_history.h"
+#include "submit/input_comparison.h"
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
@@ -15,6 +16,7 @@
 #include "submit/quality_gate.h"
 #include "submit/shard_export.h"
 #include "submit/shard_holders.h"
+#include "table/shard_writer.h"
 
 namespace spotps::submit {
 namespace {
@@ -31,7 +33,7 @@ class ResultWriter {
     const base::TimePoint export_start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client_.fetch_status(false, options_.outage_timeout));
-    RETURN_IF_ERROR(fail_job_if_invalid(check_has_rows(status)));
+    if (const Status verdict = check_has_rows(status); !verdict.ok()) return fail_job(verdict);
 
     BackgroundTask<Result<Evaluation>> evaluation_task(options_, [&](const RunOptions& options) {
       Result<Evaluation> evaluation = evaluate_model(options, job_, workload_, status, validation);
@@ -45,7 +47,11 @@ class ResultWriter {
           return fetch_commit_history(*client, job_.spec().job_id(), status.committed_unit_count(),
                                       options.outage_timeout);
         });
+    BackgroundTask<Status> input_task(options_, [&](const RunOptions& options) {
+      return check_input_before_publishing(options, job_.spec(), workload_);
+    });
     ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
+    RETURN_IF_ERROR(input_task.take_value());
     ASSIGN_OR_RETURN(const std::string history, history_task.take_value());
     measurements.export_seconds = get_seconds_since(export_start_time);
     ASSIGN_OR_RETURN(const Evaluation evaluation, evaluation_task.take_value());
@@ -69,11 +75,9 @@ class ResultWriter {
                       status.totals().bad_row_count());
   }
 
-  // These errors recur on every retry, so the job must not stay sealed. Returns status.
-  Status fail_job_if_invalid(const Status& status) {
-    if (status.code() != ErrorCode::kFailedPrecondition && status.code() != kModelRejected) {
-      return status;
-    }
+  // Only for a verdict on the model, which recurs on every retry: the servers delete the job's
+  // files. Returns status.
+  Status fail_job(const Status& status) {
     const Status finish_status = finish_job(client_, job_.spec().job_id(), status.message());
     if (!finish_status.ok()) spdlog::warn("cannot log the failure: {}", finish_status.message());
     pb::JobStatus failed_status;
@@ -86,7 +90,8 @@ class ResultWriter {
     const pb::JobSpec& spec = job_.spec();
     RETURN_IF_ERROR(output_.begin_export());
     const auto tables = export_shards(options_, job_, output_.get_part_directory());
-    RETURN_IF_ERROR(fail_job_if_invalid(tables.status()));
+    if (tables.status().code() == table::kValueNotFinite) return fail_job(tables.status());
+    RETURN_IF_ERROR(tables.status());
     pb::ModelMetadata metadata;
     metadata.set_job_id(spec.job_id());
     metadata.set_model(spec.model());
@@ -101,13 +106,7 @@ class ResultWriter {
   }
 
   Status write_report(const protocol::Json& report, const std::string& history) {
-    // The files beside a model describe that model.
-    ASSIGN_OR_RETURN(const bool has_model, output_.has_model());
-    if (!has_model) {
-      RETURN_IF_ERROR(output_.get_directory().write_file("commits.tsv", history));
-      RETURN_IF_ERROR(
-          output_.get_directory().write_file("report.json", protocol::format_json(report)));
-    }
+    RETURN_IF_ERROR(output_.write_reports({history, protocol::format_json(report)}));
     std::fputs(format_report_summary(report).c_str(), stderr);
     return base::get_posix_file_system().remove_path(get_validation_scratch_directory(options_));
   }
@@ -127,8 +126,7 @@ class ResultWriter {
 
   Status reject_model(const pb::ModelMetadata& metadata, const std::string& reason) {
     ASSIGN_OR_RETURN(const std::string location, output_.keep_rejected_model(metadata));
-    return fail_job_if_invalid(
-        make_error(kModelRejected, "{}. The rejected model is {}", reason, location));
+    return fail_job(make_error(kModelRejected, "{}. The rejected model is {}", reason, location));
   }
 
   const RunOptions& options_;

@@ -18,11 +18,4 @@ Result<pb::JobSpec> make_new_spec(const JobCommand& command);
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed);
 
-// Returns kFailedPrecondition if an input file has changed. A deleted file or an
-// expired URL is no error, as the workers may have finished it; unless is_sealed, it is logged.
-Status check_input_is_unchanged(const pb::Workload& workload, bool is_sealed);
-
-// Explains an error that leaves it unknown whether the input is still that of spec.
-Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error);
-
 }  // namespace spotps::submit

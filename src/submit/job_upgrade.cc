@@ -58,11 +58,14 @@ Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSp
 }  // namespace
 
 Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& legacy_spec,
-                                 const protocol::IntervalSet& committed_units) {
+                                 const protocol::IntervalSet& committed_units, bool is_sealed) {
   spdlog::info("converting job {}, which an earlier release started", legacy_spec.job_id());
   return migration::convert_job_spec(legacy_spec, committed_units,
                                      [&](pb::Workload& workload, pb::JobSpec& spec) {
-                                       return tune_update_rule(options, workload, spec);
+                                       Status status = tune_update_rule(options, workload, spec);
+                                       // A sealed job applies no further update, and its input may
+                                       // be gone.
+                                       return is_sealed ? options.check_interrupt() : status;
                                      });
 }
 
@@ -85,7 +88,7 @@ Result<pb::JobSpec> upgrade_resumed_spec(const RunOptions& options,
   if (!protocol::needs_conversion(job.spec())) {
     return revise_converted_spec(requested_spec, job.spec());
   }
-  return upgrade_spec(options, requested_spec, committed_units);
+  return upgrade_spec(options, requested_spec, committed_units, job.sealed_index() != 0);
 }
 
 }  // namespace spotps::submit

@@ -6,9 +6,10 @@
 
 namespace spotps::submit {
 
-// As migration::convert_job_spec. A new update rule is tuned on a sample of the input.
+// As migration::convert_job_spec. A new update rule is tuned on a sample of the input, which
+// may fail if is_sealed.
 Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& legacy_spec,
-                                 const protocol::IntervalSet& committed_units);
+                                 const protocol::IntervalSet& committed_units, bool is_sealed);
 
 // Returns the converted form of requested_spec, with an unpacked workload. requested_spec is the
 // spec that an earlier release made for the unfinished job, with the command's revisions. The

@@ -67,8 +67,9 @@ Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
     RETURN_IF_ERROR(name_option("--validation", add_custom_validation(options, spec)));
   }
   if (!options.init_model_directory.empty()) {
-    RETURN_IF_ERROR(name_option("--init-model " + options.init_model_directory,
-                                add_warm_start(options.init_model_directory, spec)));
+    RETURN_IF_ERROR(
+        name_option("--init-model " + object_store::redact_location(options.init_model_directory),
+                    add_warm_start(options.init_model_directory, spec)));
   }
   *spec.mutable_prices() = options.prices;
   spec.set_epoch_count(workload.layout().epoch_count());

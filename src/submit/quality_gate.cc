@@ -9,6 +9,7 @@
 #include "models/model.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
+#include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 #include "submit/validation.h"
@@ -177,10 +178,14 @@ class QualityGate {
       comparison = compare_on_sample(kLargeSample);
     }
     const Status error = comparison.status();
-    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kFailedPrecondition) {
+    const bool has_expired = std::ranges::any_of(
+        workload_.manifest().files(),
+        [&](const pb::InputFile& file) { return is_expired_url(file.location(), error); });
+    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kFailedPrecondition &&
+        !has_expired) {
       return comparison;
     }
-    // The input has been deleted or replaced since the training.
+    // The input has been deleted or replaced since the training, or its URL has expired.
     if (const LossComparison reported = compare_reported_loss();
         !reported.is_significantly_worse()) {
       spdlog::warn("the model is judged by its training loss alone: {}", error.message());

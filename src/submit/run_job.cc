@@ -12,10 +12,10 @@
 #include "protocol/spec_version.h"
 #include "submit/divergence.h"
 #include "submit/init_model.h"
+#include "submit/input_comparison.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
-#include "submit/job_resume.h"
 #include "submit/job_upgrade.h"
 #include "submit/progress_display.h"
 #include "submit/warm_start.h"
@@ -38,14 +38,42 @@ constexpr base::Duration kMaxTrainingDelay = 20s;
 // Every status request renews it, so the training also starts if this process is lost.
 constexpr uint32_t kTrainingDelayMs = 2000;
 
-// A command may have crashed between the model's publication and the log record.
-Status finish_job_if_sealed(const RunOptions& options, uint64_t job_id) {
+// Returns whether spec is a second job of the command, and on the input, that metadata records.
+bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
+                      const pb::ModelMetadata& metadata) {
+  const auto& settings = metadata.job_settings();
+  return spec.command_fingerprint() == options.command_identity.command_fingerprint &&
+         check_command_identity(options.command_identity, metadata, "").ok() &&
+         std::ranges::all_of(spec.settings(), [&](const auto& entry) {
+           return settings.contains(entry.first) && settings.at(entry.first) == entry.second;
+         });
+}
+
+// A command may have crashed between the model's publication and the log record, or have submitted
+// its job after its duplicate's publication.
+Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& metadata) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
-  ASSIGN_OR_RETURN(const pb::JobReply job,
-                   client->fetch_job(0, std::min(options.outage_timeout, kOptionalRequestTimeout)));
-  if (job.phase() != pb::PHASE_SEALED || job.spec().job_id() != job_id) return {};
-  return finish_job(*client, job_id, "");
+  const base::Duration timeout = std::min(options.outage_timeout, kOptionalRequestTimeout);
+  ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, timeout));
+  const uint64_t job_id = job.spec().job_id();
+  if (job.phase() != pb::PHASE_SEALED) return {};
+  if (job_id == metadata.job_id()) return finish_job(*client, job_id, "");
+  if (!is_duplicate_job(options, job.spec(), metadata)) return {};
+  spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
+  return client
+      ->control_job(job_id, client::make_control_request(pb::ControlRequest::CANCEL), timeout)
+      .status();
+}
+
+// Returns nullopt unless the output has a model.
+Result<std::optional<uint64_t>> find_published_job(const RunOptions& options) {
+  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
+  ASSIGN_OR_RETURN(const bool has_model, output->has_model());
+  if (!has_model) return std::optional<uint64_t>();
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
+                   models::read_model_metadata(output->get_model_location()));
+  return std::optional(metadata.job_id());
 }
 
 // The model is complete, whether or not the coordinator learns of it.
@@ -64,8 +92,14 @@ class JobRunner {
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
     ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
+    ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
+    // A duplicate of this command may have published while this one was planning.
+    if (latest_job.spec().job_id() != 0 && !protocol::is_unfinished(latest_job.phase())) {
+      ASSIGN_OR_RETURN(const auto published_job_id, find_published_job(options_));
+      if (published_job_id) return confirm_published_model(options_).status();
+    }
     RETURN_IF_ERROR(pack_workload(requested_spec));
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(requested_spec));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(latest_job, requested_spec));
     ValidationPrefetch validation(options_, spec, workload_);
     RETURN_IF_ERROR(wait_until_sealed(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
@@ -83,6 +117,17 @@ class JobRunner {
     return {};
   }
 
+  // Returns whether error is the effect of another command's publication of the same job.
+  bool is_published_by_other_command(const Status& error) const {
+    // That command ends the job, and removes the parts that its model does not use.
+    const bool may_be_effect = error.code() == ErrorCode::kAborted ||
+                               error.code() == ErrorCode::kFailedPrecondition ||
+                               error.code() == ErrorCode::kNotFound;
+    if (!may_be_effect || options_.stop_token.stop_requested()) return false;
+    const auto published_job_id = find_published_job(options_);
+    return published_job_id.ok() && *published_job_id == job_id_;
+  }
+
  private:
   Status pack_workload(pb::JobSpec& spec) const {
     std::error_code ignored_error;
@@ -95,12 +140,13 @@ class JobRunner {
   }
 
   // Returns the spec of the job in force.
-  Result<pb::JobSpec> submit_job(pb::JobSpec requested_spec) {
-    ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
+  Result<pb::JobSpec> submit_job(const pb::JobReply& latest_job, pb::JobSpec requested_spec) {
+    job_id_ = requested_spec.job_id();
     if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
     // The `train` of an earlier release may have ended between planning and submitting.
     if (protocol::needs_conversion(requested_spec)) {
-      ASSIGN_OR_RETURN(requested_spec, upgrade_spec(options_, requested_spec, {}));
+      ASSIGN_OR_RETURN(requested_spec,
+                       upgrade_spec(options_, requested_spec, {}, /*is_sealed=*/false));
       RETURN_IF_ERROR(pack_workload(requested_spec));
     }
     pb::Message request;
@@ -123,11 +169,16 @@ class JobRunner {
     if (!has_same_id) {
       RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
       ASSIGN_OR_RETURN(workload_, models::parse_workload(job.spec().workload()));
+      if (job.spec().command_fingerprint() != requested_spec.command_fingerprint()) {
+        RETURN_IF_ERROR(check_input_is_comparable(job.spec(), workload_));
+      }
+      job_id_ = job.spec().job_id();
     }
     pb::JobSpec spec = has_same_id ? requested_spec : job.spec();
     // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
     const bool is_sealed = job.sealed_index() != 0;
-    if (const Status error = check_input_is_unchanged(workload_, is_sealed); !error.ok()) {
+    if (const Status error = check_input_is_unchanged(options_, workload_, is_sealed);
+        !error.ok()) {
       if (error.code() != ErrorCode::kFailedPrecondition)
         return make_unverified_input_error(spec, error);
       return make_error(kOtherJobUnfinished,
@@ -257,7 +308,9 @@ class JobRunner {
 
   const RunOptions& options_;
   client::OperatorClient& client_;
-  pb::Workload workload_;  // Of the job in force.
+  // Both are of the job in force.
+  uint64_t job_id_ = 0;
+  pb::Workload workload_;
   RunMeasurements measurements_;
   bool is_training_delayed_ = false;
 };
@@ -273,24 +326,29 @@ Result<pb::JobReply> fetch_latest_job(const RunOptions& options) {
 Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
-  return JobRunner(options, *client).run_new_or_unfinished_job(spec);
+  JobRunner runner(options, *client);
+  Status status = runner.run_new_or_unfinished_job(spec);
+  if (status.ok() || !runner.is_published_by_other_command(status)) return status;
+  return confirm_published_model(options).status();
 }
 
-Status confirm_published_model(const RunOptions& options) {
+Result<uint64_t> confirm_published_model(const RunOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   const std::string location = output->get_model_location();
-  const Result<pb::ModelMetadata> metadata = models::read_model_metadata(location);
-  if (!metadata.ok()) {
-    return make_error(metadata.status().code(), "{} already exists, and cannot be read: {}",
-                      location, metadata.status().message());
+  const Result<models::ModelFiles> model = models::find_model_files(location);
+  const Status status =
+      model.ok() ? check_parts_exist(*model->directory, model->metadata) : model.status();
+  if (!status.ok()) {
+    return make_error(status.code(), "{} already exists, and cannot be read: {}", location,
+                      status.message());
   }
   RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options.output_directory));
   if (!options.cluster.coordinators.empty()) {
-    warn_if_unfinished(finish_job_if_sealed(options, metadata->job_id()));
+    warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
   }
-  RETURN_IF_ERROR(check_command_identity(options.command_identity, *metadata, location));
+  RETURN_IF_ERROR(check_command_identity(options.command_identity, model->metadata, location));
   fmt::print(stderr, "This command has already published its model.\nModel: {}\n", location);
-  return {};
+  return model->metadata.job_id();
 }
 
 }  // namespace spotps::submit

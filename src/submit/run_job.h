@@ -16,6 +16,10 @@ namespace spotps::submit {
 struct CommandIdentity {
   std::string options_fingerprint;
   std::string input_fingerprint;  // Of the names, sizes and versions of the files of --data.
+  // Of --worker-command and the URLs' queries. Models of releases before 0.4.0 lack it.
+  std::string details_fingerprint;
+  uint64_t command_fingerprint = 0;          // As in JobSpec. Not recorded in the model.
+  std::vector<std::string> input_locations;  // --data. Not recorded in the model.
 };
 
 struct RunOptions {
@@ -72,8 +76,9 @@ Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
 // the same call resumes the job. job_errors.h has the codes of the job's own outcomes.
 Status run_job(const RunOptions& options, const pb::JobSpec& spec);
 
-// For an output that already has a model: succeeds if the same command has published it from the
-// same input. If options name a cluster that still has the model's job, that job is ended.
-Status confirm_published_model(const RunOptions& options);
+// For an output that already has a model: returns its job ID if it is complete, and the same
+// command has published it from the same input. If options name a cluster that still has the
+// model's job, or a duplicate of it, that job is ended.
+Result<uint64_t> confirm_published_model(const RunOptions& options);
 
 }  // namespace spotps::submit

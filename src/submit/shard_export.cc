@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "models/store/stored_model.h"
+#include "object_store/local_directory.h"
 #include "object_store/s3_requests.h"
 #include "submit/init_model.h"
 #include "submit/shard_holders.h"
@@ -74,8 +75,13 @@ class ShardExporter {
     if (reply.parts_size() != job_.spec().tables_size()) {
       return Status(ErrorCode::kUnavailable, reply.failure_reason());
     }
-    ShardParts parts(reply.parts().begin(), reply.parts().end());
-    for (int table_index = 0; table_index < reply.parts_size(); ++table_index) {
+    return accept_parts({reply.parts().begin(), reply.parts().end()}, shard);
+  }
+
+  // Local parts are written in the staging directory, whose name is unique. If another export has
+  // replaced directory_, they are thus missing, and cannot overwrite that export's parts.
+  Result<ShardParts> accept_parts(ShardParts parts, protocol::ShardId shard) const {
+    for (int table_index = 0; table_index < std::ssize(parts); ++table_index) {
       pb::ModelPart& part = parts[table_index];
       if (part.row_count() == 0) continue;
       if (!is_remote()) {
@@ -137,11 +143,11 @@ class ShardExporter {
     position.set_min_applied_index(job_.sealed_index());
     // Other machines require TLS, and the link to them limits the export.
     position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
-    const std::string name_suffix = is_remote()
-                                        ? table::make_part_suffix(job_.spec().job_id(), "submitter",
-                                                                  base::generate_system_random())
-                                        : "";
-    table::ShardWriter writer(directory_, job_.spec().tables(), holder.shard, name_suffix);
+    const std::string name_suffix =
+        table::make_part_suffix(job_.spec().job_id(), "submitter", base::generate_system_random());
+    const auto staging_directory = object_store::make_local_directory(upload_location_);
+    table::ShardWriter writer(is_remote() ? directory_ : *staging_directory, job_.spec().tables(),
+                              holder.shard, name_suffix);
     std::vector<uint64_t> byte_counts(job_.spec().tables_size());
     while (true) {
       ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
@@ -153,7 +159,8 @@ class ShardExporter {
       }
       if (chunk.is_last_chunk()) {
         if (!is_complete(chunk, byte_counts)) return holder.report_failure("rows are missing");
-        return writer.finish();
+        ASSIGN_OR_RETURN(ShardParts parts, writer.finish());
+        return accept_parts(std::move(parts), holder.shard);
       }
       position.set_snapshot_id(chunk.snapshot_id());
       position.set_chunk_index(position.chunk_index() + 1);

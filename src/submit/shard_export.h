@@ -12,7 +12,7 @@ namespace spotps::submit {
 // reach the directory write their own shards; all others pass through this process. A shard whose
 // holder fails, lags or sends corrupt data is written again from another holder.
 //
-// Returns kFailedPrecondition if a row is not finite, and kUnavailable if a shard cannot be read
+// Returns table::kValueNotFinite if a row is not finite, and kUnavailable if a shard cannot be read
 // for options.outage_timeout.
 Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const pb::JobReply& job,

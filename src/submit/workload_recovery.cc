@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
+#include <algorithm>
 
+#include "base/ordered_tasks.h"
+#include "data/binary/binary_reader.h"
+#include "data/conversion.h"
+#include "data/file_header.h"
 #include "data/input_files.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
@@ -17,6 +21,8 @@ namespace {
 
 Result<bool> is_input_deleted(const JobCommand& command) {
   for (const std::string& location : command.job.input.locations) {
+    // The command's fingerprint omits the query, and the list that has it is lost.
+    if (!get_selecting_query(location).empty()) return false;
     const auto files = list_remaining_files(location);
     if (is_expired_url(location, files.status())) continue;
     RETURN_IF_ERROR(files.status());
@@ -25,8 +31,53 @@ Result<bool> is_input_deleted(const JobCommand& command) {
   return true;
 }
 
+// A file of the same name may be a later conversion, whose version the manifest does not have.
 bool is_lost_conversion(const pb::InputFile& file) {
-  return file.has_source() && !data::open_input_file(file).ok();
+  if (!file.has_source()) return false;
+  const auto source = data::open_input_file(file);
+  return !source.ok() || !data::read_binary_footer(file, **source).ok();
+}
+
+// Converts with the job's own schema, so the rows get the keys of the release that planned it.
+Result<pb::InputFile> convert_file_again(const pb::Manifest& manifest, int file_index,
+                                         const std::string& scratch_directory, int thread_count) {
+  const pb::InputFile& lost_file = manifest.files(file_index);
+  data::InputOptions options = {.schema = manifest.schema(),
+                                .label_type = manifest.label_type(),
+                                .max_bad_row_count = manifest.max_bad_row_count()};
+  options.schema.clear_filled_fractions();  // They were measured after the first conversion.
+  pb::InputFile text_file = lost_file.source();
+  ASSIGN_OR_RETURN(const auto text_source, data::open_input_file(text_file));
+  const uint64_t quote_sample_size =
+      std::max(data::kTotalQuoteSampleSize / manifest.files_size(), data::kMinQuoteSampleSize);
+  ASSIGN_OR_RETURN(data::FileHeader header,
+                   data::read_file_header(
+                       text_file, *text_source,
+                       {.label_type = options.label_type, .quote_sample_size = quote_sample_size},
+                       options.schema));
+  header.text.has_multiline_rows |=
+      !header.text.is_compressed;  // The only other reason to convert.
+  text_file.set_format(header.format);
+  text_file.set_data_offset(header.text.data_offset);
+  ASSIGN_OR_RETURN(pb::InputFile file,
+                   data::convert_unsplittable_file(text_file, header.text, options,
+                                                   scratch_directory, thread_count, nullptr));
+  ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
+  ASSIGN_OR_RETURN(const pb::BinaryFooter footer, data::read_binary_footer(file, *source));
+  const uint64_t first_position =
+      file_index == 0 ? 0 : manifest.files(file_index - 1).end_position();
+  const uint64_t expected_row_count = (lost_file.end_position() - first_position) /
+                                      std::max(manifest.positions_per_binary_row(), 1U);
+  if (data::get_end_row(footer.pages()) != expected_row_count) {
+    return make_error(ErrorCode::kDataLoss, "{} now converts to {} rows; the job has {} of it",
+                      object_store::redact_location(text_file.location()),
+                      data::get_end_row(footer.pages()), expected_row_count);
+  }
+  file.clear_source();
+  file.set_format(lost_file.format());
+  file.set_end_position(lost_file.end_position());
+  file.set_layout_index(lost_file.layout_index());
+  return file;
 }
 
 Result<pb::Workload> plan_workload_again(const JobCommand& command, const pb::JobSpec& spec) {
@@ -54,59 +105,15 @@ Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name
   return {};
 }
 
-bool gives_same_keys(pb::InputSchema left, pb::InputSchema right) {
-  left.clear_alphabets();
-  right.clear_alphabets();
-  return left.SerializeAsString() == right.SerializeAsString();
-}
-
-// Each file keeps its stored source, against which check_input_is_unchanged verifies the new one.
-void restore_conversions(const pb::Manifest& new_manifest, pb::Manifest& manifest) {
-  if (!gives_same_keys(new_manifest.schema(), manifest.schema())) return;
-  std::map<std::string, const pb::InputFile*> files_by_source;
-  for (const pb::InputFile& file : new_manifest.files()) {
-    if (file.has_source()) files_by_source[normalize_location(file.source().location())] = &file;
-  }
-  for (pb::InputFile& file : *manifest.mutable_files()) {
-    const auto entry = files_by_source.find(normalize_location(file.source().location()));
-    if (entry == files_by_source.end()) continue;
-    pb::InputFile new_file = *entry->second;
-    *new_file.mutable_source() = file.source();
-    new_file.set_end_position(file.end_position());
-    new_file.set_layout_index(file.layout_index());
-    file = std::move(new_file);
-  }
-}
-
 Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::JobSpec& spec,
                                         pb::Workload workload) {
   ASSIGN_OR_RETURN(const pb::Workload new_workload, plan_workload_again(command, spec));
   RETURN_IF_ERROR(
       restore_file_list(spec, "data", new_workload.manifest(), *workload.mutable_manifest()));
+  *workload.mutable_rowless_files() = new_workload.rowless_files();
   if (workload.has_validation_manifest()) {
     RETURN_IF_ERROR(restore_file_list(spec, "validation", new_workload.validation_manifest(),
                                       *workload.mutable_validation_manifest()));
-  }
-  return workload;
-}
-
-// A file that cannot be converted again stays lost: the workers may have finished it.
-Result<pb::Workload> recover_conversions(const JobCommand& command, const pb::JobSpec& spec,
-                                         pb::Workload workload) {
-  if (std::ranges::none_of(workload.manifest().files(), is_lost_conversion) &&
-      std::ranges::none_of(workload.validation_manifest().files(), is_lost_conversion)) {
-    return workload;
-  }
-  const Result<pb::Workload> new_workload = plan_workload_again(command, spec);
-  if (new_workload.status().code() == ErrorCode::kNotFound) {
-    spdlog::warn("cannot convert the input again: {}", new_workload.status().message());
-    return workload;
-  }
-  RETURN_IF_ERROR(new_workload.status());
-  restore_conversions(new_workload->manifest(), *workload.mutable_manifest());
-  if (workload.has_validation_manifest()) {
-    restore_conversions(new_workload->validation_manifest(),
-                        *workload.mutable_validation_manifest());
   }
   return workload;
 }
@@ -116,7 +123,7 @@ Result<pb::Workload> recover_conversions(const JobCommand& command, const pb::Jo
 Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed) {
   Result<pb::Workload> workload = models::parse_workload(stored_spec.workload());
-  if (workload.ok()) return recover_conversions(command, stored_spec, *std::move(workload));
+  if (workload.ok()) return workload;
   std::optional<pb::Workload> summary = models::parse_workload_summary(stored_spec.workload());
   if (workload.status().code() != ErrorCode::kNotFound || !summary) return workload;
   if (is_sealed) {
@@ -124,6 +131,49 @@ Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSp
     if (is_deleted) return *std::move(summary);
   }
   return recover_file_lists(command, stored_spec, *std::move(summary));
+}
+
+Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
+                           pb::Manifest& manifest) {
+  constexpr int kMaxThreadsPerFile = 8;
+  std::vector<int> lost_indexes;
+  for (int index = 0; index < manifest.files_size(); ++index) {
+    if (is_lost_conversion(manifest.files(index))) lost_indexes.push_back(index);
+  }
+  if (lost_indexes.empty()) return {};
+  const int cpu_count = base::get_cpu_count();
+  const int thread_count = std::clamp<int>(cpu_count / lost_indexes.size(), 2, kMaxThreadsPerFile);
+  pb::Manifest conversions;
+  std::vector<int> converted_indexes;
+  const auto convert_file = [&](uint64_t task_index, int) -> Result<base::Completion> {
+    const int index = lost_indexes[task_index];
+    Result<pb::InputFile> file =
+        convert_file_again(manifest, index, scratch_directory, thread_count);
+    const Status error = file.status();
+    // check_input_is_unchanged reports a changed source.
+    if (!is_sealed && error.code() != ErrorCode::kNotFound &&
+        error.code() != ErrorCode::kFailedPrecondition &&
+        !is_expired_url(manifest.files(index).source().location(), error)) {
+      RETURN_IF_ERROR(error);
+    }
+    return base::Completion([&, index, file = std::move(file)] {
+      if (file.ok()) {
+        *conversions.add_files() = *file;
+        converted_indexes.push_back(index);
+      } else {
+        spdlog::warn("cannot convert the input again: {}", file.status().message());
+      }
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(lost_indexes.size(), cpu_count, convert_file));
+  RETURN_IF_ERROR(data::add_fingerprints(conversions));
+  for (int index = 0; index < conversions.files_size(); ++index) {
+    pb::InputFile& file = *manifest.mutable_files(converted_indexes[index]);
+    *conversions.mutable_files(index)->mutable_source() = file.source();
+    file = conversions.files(index);
+  }
+  return {};
 }
 
 }  // namespace spotps::submit

@@ -118,7 +118,7 @@ class ShardWriter::PartWriter {
     const size_t float_count = layout_.dimension + layout_.state_count;
     for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
       if (are_floats_finite(&records[offset + kKeyBytes], float_count)) continue;
-      return make_error(ErrorCode::kFailedPrecondition,
+      return make_error(kValueNotFinite,
                         "training diverged: key {} of table {} has a value or an optimizer state "
                         "that is not finite",
                         load_unaligned<uint64_t>(&records[offset]), spec_.name());

@@ -13,6 +13,9 @@
 
 namespace spotps::table {
 
+// A verdict on the model, so no store or peer may produce it. It never leaves its process.
+inline constexpr ErrorCode kValueNotFinite{110};
+
 std::string make_part_name(size_t table_index, protocol::ShardId shard,
                            std::string_view name_suffix);
 
@@ -46,7 +49,7 @@ class ShardWriter {
 
   // Appends packed records, without those that are not admitted or have expired; it overwrites
   // records. Returns kDataLoss for an unknown table_index or a partial record, and
-  // kFailedPrecondition, naming table and key, for a value that is not finite.
+  // kValueNotFinite, naming table and key, for a value that is not finite.
   Status append_records(uint32_t table_index, std::span<std::byte> records);
 
   // Finishes the files of the earlier tables, which frees their buffers. They take no more records.

@@ -4,6 +4,7 @@
         /usr/bin/python3 tests/cluster/make_upgrade_fixtures.py RELEASE [JOB_NAME...]
 """
 
+import gzip
 import os
 import random
 import shutil
@@ -67,9 +68,11 @@ def write_input(job_name, arguments):
         if job_name == "warm-start":  # Its wide table then has three load units.
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
         train_model(initial_arguments, "initial")
-    if job_name in ("text", "lr", "fm", "custom"):
+    if job_name in ("text", "lr", "fm", "custom", "gzip", "sealed"):
         write_text(directory, has_values=job_name == "lr")
     for path in directory.iterdir():
+        if job_name == "gzip":
+            path.write_bytes(gzip.compress(path.read_bytes()))
         os.utime(path, (1_700_000_000, 1_700_000_000))
 
 
@@ -93,6 +96,12 @@ def wait_for_partial_load(train):
     assert status["min_clock"] < 0, "the load has ended; run this script again"
 
 
+def wait_for_seal(train):
+    train.wait_for_commits()
+    train.send_signal(signal.SIGSTOP)
+    train.wait_for_status(lambda status: status["phase"] == "sealed")
+
+
 def interrupt_job(arguments, wait_for_progress):
     train = TrainProcess([*upgrade_jobs.make_train_arguments(arguments), "--restart-delay-ms", 0],
                          Path("out").resolve(), "train.log",
@@ -110,7 +119,8 @@ def interrupt_job(arguments, wait_for_progress):
 def make_archive(release, job_name):
     arguments = upgrade_jobs.describe_jobs(release)[job_name]
     write_input(job_name, arguments)
-    interrupt_job(arguments, wait_for_partial_load if job_name == "warm-start" else train_half)
+    interrupt_job(arguments, {"warm-start": wait_for_partial_load,
+                              "sealed": wait_for_seal}.get(job_name, train_half))
     fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
     assert release == "0.1.0" or fingerprint in Path("out/cluster/job.pb").read_bytes()
     shutil.copytree("out/cluster", "unfinished/cluster")

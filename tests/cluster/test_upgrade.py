@@ -17,7 +17,7 @@ from harness import SPOTPS_BINARY, allocate_loopback_host, get_status, is_runnin
 from model_files import load_records
 
 JOBS = [(release, job_name) for release in upgrade_jobs.RELEASES
-        for job_name in upgrade_jobs.describe_jobs(release)]
+        for job_name in upgrade_jobs.describe_jobs(release) if job_name != "sealed"]
 
 
 class UnfinishedJob:
@@ -200,10 +200,11 @@ def test_commits_that_are_divided_among_servers_can_be_combined(extract_job):
     job.check_model()
 
 
-@pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
+# A 0.2.0 job without --data needs its own --output, which was in the archive's first directory.
+@pytest.mark.parametrize("release, job_name", [("0.1.0", "warm-start"), ("0.2.0", "custom")])
 def test_workers_wait_until_submit_converts_the_job(extract_job, start_process, start_spotps,
-                                                    release):
-    job = extract_job(release, "warm-start")
+                                                    release, job_name):
+    job = extract_job(release, job_name)
     host = allocate_loopback_host()
     address = f"{host}:7000"
     start_spotps("coordinator", "--coordinators", address, "--listen", address,

@@ -57,7 +57,10 @@ def describe_jobs(release):
         "warm-start": [*list_table_arguments([*tables[:2], *small_tables]), "--partitions", 1,
                        "--clocks", 1, "--init-model", INITIAL_MODEL_DIRECTORY],
     }
-    if release != "0.1.0":
+    jobs["gzip"] = jobs["text"]
+    if release == "0.1.0":
+        jobs["sealed"] = ["--model", "lr", *one_pass]
+    else:
         for order in ("time", "shuffle"):
             jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]
     return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]

@@ -1,5 +1,6 @@
 #include "cli/launcher/train_state.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -97,9 +98,17 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
   return {};
 }
 
+// The URLs in spec may have passwords and signatures.
 Status write_spec(const std::string& state_directory, const pb::JobSpec& spec) {
-  return base::get_posix_file_system().write_file_atomically(state_directory + kSpecFile,
-                                                             spec.SerializeAsString());
+  return base::write_private_file(state_directory + kSpecFile, spec.SerializeAsString());
+}
+
+Result<pb::JobSpec> read_spec(const std::string& state_directory) {
+  const std::string path = state_directory + kSpecFile;
+  ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(path));
+  pb::JobSpec spec;
+  if (spec.ParseFromString(bytes)) return spec;
+  return make_error(ErrorCode::kDataLoss, "cannot parse {}", path);
 }
 
 // The nodes would continue the job, so they start only once the command is known to be its own.
@@ -110,12 +119,7 @@ Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, Trai
   RETURN_IF_ERROR(
       check_same_cluster(layout, launch.layout.coordinator_count, command.job.server_count));
   launch.layout = layout;
-  ASSIGN_OR_RETURN(const std::string bytes,
-                   base::get_posix_file_system().read_file(directory + kSpecFile));
-  pb::JobSpec stored_spec;
-  if (!stored_spec.ParseFromString(bytes)) {
-    return make_error(ErrorCode::kDataLoss, "cannot parse {}", directory + kSpecFile);
-  }
+  ASSIGN_OR_RETURN(const pb::JobSpec stored_spec, read_spec(directory));
   DirectoryRollback rollback(command.scratch_directory);
   ASSIGN_OR_RETURN(state.spec,
                    submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
@@ -182,20 +186,28 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   const std::string directory = get_state_directory(run_options.output_directory);
   ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(run_options));
   ASSIGN_OR_RETURN(run_options.command_identity,
-                   submit::identify_command(job_options, run_options));
+                   submit::identify_command(job_options, run_options, launch.worker_command));
   if (state.is_published) {
-    RETURN_IF_ERROR(submit::confirm_published_model(run_options));
-    // That command may have crashed before it deleted the nodes' data.
+    ASSIGN_OR_RETURN(const uint64_t job_id, submit::confirm_published_model(run_options));
+    // That command may have crashed before it deleted the nodes' data. A work directory may instead
+    // hold the job of another --output.
     ASSIGN_OR_RETURN(const bool has_state, submit::check_path_exists(directory + kLayoutFile));
     if (!has_state) return {};
+    const Result<pb::JobSpec> spec = read_spec(directory);
+    if (!spec.ok() || spec->job_id() != job_id) return {};
   }
   // NFS cannot delete a directory with an open lock file. The output's lock excludes other
   // machines.
   RETURN_IF_ERROR(lock_directory(directory, rpc::kRecoveryTimeout, base::LockScope::kMachine,
                                  state.state_lock));
   if (state.is_published) return remove_train_state(run_options.output_directory);
+  // The nodes' files hold the model and the input.
+  if (launch.uses_tls && ::chmod(directory.c_str(), 0700) != 0) {
+    return make_errno_error("restrict access to", directory);
+  }
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
-  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory};
+  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory,
+                                   /*is_job_in_output=*/run_options.output_url.empty()};
   return state.is_resumable ? resume_job(command, launch, state)
                             : create_job(command, launch, state);
 }

@@ -161,7 +161,7 @@ TEST_F(ModelTest, WriterRefusesValuesAndStateThatAreNotFinite) {
       ASSERT_TRUE(writer.append_records(0, finite_record).ok());
       auto record = make_record(specs[0], 42, row);
       const Status status = writer.append_records(0, record);
-      EXPECT_EQ(status.code(), ErrorCode::kFailedPrecondition);
+      EXPECT_EQ(status.code(), table::kValueNotFinite);
       EXPECT_THAT(status.message(), HasSubstr("key 42 of table w"));
     }
     EXPECT_TRUE(std::filesystem::is_empty(directory_));

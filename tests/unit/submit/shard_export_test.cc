@@ -202,7 +202,7 @@ TEST_F(ShardExportTest, GivesUpAfterTheOutageTimeout) {
 
 TEST_F(ShardExportTest, RefusesARowThatIsNotFinite) {
   add_holder(NAN, cause_no_fault);
-  EXPECT_EQ(run_export(job_).code(), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(run_export(job_).code(), table::kValueNotFinite);
 }
 
 TEST(ShardHoldersTest, AServerWithMoreReplicasExportsNoMoreShards) {

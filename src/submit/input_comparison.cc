@@ -1,0 +1,237 @@
+#include "submit/input_comparison.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <atomic>
+#include <set>
+#include <tuple>
+
+#include "base/ordered_tasks.h"
+#include "data/file_header.h"
+#include "data/input_files.h"
+#include "object_store/remote_files.h"
+#include "object_store/s3_requests.h"
+#include "submit/job_errors.h"
+
+namespace spotps::submit {
+namespace {
+
+using FileVersion = std::tuple<std::string, uint64_t, std::string>;
+
+FileVersion identify_version(const pb::InputFile& file) {
+  return {identify_location(file.location()), file.byte_count(), file.version()};
+}
+
+// Returns the files that --data named when the job was planned. Those of the manifest come first.
+std::vector<const pb::InputFile*> list_stored_files(const pb::Workload& workload) {
+  std::vector<const pb::InputFile*> files;
+  for (const pb::InputFile& file : workload.manifest().files()) {
+    files.push_back(&data::get_source_file(file));
+  }
+  for (const pb::InputFile& file : workload.rowless_files()) files.push_back(&file);
+  return files;
+}
+
+// Bypasses the read buffer, which may hold the bytes that the planning has fetched.
+Status read_first_byte(const pb::InputFile& file, const std::stop_token& stop_token) {
+  if (file.byte_count() == 0) return {};
+  std::array<char, 1> bytes{};
+  if (object_store::is_url(file.location())) {
+    return object_store::open_remote_file({file.location(), file.byte_count(), file.version()},
+                                          {.stop_token = stop_token})
+        ->read_at(0, bytes);
+  }
+  ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
+  return source->read_at(0, bytes);
+}
+
+Status check_is_still_rowless(const pb::InputFile& file, const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto current_files, list_remaining_files(file.location()));
+  if (current_files.size() != 1 || identify_version(current_files[0]) == identify_version(file) ||
+      !may_have_rows(current_files[0], manifest)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} changed during the job: it had no rows, and now has {} bytes",
+                    object_store::redact_location(file.location()), current_files[0].byte_count());
+}
+
+// One listing saves a request for each of a thousand objects.
+Result<std::set<FileVersion>> list_object_versions(const std::vector<std::string>& locations) {
+  std::set<FileVersion> versions;
+  const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
+    Result<std::vector<pb::InputFile>> files = std::vector<pb::InputFile>();
+    if (object_store::is_s3_url(locations[index])) files = list_remaining_files(locations[index]);
+    if (files.status().code() == ErrorCode::kUnavailable) return files.status();
+    return base::Completion([&versions, files = std::move(files)] {
+      if (!files.ok()) return Status();  // Its files are then checked one by one.
+      for (const pb::InputFile& file : *files) versions.insert(identify_version(file));
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(locations.size(), data::count_listing_threads(locations),
+                                          list_location));
+  return versions;
+}
+
+}  // namespace
+
+void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) {
+  if (!input.listings) return;
+  std::set<std::string> locations;
+  for (const pb::InputFile* file : list_stored_files(workload)) {
+    locations.insert(identify_location(file->location()));
+  }
+  for (const std::string& location : input.locations) {
+    const auto listing = input.listings->find(location);
+    if (listing == input.listings->end()) continue;
+    for (const pb::InputFile& file : listing->second) {
+      if (locations.insert(identify_location(file.location())).second) {
+        *workload.add_rowless_files() = file;
+      }
+    }
+  }
+}
+
+bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest) {
+  if (file.byte_count() == 0) return false;
+  const auto source = data::open_input_file(file);
+  if (!source.ok()) return true;
+  pb::InputSchema schema = manifest.schema();
+  const Result<data::FileHeader> header =
+      data::read_file_header(file, **source, {.label_type = manifest.label_type()}, schema);
+  return !header.ok() || !header->text.is_empty;
+}
+
+Result<std::vector<pb::InputFile>> list_command_files(const JobCommand& command,
+                                                      const pb::JobSpec& spec,
+                                                      const pb::Workload& workload) {
+  std::set<std::string_view> stored_locations;
+  for (const pb::InputFile* file : list_stored_files(workload)) {
+    stored_locations.insert(file->location());
+  }
+  std::vector<pb::InputFile> listed_files;
+  for (const std::string& location : command.job.input.locations) {
+    const auto& listings = command.job.input.listings;
+    const Result<std::vector<pb::InputFile>> files = listings && listings->contains(location)
+                                                         ? listings->at(location)
+                                                         : list_remaining_files(location);
+    // The job's own signature shows that the command is not a later night's.
+    if (is_expired_url(location, files.status()) && stored_locations.contains(location)) continue;
+    if (!files.ok()) return make_unverified_input_error(spec, files.status());
+    listed_files.insert(listed_files.end(), files->begin(), files->end());
+  }
+  return listed_files;
+}
+
+bool names_stored_urls(const JobCommand& command, const pb::Workload& workload) {
+  std::set<std::string> named_locations;
+  for (const auto* locations : {&command.job.input.locations, &command.run.validation_paths}) {
+    for (const std::string& location : *locations) {
+      named_locations.insert(identify_location(location));
+    }
+  }
+  std::vector<const pb::InputFile*> files = list_stored_files(workload);
+  for (const pb::InputFile& file : workload.validation_manifest().files()) {
+    files.push_back(&data::get_source_file(file));
+  }
+  return std::ranges::all_of(files, [&](const pb::InputFile* file) {
+    return !file->location().starts_with("http") ||
+           named_locations.contains(identify_location(file->location()));
+  });
+}
+
+bool has_same_files(const pb::Manifest& left, const pb::Manifest& right) {
+  const auto collect_versions = [](const pb::Manifest& manifest) {
+    std::multiset<FileVersion> versions;
+    for (const pb::InputFile& file : manifest.files()) {
+      versions.insert(identify_version(data::get_source_file(file)));
+    }
+    return versions;
+  };
+  return !left.files().empty() && collect_versions(left) == collect_versions(right);
+}
+
+Status check_input_is_comparable(const pb::JobSpec& spec, const pb::Workload& workload) {
+  if (workload.model().kind() != pb::MODEL_CUSTOM || workload.has_manifest()) return {};
+  return make_error(kOtherJobUnfinished,
+                    "the unfinished job {} has another --output or --init-model, and no --data "
+                    "that could show that its input is this command's",
+                    spec.job_id());
+}
+
+Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec& spec,
+                                   const pb::Workload& workload) {
+  std::set<std::string> stored_locations;
+  for (const pb::InputFile& file : workload.manifest().files()) {
+    if (file.byte_count() == 0) continue;
+    stored_locations.insert(identify_location(data::get_source_file(file).location()));
+  }
+  if (stored_locations.empty()) return {};
+  ASSIGN_OR_RETURN(const auto files, list_command_files(command, spec, workload));
+  std::set<std::string> missing_locations = stored_locations;
+  for (const pb::InputFile& file : files) {
+    if (file.byte_count() > 0) missing_locations.erase(identify_location(file.location()));
+  }
+  if (missing_locations.empty()) return {};
+  const auto new_file = std::ranges::find_if(files, [&](const pb::InputFile& file) {
+    return !stored_locations.contains(identify_location(file.location())) &&
+           may_have_rows(file, workload.manifest());
+  });
+  if (new_file == files.end()) return {};
+  return make_error(
+      kOtherJobUnfinished,
+      "cannot resume job {}: --data lacks {} of its {} files and has new ones such as "
+      "{}. Move the new files away and repeat the command to get the model of the "
+      "earlier files, or {} to discard the job",
+      spec.job_id(), missing_locations.size(), stored_locations.size(),
+      object_store::redact_location(new_file->location()), command.run.discard_instruction);
+}
+
+Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& workload,
+                                bool is_sealed) {
+  const std::vector<const pb::InputFile*> files = list_stored_files(workload);
+  if (files.empty()) return {};
+  ASSIGN_OR_RETURN(const std::set<FileVersion> listed_versions,
+                   list_object_versions(options.command_identity.input_locations));
+  std::atomic_flag has_warned;
+  return base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
+    const pb::InputFile& file = *files[index];
+    if (!listed_versions.empty() && listed_versions.contains(identify_version(file))) {
+      return Status();
+    }
+    const bool has_rows = std::cmp_less(index, workload.manifest().files_size());
+    Status error = has_rows ? read_first_byte(file, options.stop_token)
+                            : check_is_still_rowless(file, workload.manifest());
+    if (error.code() != ErrorCode::kNotFound && !is_expired_url(file.location(), error)) {
+      return error;
+    }
+    if (has_rows && !is_sealed && !has_warned.test_and_set()) {
+      spdlog::warn("{}; the job pauses if a worker needs this file and cannot read it",
+                   error.message());
+    }
+    return Status();
+  });
+}
+
+Status check_input_before_publishing(const RunOptions& options, const pb::JobSpec& spec,
+                                     const pb::Workload& workload) {
+  const Status error = check_input_is_unchanged(options, workload, /*is_sealed=*/true);
+  if (error.ok()) return {};
+  if (error.code() != ErrorCode::kFailedPrecondition) {
+    return make_unverified_input_error(spec, error);
+  }
+  return make_error(error.code(),
+                    "{}. Job {} stays sealed with the model of the earlier contents. Restore the "
+                    "file and repeat the command to export it, or {} to discard the job",
+                    error.message(), spec.job_id(), options.discard_instruction);
+}
+
+Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error) {
+  return make_error(error.code(),
+                    "cannot check that --data is still the input of the unfinished job {}: {}",
+                    spec.job_id(), error.message());
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "models/workload.pb.h"
+#include "submit/job_command.h"
+
+// Compares the input that a command names with the input of a stored job.
+namespace spotps::submit {
+
+// Records the listed files of --data that workload's manifest omits.
+void add_rowless_files(const data::InputOptions& input, pb::Workload& workload);
+
+// Returns false only if file is known to have no rows.
+bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest);
+
+// Returns the files that command's --data names now. A location that is deleted, or that is an
+// expired URL of the job itself, has none.
+Result<std::vector<pb::InputFile>> list_command_files(const JobCommand& command,
+                                                      const pb::JobSpec& spec,
+                                                      const pb::Workload& workload);
+
+// Returns whether the command names each HTTP URL of workload, with any signature.
+bool names_stored_urls(const JobCommand& command, const pb::Workload& workload);
+
+// Returns whether both have the same versions of the same files, in any order. Each release orders
+// them in its own way.
+bool has_same_files(const pb::Manifest& left, const pb::Manifest& right);
+
+// For a command that is not the job's own: returns kOtherJobUnfinished if the job's workers read
+// their own input, because nothing then shows that the command has the same.
+Status check_input_is_comparable(const pb::JobSpec& spec, const pb::Workload& workload);
+
+// Returns kOtherJobUnfinished if the job's own command lists a new file and lacks one of the
+// manifest's: it then asks for a new job.
+Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec& spec,
+                                   const pb::Workload& workload);
+
+// Returns kFailedPrecondition if an input file has changed. A deleted file or an
+// expired URL is no error, as the workers may have finished it; unless is_sealed, it is logged.
+Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& workload,
+                                bool is_sealed);
+
+// As check_input_is_unchanged, with advice for a job whose training has just ended.
+Status check_input_before_publishing(const RunOptions& options, const pb::JobSpec& spec,
+                                     const pb::Workload& workload);
+
+// Explains an error that leaves it unknown whether the input is still that of spec.
+Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error);
+
+}  // namespace spotps::submit

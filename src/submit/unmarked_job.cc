@@ -1,0 +1,159 @@
+#include "submit/unmarked_job.h"
+
+#include <fnmatch.h>
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "base/hash.h"
+#include "data/binary/binary_reader.h"
+#include "data/features/schema_compatibility.h"
+#include "data/file_header.h"
+#include "data/input_files.h"
+#include "models/store/load_units.h"
+#include "object_store/file_patterns.h"
+#include "submit/init_model.h"
+#include "submit/input_comparison.h"
+#include "submit/job_errors.h"
+
+namespace spotps::submit {
+namespace {
+
+using Files = std::vector<pb::InputFile>;
+
+bool lacks_source(const pb::InputFile& file) { return file.is_converted() && !file.has_source(); }
+
+// Returns the names that 0.1.0 may have given to the conversion of this version of file.
+std::vector<std::string> list_converted_names(pb::InputFile file, const pb::Manifest& manifest) {
+  const auto source = data::open_input_file(file);
+  if (!source.ok()) return {};
+  pb::InputSchema schema = manifest.schema();
+  const Result<data::FileHeader> header =
+      data::read_file_header(file, **source, {.label_type = manifest.label_type()}, schema);
+  if (!header.ok()) return {};
+  file.set_format(manifest.schema().format());
+  file.set_data_offset(header->text.data_offset);
+  std::vector<std::string> names;
+  // A resume may have raised --max-bad-rows from its default.
+  for (const uint64_t max_bad_row_count : {manifest.max_bad_row_count(), uint64_t{0}}) {
+    const std::string identity =
+        fmt::format("1 {} {} {} {}", static_cast<int>(manifest.label_type()), max_bad_row_count,
+                    file.SerializeAsString(), manifest.schema().SerializeAsString());
+    names.push_back(fmt::format("{:016x}.spotps", base::hash_bytes(identity)));
+  }
+  return names;
+}
+
+void add_sources(const Files& listed_files, pb::Manifest& manifest) {
+  std::map<std::string, pb::InputFile*> conversions_by_name;
+  for (pb::InputFile& file : *manifest.mutable_files()) {
+    if (!lacks_source(file)) continue;
+    conversions_by_name[std::filesystem::path(file.location()).filename()] = &file;
+  }
+  if (conversions_by_name.empty()) return;
+  for (const pb::InputFile& file : listed_files) {
+    for (const std::string& name : list_converted_names(file, manifest)) {
+      if (conversions_by_name.contains(name)) *conversions_by_name[name]->mutable_source() = file;
+    }
+  }
+}
+
+// Returns the location that --data named, or "" if only a lost conversion has recorded it.
+std::string find_source_location(const pb::InputFile& file) {
+  if (!lacks_source(file)) return data::get_source_file(file).location();
+  const auto source = data::open_input_file(file);
+  if (!source.ok()) return "";
+  const Result<pb::BinaryFooter> footer = data::read_binary_footer(file, **source);
+  return footer.ok() ? footer->source_location() : "";
+}
+
+// Needs no listing: the file may be deleted, or have a name that later releases hide.
+bool selects_file(const std::string& location, const std::string& file_location) {
+  if (identify_location(location) == identify_location(file_location)) return true;
+  if (file_location.starts_with("http")) return false;
+  const auto remove_last_slash = [](const std::string& text) {
+    const std::string path = normalize_location(text);
+    return path.substr(0, path.find_last_not_of('/') + 1);
+  };
+  const std::string pattern = remove_last_slash(location);
+  const std::string path = remove_last_slash(file_location);
+  return ::fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0 ||
+         !object_store::select_objects(pattern, {{path}}).empty();
+}
+
+bool has_own_output(const JobCommand& command, const pb::Manifest& manifest) {
+  return command.is_job_in_output ||
+         std::ranges::any_of(manifest.files(), [&](const pb::InputFile& file) {
+           return file.is_converted() &&
+                  resolve_links(std::filesystem::path(file.location()).parent_path()) ==
+                      resolve_links(command.scratch_directory);
+         });
+}
+
+Result<bool> has_same_init_model(const RunOptions& run, const pb::JobSpec& spec,
+                                 bool is_own_output) {
+  if (!run.init_model_pattern.empty()) return false;
+  if (run.init_model_directory.empty() || !has_warm_start(spec)) {
+    return run.init_model_directory.empty() && !has_warm_start(spec);
+  }
+  const Result<pb::ModelMetadata> metadata = models::read_model_metadata(run.init_model_directory);
+  // The job no longer needs a model that it has loaded.
+  if (metadata.status().code() == ErrorCode::kNotFound && is_own_output) return true;
+  RETURN_IF_ERROR(name_option("--init-model", metadata.status()));
+  return models::identify_model(*metadata) == spec.settings().at(models::kInitModelSetting);
+}
+
+}  // namespace
+
+Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& spec,
+                                pb::Workload& workload) {
+  const pb::Manifest& manifest = workload.manifest();
+  if (manifest.files().empty()) return false;
+  ASSIGN_OR_RETURN(const Files listed_files, list_command_files(command, spec, workload));
+  add_sources(listed_files, *workload.mutable_manifest());
+  const bool is_own_output = has_own_output(command, manifest);
+  ASSIGN_OR_RETURN(const bool is_same_model, has_same_init_model(command.run, spec, is_own_output));
+  if (!is_same_model ||
+      !data::check_same_options(command.job.input.schema, manifest.schema()).ok()) {
+    return false;
+  }
+
+  std::set<std::string> listed_locations;
+  for (const pb::InputFile& file : listed_files) {
+    listed_locations.insert(identify_location(file.location()));
+  }
+  std::set<std::string> stored_locations;
+  for (const pb::InputFile& file : manifest.files()) {
+    const std::string source_location = find_source_location(file);
+    if (source_location.empty()) {
+      if (is_own_output) continue;
+      return false;
+    }
+    stored_locations.insert(identify_location(source_location));
+    const bool is_listed = listed_locations.contains(identify_location(source_location));
+    if (is_listed && lacks_source(file)) {
+      return make_error(kOtherJobUnfinished, "{} changed during the job", source_location);
+    }
+    const auto selects_source = [&](const std::string& location) {
+      return selects_file(location, source_location);
+    };
+    if (!is_listed && std::ranges::none_of(command.job.input.locations, selects_source)) {
+      return false;
+    }
+  }
+
+  if (is_own_output) return true;
+  const auto new_file = std::ranges::find_if(listed_files, [&](const pb::InputFile& file) {
+    return !stored_locations.contains(identify_location(file.location())) &&
+           may_have_rows(file, manifest);
+  });
+  if (new_file == listed_files.end()) return true;
+  return make_error(kOtherJobUnfinished,
+                    "--data has new files such as {}, and release 0.1.0 has not recorded the "
+                    "job's --output, so this command may be a later night's. Move the new files "
+                    "away to resume the job",
+                    object_store::redact_location(new_file->location()));
+}
+
+}  // namespace spotps::submit

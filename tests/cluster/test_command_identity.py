@@ -1,0 +1,230 @@
+"""Which commands are given a job or a published model, and what a resume needs."""
+
+import gzip
+import json
+import random
+import shutil
+import stat
+import sys
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+
+from harness import run_spotps, wait_until
+from input_files import generate_criteo_text
+from job_commands import JobCluster, make_rows, read_json_object, read_key_counts, use_storage
+from storage_server import StorageServer
+
+CUSTOM_JOB = ["--model", "custom", "--table", "counts:int64:1:add", "--partitions", 1, "--clocks",
+              1]
+WORKER_PROGRAM = """
+import sys, spotps
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.update("counts", [int(sys.argv[1])], [1])
+        unit.push()
+"""
+SECRET_URL = "http://user:secret-password@{}/day?signature=secret-signature"
+
+
+@pytest.fixture
+def storage(monkeypatch, tmp_path):
+    """Serves /export?day=N as the object /day-N."""
+    def select_day(request):
+        if days := parse_qs(urlsplit(request.path).query).get("day"):
+            request.path = f"/day-{days[0]}"
+
+    with StorageServer() as server:
+        use_storage(server, monkeypatch, tmp_path)
+        server.select_request_fault = select_day
+        yield server
+
+
+@pytest.fixture
+def cluster(storage, start_spotps, tmp_path):
+    return JobCluster(start_spotps, tmp_path)
+
+
+@pytest.fixture
+def make_arguments(tmp_path):
+    return lambda *locations: ["--model", "integer", "--data", *locations, "--output",
+                               tmp_path / "out"]
+
+
+def write_parts(directory, row_counts, encode=gzip.compress):
+    """part-N has the key N."""
+    directory.mkdir()
+    for index, row_count in enumerate(row_counts):
+        (directory / f"part-{index}").write_bytes(encode(make_rows(index, row_count)))
+    return directory
+
+
+def test_custom_job_without_data_is_not_given_to_the_next_night(cluster, start_process, tmp_path):
+    cluster.abandon_job(*CUSTOM_JOB, "--output", tmp_path / "day-1")
+    start_process([sys.executable, "-c", WORKER_PROGRAM, 1],
+                  {"SPOTPS_COORDINATORS": cluster.address}).wait_for_success()
+    assert cluster.run_submitter(*CUSTOM_JOB, "--output", tmp_path / "day-2").wait_for_exit() == 6
+    cluster.run_submitter(*CUSTOM_JOB, "--output", tmp_path / "day-1").wait_for_success()
+    assert read_key_counts(tmp_path / "day-1") == {1: 1}
+
+
+def test_other_worker_command_has_not_published_the_model(tmp_path):
+    (tmp_path / "worker.py").write_text(WORKER_PROGRAM)
+
+    def train_day(day):
+        return run_spotps("train", *CUSTOM_JOB, "--workers", 1, "--coordinator-count", 1,
+                          "--worker-command", f"{sys.executable} {tmp_path}/worker.py {day}",
+                          "--output", tmp_path / "out", check=False)
+
+    assert train_day(1).returncode == 0
+    refusal = train_day(2)
+    assert refusal.returncode == 1 and "--worker-command" in refusal.stderr
+    assert "already published" in train_day(1).stderr
+
+
+def test_other_query_is_not_given_the_sealed_job(storage, cluster, make_arguments, tmp_path):
+    storage.put_object("/day-1", make_rows(1))
+    cluster.seal_job(*make_arguments(f"{storage.url}/export?day=1&X-Amz-Signature=old"))
+    next_night = cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=2"))
+    assert next_night.wait_for_exit() == 1 and not (tmp_path / "out" / "model").exists()
+    cluster.run_submitter(
+        *make_arguments(f"{storage.url}/export?X-Amz-Signature=new&day=1")).wait_for_success()
+
+
+def test_other_query_has_not_published_the_model(storage, cluster, make_arguments, tmp_path):
+    def run_job(query):
+        return cluster.run_job(*make_arguments(f"{storage.url}/export?{query}")).wait_for_exit()
+
+    for day in (1, 2):
+        storage.objects[f"/day-{day}"] = (make_rows(day), "")  # Without a version.
+    assert run_job("day=1&sv=1&se=monday&sig=old") == 0
+    assert run_job("day=2&sv=1&se=monday&sig=old") == 1
+    assert run_job("day=1&sv=1&se=tuesday&sig=new") == 0
+
+
+def test_model_of_release_0_3_0_is_recognized(storage, cluster):
+    storage.put_object("/bucket/day/part", make_rows(1))
+    arguments = ["--model", "integer", "--data", "s3://bucket/day/", "--output", "s3://bucket/out"]
+    cluster.run_job(*arguments).wait_for_success()
+    manifest = read_json_object(storage, "/bucket/out/model/model.json")
+    # What release 0.3.0 has recorded for this command.
+    manifest["job_settings"] = {"input-fingerprint": "cde24c796e272455",
+                                "options-fingerprint": "78645fbe6dfb96b0"}
+    storage.put_object("/bucket/out/model/model.json", json.dumps(manifest).encode())
+    assert "already published" in cluster.run_submitter(*arguments).read_log()
+    assert cluster.run_submitter(*arguments, "--seed", 2).wait_for_exit() == 1
+
+
+def test_urls_of_which_one_has_no_rows_are_resumed(storage, cluster, make_arguments, tmp_path):
+    for day, row_count in enumerate([10, 0, 20]):
+        storage.put_object(f"/day-{day}", gzip.compress(make_rows(day, row_count)))
+    arguments = make_arguments(*[f"{storage.url}/export?day={day}" for day in range(3)])
+    cluster.seal_job(*arguments)
+    cluster.run_submitter(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10, 2: 20}
+
+
+def test_file_without_rows_is_not_a_new_file(cluster, make_arguments, tmp_path):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10, 0, 20]))
+    cluster.seal_job(*arguments)
+    (tmp_path / "input" / "part-0").unlink()
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
+def test_file_that_has_gained_its_first_rows_has_changed(cluster, make_arguments, tmp_path, encode):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10, 0], encode))
+    cluster.seal_job(*arguments)
+    (tmp_path / "input" / "part-1").write_bytes(encode(make_rows(1)))
+    refusal = cluster.run_submitter(*arguments)
+    assert refusal.wait_for_exit() == 6 and "part-1 changed" in refusal.read_log()
+
+
+def test_file_that_changes_after_it_was_read_is_an_error(cluster, make_arguments, tmp_path):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10, 20]))
+    path = tmp_path / "input" / "part-0"
+    submitter = cluster.start_submitter(*arguments)
+    cluster.wait_for_phase("running")  # The workers read only the conversion.
+    contents = path.read_bytes()
+    path.write_bytes(gzip.compress(make_rows(7, 5000)))
+    cluster.start_worker()
+    assert submitter.wait_for_exit() == 1
+    for expected_text in [f"{path} changed", "Restore the file", "spotps cancel"]:
+        assert expected_text in submitter.read_log()
+    assert cluster.get_status()["phase"] == "sealed"
+    path.write_bytes(contents)
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+@pytest.mark.parametrize("fault", [(403, "AccessDenied"), (400, "ExpiredToken")], ids=str)
+def test_gate_accepts_a_sealed_job_whose_url_has_expired(storage, cluster, tmp_path, fault):
+    storage.put_object("/day", generate_criteo_text(5000).encode())
+    arguments = ["--data", f"{storage.url}/day?X-Amz-Signature=1", "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    storage.select_fault = lambda: fault
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+def test_sealed_job_finishes_if_deleted_objects_are_denied(storage, cluster, make_arguments):
+    storage.put_object("/bucket/day/part", make_rows(1))
+    cluster.seal_job(*make_arguments("s3://bucket/day/"))
+    storage.objects.clear()
+    storage.select_fault = lambda: "deny_absent_key"
+    cluster.run_submitter(*make_arguments("s3://bucket/day/")).wait_for_success()
+
+
+def test_resume_waits_for_the_coordinator_before_it_needs_input(cluster, make_arguments, tmp_path):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10]))
+    cluster.seal_job(*arguments)
+    shutil.rmtree(tmp_path / "input")
+    cluster.coordinator.kill()
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "cannot open" in submitter.read_log(), "a new plan has failed")
+    cluster.start_coordinator()
+    submitter.wait_for_success()
+
+
+def test_later_conversion_of_lost_input_is_adopted(cluster, make_arguments, tmp_path):
+    """Among 500 files, a conversion of 1 MB exceeds its share of the bytes that are hashed."""
+    arguments = make_arguments(write_parts(tmp_path / "input", [1] * 500))
+    generator = random.Random(1)
+    keys = [generator.randrange(1000, 2**60) for _ in range(100_000)]
+    (tmp_path / "input" / "large").write_bytes(
+        gzip.compress("".join(f"1 {key}:1\n" for key in keys).encode(), 1))
+    cluster.abandon_job(*arguments)
+    # This is what a resume leaves that ends after it has converted the input again.
+    for path in (tmp_path / "out" / "converted-input").iterdir():
+        path.write_bytes(path.read_bytes())
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "resuming job" in submitter.read_log(), "the resume")
+    cluster.start_worker()
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "out") == dict.fromkeys([*range(500), *keys], 1)
+
+
+@pytest.mark.parametrize("url", [SECRET_URL, SECRET_URL.partition("?")[0]])
+def test_error_about_init_model_omits_secrets(storage, tmp_path, url):
+    refusal = run_spotps("train", "--data", "synthetic:rows=100", "--output", tmp_path / "out",
+                         "--init-model", url.format(urlsplit(storage.url).netloc), check=False)
+    assert refusal.returncode == 1 and "--init-model http://" in refusal.stderr
+    assert "secret-" not in refusal.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--tls"]], ids=["plain", "tls"])
+def test_other_users_cannot_read_the_secrets_of_a_url(storage, start_train, options):
+    storage.put_object("/day", make_rows(1))
+    train = start_train("--model", "integer", "--workers", 0, "--coordinator-count", 1, *options,
+                        "--data", SECRET_URL.format(urlsplit(storage.url).netloc))
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    train.kill()
+
+    def list_readable_files(directory):
+        for path in directory.iterdir():
+            if path.is_dir() and path.stat().st_mode & (stat.S_IXGRP | stat.S_IXOTH):
+                yield from list_readable_files(path)
+            elif path.is_file() and path.stat().st_mode & (stat.S_IRGRP | stat.S_IROTH):
+                yield path
+
+    assert b"secret-" in (train.output_directory / "cluster" / "job.pb").read_bytes()
+    assert [path for path in list_readable_files(train.output_directory)
+            if b"secret-" in path.read_bytes()] == []

@@ -1,0 +1,91 @@
+"""Which commands are given the job of an earlier release, and what they need to finish it."""
+
+import gzip
+import shutil
+
+import pytest
+
+import upgrade_jobs
+from harness import allocate_loopback_host, get_status, run_spotps, wait_until
+from test_upgrade import UnfinishedJob
+
+
+@pytest.fixture
+def extract_job(tmp_path, monkeypatch, start_train):
+    monkeypatch.chdir(tmp_path)
+    return lambda release, name: UnfinishedJob(release, name, tmp_path, start_train)
+
+
+@pytest.fixture
+def start_nodes(start_spotps):
+    """start_nodes(job) starts a cluster on the job's files, and returns its `submit` command."""
+    def start(job):
+        host = allocate_loopback_host()
+        connection = ["--coordinators", f"{host}:7000"]
+        start_spotps("coordinator", *connection, "--listen", connection[1],
+                     "--data-directory", job.state_directory / "coordinator-0",
+                     "--etcd-data-directory", job.state_directory / "etcd-0")
+        for index in range(2):
+            start_spotps("server", *connection, "--listen", f"{host}:{7001 + index}", "--name",
+                         f"server-{index}", "--machine", f"machine-{index}", "--threads", 2,
+                         "--data-directory", job.state_directory / f"server-{index}")
+        start_spotps("worker", *connection, "--threads", 2)
+        wait_until(lambda: get_status(connection[1]), "the coordinator is active")
+        return ["submit", *connection, *job.arguments]
+    return start
+
+
+def test_other_compressed_input_is_not_given_the_job(extract_job, start_nodes, tmp_path):
+    command = [*start_nodes(extract_job("0.1.0", "gzip")), "--output", "next"]
+    for path in (tmp_path / "input").iterdir():
+        path.write_bytes(gzip.compress(b"1 99999:1\n" * 1000))
+    assert run_spotps(*command, check=False).returncode == 6
+    assert not (tmp_path / "next" / "model").exists()
+
+
+def test_compressed_file_that_was_rewritten_is_refused(extract_job, tmp_path):
+    job = extract_job("0.1.0", "gzip")
+    (tmp_path / "input" / "part-0.svm").write_bytes(gzip.compress(b"1 99999:1\n" * 1000))
+    assert job.start_train().wait_for_exit() == 6
+
+
+def test_other_init_model_is_not_given_the_job(extract_job, start_nodes, tmp_path):
+    run_spotps("train", "--model", "integer", "--clocks", 1, "--output", "initial")
+    refusal = run_spotps(*start_nodes(extract_job("0.1.0", "text")), "--init-model",
+                         "initial/model", "--output", "next", check=False)
+    assert refusal.returncode == 6 and "init-model was unset" in refusal.stderr
+
+
+@pytest.mark.parametrize("contents", ["", "1 99999:1\n"], ids=["empty", "new"])
+def test_train_ignores_a_file_that_the_job_lacks(extract_job, tmp_path, contents):
+    job = extract_job("0.1.0", "text")
+    (tmp_path / "input" / "part-99.svm").write_text(contents)
+    job.start_train().wait_for_success()
+    job.check_model()
+
+
+def test_submit_names_a_new_file_that_may_be_a_later_night(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.1.0", "text")
+    command = [*start_nodes(job), "--output", "out"]
+    (tmp_path / "input" / "late").write_text("1 99999:1\n")
+    refusal = run_spotps(*command, check=False)
+    assert refusal.returncode == 6 and "input/late" in refusal.stderr
+    (tmp_path / "input" / "late").unlink()
+    run_spotps(*command)
+    job.check_model()
+
+
+def test_sealed_job_finishes_without_its_input(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.1.0", "sealed")
+    shutil.rmtree(tmp_path / "input")
+    run_spotps(*start_nodes(job), "--output", "out")
+    job.check_model()
+
+
+@pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
+@pytest.mark.parametrize("job_name", ["text", "gzip"])
+def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, release, job_name):
+    job = extract_job(release, job_name)
+    run_spotps(*start_nodes(job), "--output", "other")
+    (tmp_path / "other" / "model").rename(tmp_path / "out" / "model")
+    job.check_model()
