@@ -1,5 +1,7 @@
 """The same rows give the same result however they are stored, or are refused."""
 
+import decimal
+
 import numpy as np
 import pytest
 
@@ -78,11 +80,7 @@ def model_directory(tmp_path_factory):
 @pytest.mark.parametrize("cells", [{"ad": np.float32(ROW["ad"])},
                                    {"user": str(float(ROW["user"]))}], ids=["float32", "text"])
 def test_rounded_identifier_is_refused(model_directory, cells):
-    try:
-        outcome = spotps.Predictor(model_directory).predict([ROW | cells])
-    except ValueError as error:
-        outcome = error
-    assert "has lost digits" in str(outcome)
+    assert "has lost digits" in str(predict_row(model_directory, ROW | cells))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -92,3 +90,58 @@ def test_rounded_identifier_is_refused(model_directory, cells):
 def test_date_and_its_midnight_have_one_key(model_directory, cells):
     actual, expected = spotps.Predictor(model_directory).predict([ROW | cells, ROW])
     assert actual == expected
+
+
+def train_on_text(directory, text, *arguments, encoding="utf-8"):
+    """Returns the directory of an lr model."""
+    (directory / "train.csv").write_text(text, encoding)
+    run_train(directory / "out", "--data", directory / "train.csv", *arguments)
+    return directory / "out" / "model"
+
+
+def predict_row(model, row):
+    """Returns the prediction, or the message of a ValueError."""
+    try:
+        return spotps.Predictor(model).predict([row])[0]
+    except ValueError as error:
+        return str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="leading zeros are ignored only if training had the partition")
+def test_partition_number_has_the_key_of_a_stored_column(tmp_path):
+    write_parquet_files((tmp_path / "rows" / "hour=07" / "part.parquet", {"ad": [1]}, {}))
+    model = train_on_text(tmp_path, "label,hour,ad\n" + "1,7,1\n0,8,1\n" * 100)
+    line = run_spotps("predict", "--model", model, "--data", tmp_path / "rows").stdout
+    assert np.float32(line) == predict_row(model, {"hour": 7, "ad": 1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the row is taken for a repeated header")
+def test_unlabeled_row_of_column_names_is_scored_or_refused(tmp_path):
+    model = train_on_text(tmp_path, "label,sports,news\n" + "1,sports,\n0,,news\n" * 100)
+    result = run_spotps("predict", "--model", model, "--data", "-", check=False,
+                        input="sports,news\nsports,\nsports,news\n,news\n")
+    if result.returncode == 0:
+        assert len(result.stdout.split()) == 3
+    else:
+        assert "header" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="these types become text with a decimal point")
+@pytest.mark.parametrize("value", [np.float32(1.125), decimal.Decimal("1.125")],
+                         ids=["float32", "decimal"])
+def test_typed_number_fits_a_column_with_decimal_commas(tmp_path, value):
+    model = train_on_text(tmp_path, "label;price\n" + "1;1,125\n0;2,5\n" * 100,
+                          "--decimal-separator", ",")
+    assert str(predict_row(model, {"price": value})) == str(predict_row(model, {"price": "1,125"}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="columns replaces the bytes that are not UTF-8")
+def test_predictor_accepts_its_own_latin_1_column_name(tmp_path):
+    model = train_on_text(tmp_path, "label,caf\xe9\n" + "1,a\n0,b\n" * 100, encoding="latin-1")
+    lines = run_spotps("predict", "--model", model, "--data", tmp_path / "train.csv").stdout.split()
+    (name,) = spotps.Predictor(model).columns
+    assert str(predict_row(model, {name: "a"})) == str(np.float32(lines[0]))

@@ -1,0 +1,18 @@
+# `predict` prints no line for an unlabeled row whose cells equal the column names
+
+- **Status:** open
+- **Severity:** 2
+- **Area:** Input
+- **Found by:** the tester of the clients and connectors
+- **Test:** `tests/cluster/test_input_consistency.py::test_unlabeled_row_of_column_names_is_scored_or_refused`
+- **Known issue:** `predict` prints no line for a row without a label whose cells all equal their column names.
+
+## Findings
+
+- **Trigger:** indicator columns that hold their own name or nothing (`sports,news`), in a file without labels, and a row in which all are set.
+- **Actual:** exit status 0, no warning, and 2 lines for 3 rows, so every later prediction is paired with the wrong row. Training reads the same row, which has a label.
+- **Expected:** a line for the row, or a refusal, since it cannot be told from a repeated header.
+- **Cause (from reading; the control agrees):** `is_repeated_header` (`src/data/text/delimited_parser.cc`) skips the row although the file has no label cell to confirm it.
+- **Runs:** 3 of 3. **Control:** the file has labels.
+
+No fix was tried. **Cost:** none.
