@@ -426,6 +426,8 @@ void WorkerSession::set_phase(Attempt& attempt, pb::AttemptPhase phase) {
   const base::TimePoint now = executor_.now();
   if (attempt.phase == pb::ATTEMPT_COMPUTING)
     attempt.compute_time += now - attempt.phase_start_time;
+  if (attempt.phase == pb::ATTEMPT_PULLING)
+    attempt.pull_time += std::min(now - attempt.phase_start_time, rpc::kNodeTimeout);
   attempt.phase = phase;
   attempt.phase_start_time = last_activity_time_ = now;
 }
@@ -528,6 +530,7 @@ void WorkerSession::send_report() {
     pb::WorkerReport::Attempt& entry = *report.add_attempts();
     entry.set_attempt_id(attempt_id);
     entry.set_phase(attempt.phase);
+    entry.set_pulled_us(convert_to_microseconds(attempt.pull_time));
     const base::Duration phase_time = last_report_time_ - attempt.phase_start_time;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
     entry.set_compute_us(convert_to_microseconds(attempt.compute_time +

@@ -133,6 +133,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     uint32_t pull_count = 0;  // In progress.
     base::TimePoint phase_start_time;
     base::Duration compute_time{};  // Before the current phase.
+    base::Duration pull_time{};     // See WorkerReport.Attempt.pulled_us.
     std::optional<uint64_t> read_progress;
     bool has_retaining_pull = false;
     std::vector<RetainedRead> retained_reads;

@@ -344,6 +344,8 @@ pb::WorkerUpdate& Scheduler::start_input_update(WorkerState& worker) {
 void Scheduler::unassign_units(WorkerState& worker, UnitRange units, RetryState cause) {
   cause.is_retry = true;
   for (const UnitRange part : open_units_.get_ranges(worker.id).list_overlaps(units)) {
+    cause.needs_proven_worker = cause.interrupted_at && worker.committed_unit_count == 0 &&
+                                open_units_.get_ranges(worker.id).find(part.begin)->value.is_retry;
     cause.has_interrupted_read = worker.find_read(part) != nullptr;
     open_units_.move_units(part, worker.id, kNoWorker, cause);
     worker.has_lost_units = true;

@@ -66,18 +66,44 @@ void FailurePolicy::add_worker(WorkerState& worker, base::TimePoint now) {
   }
   if (auto predecessor = departed_workers_.extract(remove_process_id(worker.name))) {
     worker.failures = std::move(predecessor.mapped());
+    if (worker.failures->crash_count >= kConfirmationCount) {
+      worker.suspended_until = now + compute_backoff(worker.failures->crash_count);
+    }
   }
 }
 
-void FailurePolicy::remove_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks,
-                                  base::TimePoint now) {
+void FailurePolicy::remove_worker(WorkerState& worker, std::span<const UnitTask> lost_tasks,
+                                  bool has_healthier_worker, base::TimePoint now) {
   update_exposure(now);
   --worker_count_;
   ++fleet_exposure_.departure_count;
   fleet_exposure_.worker_seconds -= base::to_seconds(now - estimate_departure_time(worker, now));
+  if (worker.is_draining) lost_tasks = {};
+  const bool is_crash = !lost_tasks.empty() && worker.committed_unit_count == 0;
+  if (is_crash) record_crash(worker, now);
   if (worker.failures) departed_workers_.emplace(remove_process_id(worker.name), worker.failures);
-  if (worker.is_draining) return;
-  for (const UnitTask& task : lost_tasks) record_loss(worker, task, now);
+  for (const UnitTask& task : lost_tasks) {
+    if (is_crash) {
+      auto& failed_workers = units_[task.units.begin].failed_workers;
+      if (std::ranges::count(failed_workers, worker.failures) == 0)
+        failed_workers.push_back(worker.failures);
+      if (has_healthier_worker || worker.failures->is_excluded) continue;
+    }
+    record_loss(worker, task, now);
+  }
+}
+
+// A revocation looks the same, so it takes several in a row to exclude a worker.
+void FailurePolicy::record_crash(WorkerState& worker, base::TimePoint now) {
+  if (!worker.failures) {
+    worker.failures = std::make_shared<WorkerFailures>(
+        WorkerFailures{.reason = "its process ended during a unit, before its first commit; check "
+                                 "its memory and its log"});
+  }
+  WorkerFailures& failures = *worker.failures;
+  failures.worker_name = worker.name;
+  failures.failed_at = now;
+  failures.is_excluded |= ++failures.crash_count >= kConfirmationCount && failures.contradicted_at;
 }
 
 void FailurePolicy::record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,

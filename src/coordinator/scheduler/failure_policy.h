@@ -18,6 +18,7 @@ struct WorkerFailures {
   base::TimePoint failed_at;
   // When another worker first committed a unit that had failed on this one.
   std::optional<base::TimePoint> contradicted_at;
+  uint32_t crash_count = 0;  // Processes that ended with a task, and before their first commit.
   bool is_excluded = false;
 };
 
@@ -41,8 +42,8 @@ base::Duration compute_backoff(uint32_t fault_count);
 // Finds the cause of tasks that fail, hang or lose their worker, by comparing what happens to
 // one unit on other workers and to other units on one worker. Performs no I/O.
 //
-// - A bad worker keeps failing after its unit has succeeded elsewhere. It is excluded: its failures
-//   count against no unit, until it commits again.
+// - A bad worker keeps failing or crashing after its unit has succeeded elsewhere. It is excluded:
+//   its failures count against no unit, until it commits again.
 // - A bad unit keeps failing, hanging or ending its workers while other units do not. The job
 //   pauses.
 // - Anything else is an outage. The job pauses when a unit has failed for outage_timeout.
@@ -56,8 +57,9 @@ class FailurePolicy {
         suspects_held_until_(now) {}
 
   void add_worker(WorkerState& worker, base::TimePoint now);
-  void remove_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks,
-                     base::TimePoint now);
+  // has_healthier_worker: another worker is known to complete or to survive its tasks.
+  void remove_worker(WorkerState& worker, std::span<const UnitTask> lost_tasks,
+                     bool has_healthier_worker, base::TimePoint now);
   // task is unset if its units have been committed elsewhere.
   void record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,
                       const std::optional<UnitTask>& task, base::TimePoint now);
@@ -105,6 +107,7 @@ class FailurePolicy {
     base::Duration failing_time{0};
     std::string last_failure;
 
+    // This group omits workers that may be the cause of their own departure.
     uint32_t loss_count = 0;
     Exposure fleet_exposure_at_first_loss;
     double lost_attempt_seconds = 0;  // After the first loss.
@@ -112,6 +115,7 @@ class FailurePolicy {
 
   void record_unit_failure(const UnitTask& task, pb::FailureKind kind, UnitHistory& history,
                            base::TimePoint now);
+  void record_crash(WorkerState& worker, base::TimePoint now);
   void record_loss(const WorkerState& worker, const UnitTask& task, base::TimePoint now);
   void record_fault(UnitHistory& history, base::TimePoint now);
   void update_exposure(base::TimePoint now);

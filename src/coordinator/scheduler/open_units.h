@@ -17,6 +17,8 @@ struct RetryState {
   bool has_interrupted_read = false;  // Until they are assigned again.
   // The units have failed on these workers, or were moved from them.
   std::vector<WorkerId> avoided_worker_ids;
+  // A worker that had committed nothing has lost a retry, so the next goes to one that has.
+  bool needs_proven_worker = false;
   // A run has failed or is suspect, so its units are retried one by one to find the cause.
   bool is_retried_singly = false;
   // Each move doubles the timeouts, so that units which are slow everywhere move seldom.

@@ -288,7 +288,7 @@ void Scheduler::erase_worker(WorkerState& worker) {
     const std::vector<UnitRange> parts = open_units_.get_assignees().list_overlaps(read.units);
     if (!parts.empty()) lost_tasks.push_back({{parts[0].begin, read.units.end}, read.assigned_at});
   }
-  failure_policy_.remove_worker(worker, lost_tasks, now_);
+  failure_policy_.remove_worker(worker, lost_tasks, has_healthier_worker(worker, lost_tasks), now_);
 
   const base::TimePoint interrupted_at = worker.is_silent ? worker.reported_at : now_;
   while (!worker.attempts.empty()) abort_attempt(worker, worker.attempts.back().id, interrupted_at);
@@ -343,6 +343,7 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
   const base::Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
   attempt.listed_at = now_;
   attempt.reported_compute_time = std::chrono::microseconds(reported_attempt.compute_us());
+  attempt.pull_time = std::chrono::microseconds(reported_attempt.pulled_us());
   attempt.inactive_time = std::chrono::microseconds(reported_attempt.inactive_us());
   attempt.max_inactive_time = std::max(attempt.max_inactive_time, attempt.inactive_time);
   attempt.blocked_since = now_ - blocked_time;
@@ -421,6 +422,8 @@ void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_i
     counters_.set_repeated_attempt_count(counters_.repeated_attempt_count() + 1);
   }
   RunState& run = runs_.at(attempt.units.begin);
+  run.retry.needs_proven_worker |=
+      attempt.is_retry && interrupted_at && worker.committed_unit_count == 0;
   if (run.attempt_ids.size() == 1) {
     run.retry.merge({.is_retry = true,
                      .interrupted_at = interrupted_at,

@@ -157,6 +157,7 @@ class Scheduler {
   bool is_available(const WorkerState& worker) const;
   bool has_late_read(const WorkerState& worker) const;
   bool is_preferred(const WorkerState& worker) const;
+  bool has_healthier_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks) const;
   void update_queues(WorkerState& worker);
   void defer_worker(WorkerQueue& queue, WorkerState& worker);
   bool accepts_units(const WorkerState& worker, UnitRange units, const RetryState& retry);
@@ -231,7 +232,8 @@ class Scheduler {
   void update_stall(WorkerState& worker, bool has_missed_deadline);
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
                             const Prediction& prediction);
-  void check_running_attempt(AttemptState& attempt, const Prediction& prediction);
+  void check_running_attempt(const WorkerState& worker, AttemptState& attempt,
+                             const Prediction& prediction);
   bool is_overtaken(UnitRange units) const;
   bool is_delaying_grants(const WorkerState& worker) const;
   bool allows_repeated_read(const WorkerState& worker, UnitRange units,
@@ -292,7 +294,7 @@ class Scheduler {
   std::vector<WorkerCheck> worker_checks_;
   WorkerQueue grant_queue_;
   WorkerQueue read_queue_;
-  std::vector<WorkerId> preferred_worker_ids_;  // Some of them, as of the last tick.
+  std::vector<WorkerId> preferred_worker_ids_;  // The lowest of them, as of the last tick.
   uint32_t trainer_count_ = 0;
   uint64_t slot_count_ = 0;  // Of the trainers.
   size_t read_count_ = 0;

@@ -94,7 +94,7 @@ void Scheduler::check_worker(WorkerState& worker) {
     if (is_movable) {
       check_queued_attempt(worker, attempt, prediction);
     } else {
-      check_running_attempt(attempt, prediction);
+      check_running_attempt(worker, attempt, prediction);
     }
     ++index;
   }
@@ -136,7 +136,8 @@ void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& at
   effects_.updates[worker.id].add_recalled_attempt_ids(attempt.id);
 }
 
-void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& prediction) {
+void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& attempt,
+                                      const Prediction& prediction) {
   const UnitRange units = attempt.units;
   const base::Duration attempt_time = timing_.get_attempt_time(units.size());
   const base::Duration backup_time = timing_.get_read_time() + attempt_time;
@@ -165,6 +166,7 @@ void Scheduler::check_running_attempt(AttemptState& attempt, const Prediction& p
   run.retry.is_retry = true;
   if (prediction.misses_deadline && !prediction.is_uncertain) {
     run.retry.interrupted_at = prediction.delayed_since;
+    run.retry.needs_proven_worker |= attempt.is_retry && worker.committed_unit_count == 0;
   }
   backup_requests_.insert(units.begin);
 }

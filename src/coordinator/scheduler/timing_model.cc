@@ -61,7 +61,7 @@ TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulate
 void TimingModel::reset_attempt_times(base::Duration emulated_time) {
   mean_speed_ = 0;
   mean_run_length_ = 1;
-  push_times_ = compute_times_ = inactive_times_ = server_waits_ = {};
+  pull_times_ = push_times_ = compute_times_ = inactive_times_ = server_waits_ = {};
   if (emulated_time == kZero) return;
   compute_times_.add_sample(emulated_time, sample_span_);
   inactive_times_.add_sample(emulated_time, sample_span_);
@@ -90,6 +90,8 @@ base::Duration TimingModel::record_commit(const AttemptState& attempt, base::Tim
   const base::Duration early_start = std::max(kZero, options_.grant_lead_time);
   const base::Duration server_wait = std::max(kZero, idle_time - early_start);
   server_waits_.add_sample(server_wait, sample_span_);
+  pull_times_.add_sample(attempt.pull_time, sample_span_);
+  committed_grant_time_ = std::max(committed_grant_time_, attempt.granted_at);
   if (attempt.phase == pb::ATTEMPT_PUSHING) {
     push_times_.add_sample(now - attempt.blocked_since, sample_span_);
   }
@@ -196,7 +198,28 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
   prediction.remaining_time =
       is_silent ? Prediction::kInfinite : planned_time + kOverrunRatio * prediction.overrun;
   prediction.misses_deadline |= is_silent;
+  add_pull_delay(attempt, now, prediction);
   return prediction;
+}
+
+// Waits for pulls add up, although none of them is late. The fleet's longest sum does not extend
+// this deadline, because that is the slow link's own.
+void TimingModel::add_pull_delay(const AttemptState& attempt, base::TimePoint now,
+                                 Prediction& prediction) const {
+  const base::Duration usual_time = pull_times_.get_mean();
+  const base::Duration overrun = attempt.pull_time - usual_time;
+  if (attempt.phase == pb::ATTEMPT_PUSHING || overrun < usual_time ||
+      overrun <= get_max_overrun({}, attempt.prior_attempt_count) ||
+      (prediction.misses_deadline && !prediction.is_uncertain)) {
+    return;
+  }
+  prediction.overrun += overrun;
+  if (prediction.remaining_time != Prediction::kInfinite)
+    prediction.remaining_time += kOverrunRatio * overrun;
+  prediction.delayed_since = attempt.started_at;
+  prediction.misses_deadline = true;
+  // The servers are not the cause if a whole attempt has fitted into the overrun.
+  prediction.is_uncertain = committed_grant_time_ < now - overrun;
 }
 
 Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadState& read,

@@ -103,6 +103,9 @@ class TimingModel {
   size_t get_attempt_limit(const WorkerState& worker) const;
 
  private:
+  void add_pull_delay(const AttemptState& attempt, base::TimePoint now,
+                      Prediction& prediction) const;
+
   SchedulerOptions options_;
   uint64_t sample_span_;
   double mean_speed_ = 0;  // In units per second.
@@ -110,6 +113,8 @@ class TimingModel {
   double mean_read_length_ = 0;
   base::Duration partial_read_time_{0};
   RecentDurations read_times_;
+  base::TimePoint committed_grant_time_;  // The latest of the attempts that have committed.
+  RecentDurations pull_times_;
   RecentDurations push_times_;
   RecentDurations compute_times_;
   RecentDurations inactive_times_;

@@ -37,6 +37,22 @@ bool Scheduler::is_preferred(const WorkerState& worker) const {
          !timing_.is_slow(worker) && !has_late_attempt(worker) && !has_late_read(worker);
 }
 
+// Returns whether a worker that has committed can take the lost tasks, or another has survived an
+// attempt for longer than worker survived them.
+bool Scheduler::has_healthier_worker(const WorkerState& worker,
+                                     std::span<const UnitTask> lost_tasks) const {
+  if (lost_tasks.empty() || fixed_assignment_) return false;
+  const base::TimePoint started_at =
+      std::ranges::min(lost_tasks, {}, &UnitTask::started_at).started_at;
+  return std::ranges::any_of(workers_, [&](const auto& entry) {
+    const WorkerState& other = entry.second;
+    if (other.id == worker.id || other.failures || !is_available(other)) return false;
+    return (!other.attempts.empty() && other.attempts.front().granted_at < started_at) ||
+           (other.committed_unit_count > 0 &&
+            std::ranges::binary_search(preferred_worker_ids_, other.id));
+  });
+}
+
 void Scheduler::update_queues(WorkerState& worker) {
   worker_checks_[worker.check_index].due_at = now_;
   grant_queue_.update_worker(worker, get_grant_priority(worker));
@@ -49,7 +65,8 @@ void Scheduler::defer_worker(WorkerQueue& queue, WorkerState& worker) {
   worker_checks_[worker.check_index].due_at = now_;
 }
 
-// A retry goes to a preferred worker, or to any if the fleet has none for it.
+// A retry goes to a preferred worker, or to any if the fleet has none for it. The same holds among
+// those for a worker that has committed, if the retry needs one.
 bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const RetryState& retry) {
   if (!retry.is_retry) return true;
   const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &failure_policy_);
@@ -72,9 +89,17 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
     return candidate != nullptr && is_preferred(*candidate) &&
            !retry.avoids_worker(candidate->id) && !has_attempt(*candidate, units);
   };
-  return fixed_assignment_ || is_candidate(&worker) ||
-         std::ranges::none_of(preferred_worker_ids_, is_candidate,
-                              std::bind_front(&Scheduler::find_worker, this));
+  if (fixed_assignment_) return true;
+  const auto is_proven_candidate = [&](const WorkerState* candidate) {
+    return is_candidate(candidate) && candidate->committed_unit_count > 0;
+  };
+  const auto find_by_id = std::bind_front(&Scheduler::find_worker, this);
+  if (retry.needs_proven_worker &&
+      std::ranges::any_of(preferred_worker_ids_, is_proven_candidate, find_by_id)) {
+    return is_proven_candidate(&worker);
+  }
+  return is_candidate(&worker) ||
+         std::ranges::none_of(preferred_worker_ids_, is_candidate, find_by_id);
 }
 
 // Returns the first unassigned range from first_index on that the worker accepts.

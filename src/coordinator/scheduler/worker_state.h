@@ -36,6 +36,7 @@ struct AttemptState {
   base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
   base::TimePoint listed_at;   // The last report that listed it, or else the grant.
   base::Duration reported_compute_time{0};
+  base::Duration pull_time{0};  // See WorkerReport.Attempt.pulled_us.
   base::Duration inactive_time{0};
   base::Duration max_inactive_time{0};
   base::TimePoint blocked_since;

@@ -263,7 +263,9 @@ void FleetSimulation::send_report(Worker& worker) {
     auto& reported_attempt = *report.add_attempts();
     reported_attempt.set_attempt_id(attempt.id);
     reported_attempt.set_phase(attempt.phase);
-    reported_attempt.set_compute_us((is_computing ? phase_time : attempt.compute_time) / 1us);
+    reported_attempt.set_compute_us((attempt.compute_time + (is_computing ? phase_time : 0s)) /
+                                    1us);
+    reported_attempt.set_pulled_us(attempt.pull_time / 1us);
     if (!is_computing && attempt.phase != pb::ATTEMPT_QUEUED) {
       reported_attempt.set_blocked_us(phase_time / 1us);
     } else if (is_computing && !options_.uses_cpu) {
@@ -297,7 +299,9 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
   for (const Worker::Attempt& attempt : std::vector(worker.attempts)) {
     const bool is_revoked = std::ranges::count(update.revoked_attempt_ids(), attempt.id) > 0;
     const bool is_recalled = std::ranges::count(update.recalled_attempt_ids(), attempt.id) > 0;
-    if (attempt.phase == pb::ATTEMPT_COMPUTING) {
+    const bool is_between_computations =
+        attempt.phase == pb::ATTEMPT_PULLING && attempt.finished_pull_count > 0;
+    if (attempt.phase == pb::ATTEMPT_COMPUTING || is_between_computations) {
       find_attempt(worker, attempt.id)->is_revoked |= is_revoked;
     } else if (is_revoked ||
                (attempt.phase == pb::ATTEMPT_QUEUED && (is_recalled || worker.is_draining))) {
@@ -321,10 +325,15 @@ void FleetSimulation::start_next_attempt(Worker& worker) {
     if (next_attempt == nullptr || attempt.unit < next_attempt->unit) next_attempt = &attempt;
   }
   if (next_attempt == nullptr || busy_count == options_.thread_count) return;
-  enter_phase(worker, *next_attempt, pb::ATTEMPT_PULLING,
-              kPullTime + std::max(draw_server_delay(next_attempt->unit_count),
-                                   queue_exchange(worker, *next_attempt, kPullByteFraction)));
+  start_pull(worker, *next_attempt);
   start_next_attempt(worker);
+}
+
+void FleetSimulation::start_pull(Worker& worker, Worker::Attempt& attempt) {
+  enter_phase(worker, attempt, pb::ATTEMPT_PULLING,
+              kPullTime + worker.pull_delay +
+                  std::max(draw_server_delay(attempt.unit_count),
+                           queue_exchange(worker, attempt, kPullByteFraction)));
 }
 
 // Ends the attempt's current phase, or tries again later if a fault prevents that.
@@ -340,9 +349,11 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
   const std::vector<protocol::UnitId> units = list_units(attempt->unit, attempt->unit_count);
   if (attempt->phase == pb::ATTEMPT_PULLING) {
     for (const protocol::UnitId unit : units) {
-      if (on_computation) on_computation(worker, unit);
+      if (on_computation && attempt->finished_pull_count == 0) on_computation(worker, unit);
     }
-    const double slowdown = worker.speed > 0 ? 1 / worker.speed : 1;
+    ++attempt->finished_pull_count;
+    attempt->pull_time += std::min(now_ - attempt->phase_started_at, rpc::kNodeTimeout);
+    const double slowdown = (worker.speed > 0 ? 1 / worker.speed : 1) / options_.pull_count;
     return enter_phase(
         worker, *attempt, pb::ATTEMPT_COMPUTING,
         base::scale_duration(get_run_time(attempt->unit, attempt->unit_count), slowdown));
@@ -352,13 +363,17 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
       handle_commit(worker, attempt_id, compute_time);
     });
   }
+  if (attempt->finished_pull_count < options_.pull_count) {
+    attempt->compute_time += now_ - attempt->phase_started_at;
+    return start_pull(worker, *attempt);
+  }
   const bool has_failed = worker.fails_unit && std::ranges::any_of(units, worker.fails_unit);
   if (has_failed) add_failure(worker).set_attempt_id(attempt_id);
   if (has_failed || attempt->is_revoked) {
     drop_attempt(worker, attempt_id);
     send_report(worker);
   } else {
-    attempt->compute_time = now_ - attempt->phase_started_at;
+    attempt->compute_time += now_ - attempt->phase_started_at;
     worker.unreported_cpu_time += attempt->compute_time;
     enter_phase(worker, *attempt, pb::ATTEMPT_PUSHING,
                 kStageTime + std::max(draw_server_delay(attempt->unit_count),
@@ -380,8 +395,8 @@ void FleetSimulation::drop_attempt(Worker& worker, protocol::AttemptId attempt_i
   if (attempt == nullptr) return;
   const bool is_computing = attempt->phase == pb::ATTEMPT_COMPUTING;
   if (!worker.is_silent && worker.speed > 0) {
-    repeated_seconds_ +=
-        base::to_seconds(is_computing ? now_ - attempt->phase_started_at : attempt->compute_time);
+    repeated_seconds_ += base::to_seconds(attempt->compute_time +
+                                          (is_computing ? now_ - attempt->phase_started_at : 0s));
   }
   erase_attempt(worker, attempt_id);
 }

@@ -23,6 +23,8 @@ struct FleetOptions {
   uint32_t compute_time_ms = 0;
   // Otherwise units sleep, or wait for another process.
   bool uses_cpu = true;
+  // An attempt alternates this many times between a pull and an equal share of its computation.
+  uint32_t pull_count = 1;
   // The mean of an exponential delay that each pull and each stage takes in addition.
   base::Duration server_delay{0};
   // The time for which a pull or a stage of that many units occupies all servers. Unset means 0.
@@ -63,6 +65,7 @@ class FleetSimulation {
     double speed = 1;  // 0 hangs the compute thread.
     bool is_silent = false;
     bool reaches_servers = true;
+    base::Duration pull_delay{0};
     std::function<bool(protocol::UnitId)> fails_unit;
     double fetch_speed = 1;
     std::function<bool(protocol::UnitRange)> fails_read;
@@ -81,7 +84,9 @@ class FleetSimulation {
       uint32_t unit_count = 1;
       pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
       base::TimePoint phase_started_at;
-      base::Duration compute_time{0};
+      base::Duration compute_time{0};  // Before the current phase.
+      base::Duration pull_time{0};
+      uint32_t finished_pull_count = 0;
       bool is_revoked = false;
     };
     WorkerId id = kNoWorker;
@@ -152,6 +157,7 @@ class FleetSimulation {
   void send_report(Worker& worker);
   void receive_update(Worker& worker, const pb::WorkerUpdate& update);
   void start_next_attempt(Worker& worker);
+  void start_pull(Worker& worker, Worker::Attempt& attempt);
   void advance_attempt(Worker& worker, protocol::AttemptId attempt_id);
   void enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
                    base::Duration duration);
