@@ -306,7 +306,7 @@ void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
 void Scheduler::set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length) {
   RetryState retry = open_units_.erase_units(units);
   retry.run_length = run_length;
-  record_reassignment_time(retry);
+  record_reassignment_time(retry.interrupted_at);
   open_units_.insert_units(units, worker.id, std::move(retry));
 }
 

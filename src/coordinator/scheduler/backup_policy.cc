@@ -6,6 +6,7 @@ namespace spotps::coordinator {
 
 bool needs_backup(const Prediction& prediction, base::Duration time_to_block,
                   base::Duration backup_time) {
+  if (prediction.is_overdue) return true;
   if (prediction.misses_deadline) return prediction.remaining_time > backup_time;
   // The backup must save at least the time that it costs.
   return prediction.remaining_time > std::max(time_to_block, 2 * backup_time);
@@ -30,7 +31,7 @@ bool BackupBudget::allows_backup(const Prediction& prediction, base::TimePoint n
   if (prediction.is_uncertain) {
     return now - std::max(probed_at_, prediction.delayed_since) > probe_interval_;
   }
-  return prediction.misses_deadline || balance_ > 0;
+  return prediction.misses_deadline || prediction.is_overdue || balance_ > 0;
 }
 
 double BackupBudget::charge_backup(const Prediction& prediction, base::Duration attempt_time,

@@ -102,7 +102,6 @@ void Scheduler::grant_prepared_backup(UnitRange units) {
   if (WorkerState* reader = find_backup_worker(read_queue_, units)) {
     run.backup_reader_id = reader->id;
     reader->backup_index = units.begin;
-    record_reassignment_time(run.retry);
     assign_backup(*reader, units);
   }
 }
@@ -204,7 +203,9 @@ void Scheduler::start_run(WorkerState& worker, UnitRange units) {
 
 void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
   RunState& run = runs_.at(units.begin);
-  record_reassignment_time(run.retry);
+  record_reassignment_time(run.retry.interrupted_at);
+  if (units.begin >= run.retry.aborted_end) run.retry.aborted_at.reset();
+  record_reassignment_time(run.retry.aborted_at);
   if (!run.attempt_ids.empty()) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
     backup_requests_.erase(units.begin);

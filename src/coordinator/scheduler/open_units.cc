@@ -5,6 +5,7 @@ namespace spotps::coordinator {
 void RetryState::merge(const RetryState& other) {
   is_retry |= other.is_retry;
   if (!interrupted_at) interrupted_at = other.interrupted_at;
+  if (!aborted_at) aborted_at = other.aborted_at;
   has_interrupted_read |= other.has_interrupted_read;
   for (const WorkerId worker_id : other.avoided_worker_ids) {
     if (!avoids_worker(worker_id)) avoided_worker_ids.push_back(worker_id);

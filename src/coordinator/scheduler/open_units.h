@@ -14,6 +14,8 @@ struct RetryState {
   bool is_retry = false;
   // When the fault began from which the next read or attempt recovers.
   std::optional<base::TimePoint> interrupted_at;
+  // The same for the units before aborted_end, whose recovery ends only with a grant.
+  std::optional<base::TimePoint> aborted_at;
   bool has_interrupted_read = false;  // Until they are assigned again.
   // The units have failed on these workers, or were moved from them.
   std::vector<WorkerId> avoided_worker_ids;

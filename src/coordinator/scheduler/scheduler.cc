@@ -266,10 +266,11 @@ void Scheduler::count_reassignment(WorkerState& worker) {
   counters_.set_reassignment_count(counters_.reassignment_count() + 1);
 }
 
-void Scheduler::record_reassignment_time(RetryState& retry) {
-  if (const auto interrupted_at = std::exchange(retry.interrupted_at, std::nullopt)) {
+// Resets interrupted_at.
+void Scheduler::record_reassignment_time(std::optional<base::TimePoint>& interrupted_at) {
+  if (const auto start_time = std::exchange(interrupted_at, std::nullopt)) {
     counters_.set_max_reassignment_seconds(
-        std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *interrupted_at)));
+        std::max(counters_.max_reassignment_seconds(), base::to_seconds(now_ - *start_time)));
   }
 }
 
@@ -425,10 +426,12 @@ void Scheduler::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_i
   run.retry.needs_proven_worker |=
       attempt.is_retry && interrupted_at && worker.committed_unit_count == 0;
   if (run.attempt_ids.size() == 1) {
-    run.retry.merge({.is_retry = true,
-                     .interrupted_at = interrupted_at,
-                     .is_retried_singly = failure_policy_.has_suspect(attempt.units),
-                     .aborted_end = attempt.units.end});
+    run.retry.merge(
+        {.is_retry = true,
+         .interrupted_at = interrupted_at,
+         .aborted_at = run.retry.interrupted_at ? run.retry.interrupted_at : interrupted_at,
+         .is_retried_singly = failure_policy_.has_suspect(attempt.units),
+         .aborted_end = attempt.units.end});
   }
   effects_.aborted_attempt_ids.push_back(attempt_id);
   erase_attempt(worker, attempt_id);

@@ -135,7 +135,7 @@ class Scheduler {
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
   void count_reassignment(WorkerState& worker);
-  void record_reassignment_time(RetryState& retry);
+  void record_reassignment_time(std::optional<base::TimePoint>& interrupted_at);
   WorkerState* find_worker(WorkerId worker_id);
   bool is_loading() const { return min_clock_ == protocol::kLoadClock; }
   bool requires_preparation() const { return spec_.prepares_runs() && !is_loading(); }

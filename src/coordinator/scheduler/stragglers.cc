@@ -164,7 +164,7 @@ void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& a
   }
   run.backup_cost = backup_budget_.charge_backup(prediction, attempt_time, now_);
   run.retry.is_retry = true;
-  if (prediction.misses_deadline && !prediction.is_uncertain) {
+  if ((prediction.misses_deadline || prediction.is_overdue) && !prediction.is_uncertain) {
     run.retry.interrupted_at = prediction.delayed_since;
     run.retry.needs_proven_worker |= attempt.is_retry && worker.committed_unit_count == 0;
   }

@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/timing_model.h"
 
+#include <utility>
+
 namespace spotps::coordinator {
 namespace {
 
@@ -19,6 +21,17 @@ constexpr int kOverrunRatio = 2;
 constexpr size_t kMaxAttemptsPerSlot = 18;
 // A longer typical wait means that requests are queueing at the servers.
 constexpr base::Duration kMaxUnloadedServerWait = 100ms;
+// If more computations than this finish although they were overdue, a hang looks like a long unit.
+constexpr double kMaxOverdueFraction = 0.005;
+constexpr double kOverdueSampleSpan = 256;
+
+// Returns whether a computation has used half of the time between its expected end and the last
+// moment for a backup. The other half is for a worker to become free.
+bool is_overdue(base::Duration compute_time, base::Duration expected_time) {
+  constexpr base::Duration kLastBackupTime =
+      rpc::kReassignmentDeadline - rpc::kWorkerHeartbeatInterval / 2;
+  return expected_time < kLastBackupTime && 2 * compute_time > expected_time + kLastBackupTime;
+}
 
 // Returns the overrun that predicts a finish kReassignmentDeadline late, unless recent attempts
 // varied by more. It doubles with each further attempt, so a unit that is slow everywhere gets few.
@@ -59,7 +72,7 @@ TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulate
 }
 
 void TimingModel::reset_attempt_times(base::Duration emulated_time) {
-  mean_speed_ = 0;
+  mean_speed_ = overdue_fraction_ = 0;
   mean_run_length_ = 1;
   pull_times_ = push_times_ = compute_times_ = inactive_times_ = server_waits_ = {};
   if (emulated_time == kZero) return;
@@ -73,6 +86,14 @@ void TimingModel::set_worker_count(size_t worker_count) {
 
 void TimingModel::record_computation(WorkerState& worker, const AttemptState& attempt) {
   const base::Duration unit_time = attempt.reported_compute_time / attempt.units.size();
+  // Only a worker's next computation tells a long unit from a worker that has become slow.
+  const bool was_overdue = std::exchange(
+      worker.was_overdue,
+      !compute_times_.is_empty() && is_overdue(attempt.reported_compute_time,
+                                               attempt.units.size() * get_expected_time(worker)));
+  const bool was_unit_long = was_overdue && unit_time < kSlowRatio * get_typical_compute_time();
+  overdue_fraction_ +=
+      (static_cast<double>(was_unit_long) - overdue_fraction_) / kOverdueSampleSpan;
   worker.add_compute_time(unit_time);
   compute_times_.add_sample(unit_time, sample_span_);
   if (const double speed = get_speed(worker); speed > 0) {
@@ -169,9 +190,16 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
   Prediction prediction;
   base::Duration overrun = kZero;
   bool is_silent = worker.is_silent;
+  const AttemptState* blocked = attempt.is_blocked() ? &attempt : worker.find_pull();
+  // Another attempt's pull explains no delay from before its start.
+  if (blocked != nullptr && attempt.phase == pb::ATTEMPT_COMPUTING &&
+      compute_time - expected_time - (now - blocked->blocked_since) >
+          get_max_overrun({}, attempt.prior_attempt_count)) {
+    blocked = nullptr;
+  }
   if (is_silent) {
     prediction.delayed_since = worker.reported_at;
-  } else if (const AttemptState* blocked = attempt.is_blocked() ? &attempt : worker.find_pull()) {
+  } else if (blocked != nullptr) {
     prediction.delayed_since = blocked->blocked_since;
     prediction.is_uncertain = !blocked->isolated_since;
     // The end of a pull is not reported at once, so only a report shows that it is still waiting.
@@ -187,6 +215,9 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
     overrun = now - prediction.delayed_since - expected_time;
     prediction.misses_deadline =
         overrun > get_max_overrun(compute_times_, attempt.prior_attempt_count);
+    prediction.is_overdue = attempt.phase == pb::ATTEMPT_COMPUTING && !attempt.is_backup() &&
+                            !prediction.is_uncertain && overdue_fraction_ <= kMaxOverdueFraction &&
+                            is_overdue(compute_time, expected_time);
     // Without an expected time, only the deadline can be missed.
     if (prediction.is_uncertain && !prediction.misses_deadline) overrun = kZero;
     is_silent = attempt.inactive_time - inactive_times_.get_mean() >

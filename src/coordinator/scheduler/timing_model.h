@@ -35,6 +35,8 @@ struct Prediction {
   base::TimePoint delayed_since;
   // It will finish more than kReassignmentDeadline late, and later than recent attempts did.
   bool misses_deadline = false;
+  // It may be hung, and a later backup would start after kReassignmentDeadline.
+  bool is_overdue = false;
   // No comparable attempt has finished, so the delay may be the whole fleet's.
   bool is_uncertain = false;
 };
@@ -110,6 +112,8 @@ class TimingModel {
   uint64_t sample_span_;
   double mean_speed_ = 0;  // In units per second.
   double mean_run_length_ = 1;
+  // Of the recent computations, those that were overdue although their worker was not slow.
+  double overdue_fraction_ = 0;
   double mean_read_length_ = 0;
   base::Duration partial_read_time_{0};
   RecentDurations read_times_;

@@ -82,6 +82,7 @@ struct WorkerState {
   // Per unit. Zero until three attempts have been measured.
   std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;
+  bool was_overdue = false;  // Its last computation.
 
   // What it holds, as of its last report that acknowledged input_sequence. That can include units
   // which are assigned to another worker.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "fleet_simulation.h"
 
 namespace spotps::coordinator {
@@ -101,6 +103,108 @@ TEST(FaultyWorkersTest, SlowOrPausedServersCauseFewBackupsOfUnitsWithManyPulls) 
     EXPECT_LE(counters.backup_attempt_count(), 3);
     EXPECT_EQ(counters.reassignment_count(), 0);
   }
+}
+
+bool is_running_elsewhere(FleetSimulation& fleet, const Worker& worker, protocol::UnitId unit) {
+  return std::ranges::any_of(fleet.get_status().workers(), [&](const pb::WorkerStatus& other) {
+    return other.worker_id() != worker.id &&
+           std::ranges::count(fleet.get_worker(other.worker_id() - 1).attempts, unit,
+                              &Worker::Attempt::unit) > 0;
+  });
+}
+
+// Hangs the next attempt of the worker at index 0 in a busy loop. Returns the seconds until another
+// worker starts its unit.
+double measure_replacement_seconds(FleetSimulation& fleet) {
+  std::optional<protocol::UnitId> hung_unit;
+  double hang_seconds = 0;
+  double start_seconds = INFINITY;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (unit == hung_unit) start_seconds = std::min(start_seconds, fleet.get_elapsed_seconds());
+    if (hung_unit || worker.id != 1 || is_running_elsewhere(fleet, worker, unit)) return;
+    worker.speed = 0;
+    hung_unit = unit;
+    hang_seconds = fleet.get_elapsed_seconds();
+  };
+  fleet.run_for(90s);
+  fleet.on_computation = nullptr;
+  return start_seconds - hang_seconds;
+}
+
+TEST(FaultyWorkersTest, HungUnitMovesInTimeBesideSlowWorkers) {
+  for (const base::Duration unit_time : {1s, 2s, 3s}) {
+    SCOPED_TRACE(unit_time / 1s);
+    FleetSimulation fleet(
+        {.worker_count = 8, .get_unit_time = [&](protocol::UnitId) { return unit_time; }});
+    fleet.run_for(10s);
+    fleet.get_worker(1).speed = 0.3;
+    fleet.get_worker(2).speed = 0.1;
+    fleet.run_for(40s);
+    EXPECT_LT(measure_replacement_seconds(fleet), 10);
+  }
+}
+
+TEST(FaultyWorkersTest, BusyLoopMovesInTimeIfUnitsTakeUnderTenSeconds) {
+  for (const base::Duration unit_time : {5000ms, 7000ms, 9000ms, 9500ms}) {
+    SCOPED_TRACE(unit_time / 1ms);
+    FleetSimulation fleet({.worker_count = 4,
+                           .partition_count = 2,
+                           .staleness_bound = 0,
+                           .get_unit_time = [&](protocol::UnitId) { return unit_time; }});
+    fleet.run_for(60s);
+    fleet.take_measurements();
+    fleet.run_for(60s);
+    EXPECT_EQ(fleet.take_measurements().counters.backup_attempt_count(), 0);
+    EXPECT_LT(measure_replacement_seconds(fleet), 10);
+  }
+}
+
+TEST(FaultyWorkersTest, UnitsOfSecondsThatVaryWidelyAreSeldomRepeated) {
+  for (const double sigma : {0.2, 1.0}) {
+    for (const int scale : {12, 32}) {
+      SCOPED_TRACE(fmt::format("sigma {}, {} s", sigma, scale / 4));
+      const auto get_time = make_log_normal_times(sigma);
+      FleetSimulation fleet({.worker_count = 8, .get_unit_time = [&](protocol::UnitId unit) {
+                               return scale * get_time(unit);
+                             }});
+      fleet.run_for(200s);
+      fleet.take_measurements();
+      fleet.run_for(1500s);
+      EXPECT_LT(fleet.take_measurements().repeated_fraction, 0.05);
+    }
+  }
+}
+
+TEST(FaultyWorkersTest, HungThreadMovesInTimeWhileOtherThreadsPull) {
+  FleetSimulation fleet({.worker_count = 2,
+                         .thread_count = 8,
+                         .partition_count = 3000,
+                         .get_unit_time = [](protocol::UnitId) { return 1ms; },
+                         .pull_count = 40});
+  for (size_t index = 0; index < 2; ++index) fleet.get_worker(index).pull_delay = 40ms;
+  fleet.run_for(5s);
+  std::optional<protocol::UnitId> hung_unit;
+  int start_count = 0;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (!hung_unit) worker.hung_unit = hung_unit = unit;
+    start_count += static_cast<int>(unit == hung_unit);
+  };
+  fleet.run_for(10s);
+  EXPECT_EQ(start_count, 2);
+}
+
+TEST(FaultyWorkersTest, ReassignmentTimeIncludesTheNewRead) {
+  FleetOptions options{
+      .worker_count = 4, .partition_count = 1, .clock_count = 1, .store_latency = 3s};
+  options.scheduling.set_prepares_runs(true);
+  FleetSimulation fleet(options);
+  bool has_killed = false;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
+    if (!std::exchange(has_killed, true)) fleet.schedule(1ms, [&] { fleet.kill_worker(worker); });
+  };
+  fleet.run_for(60s);
+  const double seconds = fleet.take_measurements().counters.max_reassignment_seconds();
+  EXPECT_NEAR(seconds, 3, 0.2);
 }
 
 }  // namespace

@@ -341,8 +341,8 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
   Worker::Attempt* attempt = find_attempt(worker, attempt_id);
   if (attempt == nullptr) return;
   const bool is_computing = attempt->phase == pb::ATTEMPT_COMPUTING;
-  const bool can_advance =
-      is_computing ? worker.speed > 0 : worker.reaches_servers && now_ >= servers_resume_at_;
+  const bool can_advance = is_computing ? worker.speed > 0 && attempt->unit != worker.hung_unit
+                                        : worker.reaches_servers && now_ >= servers_resume_at_;
   if (worker.is_silent || !can_advance) {
     return schedule(kRetryInterval, [=, this, &worker] { advance_attempt(worker, attempt_id); });
   }

@@ -62,7 +62,8 @@ class FleetSimulation {
  public:
   // A worker process. Tests inject faults by setting the first group of fields.
   struct Worker {
-    double speed = 1;  // 0 hangs the compute thread.
+    double speed = 1;                           // 0 hangs the compute thread.
+    std::optional<protocol::UnitId> hung_unit;  // Hangs only the thread that computes it.
     bool is_silent = false;
     bool reaches_servers = true;
     base::Duration pull_delay{0};
