@@ -282,6 +282,19 @@ TEST_F(WorkerSessionTest, ReportsTheTimeSinceTheProcessUsedCpuOrWaitedForAServer
   EXPECT_EQ(measure_inactive_seconds(0ms), 0);
 }
 
+TEST_F(WorkerSessionTest, ReportsTheSumOfItsPullsWithAtMostOneSecondForEach) {
+  start_attempt(1);
+  for (const base::Duration delay : {250ms, 500ms, 1500ms}) {
+    start_pull(1);
+    const SentMessage pull = take_message(Message::kPullRequest);
+    run_with_heartbeats(delay);
+    send_reply(pull, "pull_reply {}", "rows");
+    network_.take_messages(Message::kPullRequest);
+  }
+  run_with_heartbeats(1s);
+  EXPECT_NEAR(take_last_report().attempts(0).pulled_us() / 1e6, 1.75, 0.01);
+}
+
 TEST_F(WorkerSessionTest, ConnectsToANewServerBeforeItHasReplicas) {
   pb::Message update = parse_message("worker_update { " + describe_map(2) + " }");
   update.mutable_worker_update()->mutable_shard_map()->mutable_servers(2)->set_incarnation(9);
