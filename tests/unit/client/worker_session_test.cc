@@ -286,10 +286,10 @@ TEST_F(WorkerSessionTest, ReportsTheSumOfItsPullsWithAtMostOneSecondForEach) {
   start_attempt(1);
   for (const base::Duration delay : {250ms, 500ms, 1500ms}) {
     start_pull(1);
-    const SentMessage pull = take_message(Message::kPullRequest);
     run_with_heartbeats(delay);
-    send_reply(pull, "pull_reply {}", "rows");
-    network_.take_messages(Message::kPullRequest);
+    for (const SentMessage& pull : network_.take_messages(Message::kPullRequest)) {
+      send_reply(pull, "pull_reply {}", "rows");
+    }
   }
   run_with_heartbeats(1s);
   EXPECT_NEAR(take_last_report().attempts(0).pulled_us() / 1e6, 1.75, 0.01);
