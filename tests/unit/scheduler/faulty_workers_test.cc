@@ -1,6 +1,7 @@
 // Workers that stay connected or come back, but complete no unit in time.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <utility>
 
@@ -157,6 +158,18 @@ TEST(FaultyWorkersTest, BusyLoopMovesInTimeIfUnitsTakeUnderTenSeconds) {
     EXPECT_EQ(fleet.take_measurements().counters.backup_attempt_count(), 0);
     EXPECT_LT(measure_replacement_seconds(fleet), 10);
   }
+}
+
+TEST(FaultyWorkersTest, BusyLoopMovesInTimeIfUnitsTakeLonger) {
+  FleetSimulation fleet({.worker_count = 4,
+                         .partition_count = 2,
+                         .staleness_bound = 0,
+                         .get_unit_time = [](protocol::UnitId) { return 15s; }});
+  fleet.run_for(60s);
+  const double seconds = measure_replacement_seconds(fleet);
+  EXPECT_LT(seconds, 30);
+  // Known issue: journal/bugs/known-hung-thread-long-units.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
 }
 
 TEST(FaultyWorkersTest, UnitsOfSecondsThatVaryWidelyAreSeldomRepeated) {
