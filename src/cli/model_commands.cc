@@ -47,10 +47,13 @@ Status score_input(const PredictOptions& options) {
   const absl::Cleanup remove_scratch_directory = [&] {
     static_cast<void>(base::get_posix_file_system().remove_path(scratch_directory));
   };
-  ASSIGN_OR_RETURN(const pb::Manifest manifest,
-                   models::make_model_manifest(model.get_metadata().input_schema(), options.input,
-                                               scratch_directory));
-  return models::ModelScorer(model).write_predictions(manifest, write_standard_output);
+  const models::ModelScorer scorer(model);
+  data::InputOptions input = options.input;
+  input.weight_detection = scorer.make_weight_detection();
+  ASSIGN_OR_RETURN(
+      const pb::Manifest manifest,
+      models::make_model_manifest(model.get_metadata().input_schema(), input, scratch_directory));
+  return scorer.write_predictions(manifest, write_standard_output);
 }
 
 Status print_predictions(PredictOptions options) {

@@ -51,7 +51,6 @@ struct Candidate {
 
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<pb::InputFile> files;
-  std::set<std::string> listed_locations;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = options.locations[index];
     if (location.starts_with(kSyntheticPrefix)) {
@@ -63,14 +62,13 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
                      is_listed ? options.listings->at(location) : list_input_files(location));
     if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
     return base::Completion([&, matches = std::move(matches)]() mutable {
-      for (pb::InputFile& file : matches) {
-        if (listed_locations.insert(file.location()).second) files.push_back(std::move(file));
-      }
+      std::ranges::move(matches, std::back_inserter(files));
       return Status();
     });
   };
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
                                           count_listing_threads(options.locations), list_location));
+  remove_duplicate_files(files);
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());
   for (size_t index = 0; index < files.size(); ++index)

@@ -1,6 +1,11 @@
 #include "data/input_files.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <filesystem>
+#include <utility>
 
 #include "base/ordered_tasks.h"
 #include "object_store/content_fingerprint.h"
@@ -14,6 +19,28 @@ object_store::FileInfo make_file_info(const pb::InputFile& file) {
           .byte_count = file.byte_count(),
           .version = file.version(),
           .fingerprint = {file.content_hash(), file.sample_time_ms()}};
+}
+
+// The size and the time guard against a file system that reuses inode numbers, as FUSE may.
+std::string get_file_identity(const pb::InputFile& file) {
+  if (object_store::is_url(file.location())) return file.location();
+  struct stat attributes {};
+  if (::stat(file.location().c_str(), &attributes) != 0 || attributes.st_ino == 0)
+    return file.location();
+  return fmt::format("{} {} {} {}", attributes.st_dev, attributes.st_ino, file.byte_count(),
+                     file.version());
+}
+
+// Returns the length of the common suffix of the file's path and its canonical path.
+size_t measure_canonical_suffix(const pb::InputFile& file) {
+  std::error_code error;
+  const std::string canonical_path = std::filesystem::canonical(file.location(), error);
+  const std::string path = std::filesystem::path(file.location()).lexically_normal();
+  if (error) return 0;
+  if (path == canonical_path) return SIZE_MAX;
+  return std::mismatch(path.rbegin(), path.rend(), canonical_path.rbegin(), canonical_path.rend())
+             .first -
+         path.rbegin();
 }
 
 }  // namespace
@@ -30,6 +57,18 @@ Result<std::vector<pb::InputFile>> list_input_files(const std::string& location)
     file.set_version(std::move(listed_file.version));
   }
   return files;
+}
+
+void remove_duplicate_files(std::vector<pb::InputFile>& files) {
+  absl::flat_hash_map<std::string, pb::InputFile*> kept_files;
+  for (pb::InputFile& file : files) {
+    const auto [entry, is_new] = kept_files.try_emplace(get_file_identity(file), &file);
+    if (is_new) continue;
+    const bool is_better =
+        measure_canonical_suffix(file) > measure_canonical_suffix(*entry->second);
+    (is_better ? std::exchange(entry->second, &file) : &file)->clear_location();
+  }
+  std::erase_if(files, [](const pb::InputFile& file) { return file.location().empty(); });
 }
 
 int count_listing_threads(const std::vector<std::string>& locations) {

@@ -13,6 +13,10 @@ namespace spotps::data {
 // Returns the files that location names, sorted, with location, byte_count and version set.
 Result<std::vector<pb::InputFile>> list_input_files(const std::string& location);
 
+// Keeps one entry of each file. Of a local file's paths, it keeps the first with the fewest links,
+// since that has the file's own position in name order and its own partitions.
+void remove_duplicate_files(std::vector<pb::InputFile>& files);
+
 // Returns the number of threads that should list or inspect locations.
 int count_listing_threads(const std::vector<std::string>& locations);
 

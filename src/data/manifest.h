@@ -29,6 +29,8 @@ struct InputOptions {
   bool is_read_by_workers = false;
   // The model depends on the field indexes, so a binary file must have those of model_schema.
   bool uses_field_indexes = false;
+  // Applies with is_scoring and LABEL_IGNORED.
+  pb::WeightDetection weight_detection = {};
   // If not null, it may hold the files of locations that have just been listed.
   std::shared_ptr<Listings> listings = nullptr;
 };

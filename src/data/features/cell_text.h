@@ -14,7 +14,7 @@
 namespace spotps::data {
 
 // The InputSchema::reading_version of new models.
-inline constexpr uint32_t kReadingVersion = 2;
+inline constexpr uint32_t kReadingVersion = 3;
 
 struct BooleanSpelling {
   std::string_view true_text;
@@ -68,6 +68,11 @@ inline bool lacks_fraction_characters(std::string_view cell) {
 }
 
 bool is_missing_number(std::string_view cell);
+
+// Whether cell is how an export without labels fills its label column.
+inline bool is_missing_label(std::string_view cell) {
+  return cell.empty() || cell == "?" || is_missing_number(cell);
+}
 
 bool contains_digit(std::string_view cell);
 

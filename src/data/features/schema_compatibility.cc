@@ -255,7 +255,8 @@ std::vector<std::string> list_version_dependent_columns(const pb::InputSchema& s
     if (has_version_0 && column.depends_on_reading_version()) names.push_back(column.name());
   }
   for (const pb::ColumnProfile& profile : schema.profiles()) {
-    if (profile.has_version_2_keys()) names.push_back(profile.name());
+    const bool spans_version_2 = std::min(schema.reading_version(), other_version) < 2;
+    if (spans_version_2 && profile.has_version_2_keys()) names.push_back(profile.name());
   }
   return names;
 }
@@ -331,6 +332,10 @@ Status apply_model_schema(InputOptions& options) {
   if (options.is_scoring) {
     schema = model_schema;
     schema.set_negative_sampling_rate(model_schema.validation_negative_sampling_rate());
+    if (options.label_type == pb::LABEL_IGNORED) {
+      *schema.mutable_weight_detection() = options.weight_detection;
+      schema.mutable_weight_detection()->set_is_inherited(given_schema.weight_column().empty());
+    }
   } else {
     schema = get_warm_start_schema(model_schema, given_schema);
   }

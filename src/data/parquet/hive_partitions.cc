@@ -33,24 +33,32 @@ std::string get_absolute_directory(const std::string& location) {
 
 }  // namespace
 
-std::vector<HivePartition> parse_hive_partitions(std::string_view location) {
-  if (location.starts_with("http")) location = location.substr(0, location.find('?'));
+std::vector<HivePartition> parse_hive_partitions(std::string_view location,
+                                                 uint32_t reading_version) {
+  const bool is_http = location.starts_with("http") && object_store::is_url(location);
+  if (is_http) location = location.substr(0, location.find('?'));
   std::vector<HivePartition> partitions;
   for (size_t end = 0; (end = location.find('/')) != std::string_view::npos;
        location.remove_prefix(end + 1)) {
-    const size_t name_size = location.substr(0, end).find('=');
-    if (name_size == 0 || name_size == std::string_view::npos) continue;
-    const std::string_view value = location.substr(name_size + 1, end - name_size - 1);
+    std::string directory(location.substr(0, end));
+    // A URL escapes the directory's name, which has Hive's escapes.
+    if (is_http && (reading_version >= 3 || directory.find('=') == std::string::npos)) {
+      directory = decode_percent_escapes(directory);
+    }
+    const size_t name_size = directory.find('=');
+    if (name_size == 0 || name_size == std::string::npos) continue;
+    const std::string value = directory.substr(name_size + 1);
     partitions.push_back(
-        {decode_percent_escapes(location.substr(0, name_size)),
+        {decode_percent_escapes(directory.substr(0, name_size)),
          value == "__HIVE_DEFAULT_PARTITION__" ? "" : decode_percent_escapes(value)});
   }
   return partitions;
 }
 
-std::string find_partition_value(std::string_view location, std::string_view name) {
+std::string find_partition_value(std::string_view location, std::string_view name,
+                                 uint32_t reading_version) {
   std::string value;
-  for (const HivePartition& partition : parse_hive_partitions(location)) {
+  for (const HivePartition& partition : parse_hive_partitions(location, reading_version)) {
     if (equals_ignoring_case(partition.name, name)) value = partition.value;
   }
   return value;

@@ -129,7 +129,8 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
     if (needs_only_model_columns && !model_names.contains(name)) continue;
     ColumnSample& column_sample = sample[convert_to_lowercase(name)];
     if (index >= std::ssize(columns)) {
-      std::string value = find_partition_value(file.location(), name);
+      std::string value =
+          find_partition_value(file.location(), name, options.schema.reading_version());
       if (!value.empty()) column_sample.cells.push_back(std::move(value));
     } else if (columns[index].unsupported_type.empty()) {
       column_sample.file_kind = columns[index].kind;

@@ -50,7 +50,7 @@ size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) 
   const size_t line_end = text.find('\n');
   const std::string_view line = text.substr(0, line_end + 1);
   if (quoting == pb::QUOTING_NONE || line.find('"') == kNotFound) return line_end;
-  if (quoting == pb::QUOTING_DETECT && line.find("\\\"") != kNotFound &&
+  if (quoting == pb::QUOTING_DETECT && has_escaped_quote(line) &&
       CellSplitter(separator)
           .split_row(trim_line(line.substr(0, line_end)), QuoteSyntax::kBackslash)
           .ok()) {

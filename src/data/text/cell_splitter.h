@@ -22,6 +22,11 @@ enum class QuoteSyntax {
 // Returns the syntax that is tried first.
 QuoteSyntax get_quote_syntax(pb::Quoting quoting);
 
+// Whether row may have the syntax kBackslash.
+inline bool has_escaped_quote(std::string_view row) {
+  return row.find("\\\"") != std::string_view::npos;
+}
+
 // Returns the index of the first newline in text that is outside quoted cells, or npos. text must
 // start at the start of a row.
 size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting);

@@ -42,7 +42,7 @@ class DelimitedParser final : public RowParser {
   }
 
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
-    if (checks_multiline_rows_) RETURN_IF_ERROR(check_joined_lines(row));
+    if (checks_multiline_rows_) RETURN_IF_ERROR(splitter_.check_joined_lines(row));
     const Status split_status = splitter_.split_row(row);
     const Cells cells = splitter_.get_cells();
     const bool has_quote_error = !split_status.ok() && row.find('"') != std::string_view::npos;
@@ -70,23 +70,6 @@ class DelimitedParser final : public RowParser {
       }
     }
     return size;
-  }
-
-  // Two stray quotes would make one cell of all the rows between them.
-  Status check_joined_lines(std::string_view row) {
-    const size_t first_end = row.find('\n');
-    if (first_end == std::string_view::npos) return {};
-    const std::string_view leading_lines = row.substr(0, row.rfind('\n'));
-    if (!splitter_.is_complete_row(row.substr(leading_lines.size() + 1)) ||
-        !(splitter_.is_complete_row(row.substr(0, first_end)) ||
-          splitter_.is_complete_row(leading_lines.substr(leading_lines.rfind('\n') + 1))) ||
-        !splitter_.split_row(row).ok()) {
-      return {};
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "quotes join {} lines that are also complete rows (pass --quoting none if "
-                      "quotes are ordinary text, or --multiline-rows if cells contain newlines)",
-                      absl::c_count(row, '\n') + 1);
   }
 
   // Training skips the empty rows that spreadsheets write, since they have no label. Prediction

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data/features/cell_text.h"
+#include "data/features/format_rules.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -42,23 +43,73 @@ pb::FeatureSyntax detect_feature_syntax(const std::vector<Tokens>& rows) {
   return counts[0] > 0 && counts[1] == 0 ? pb::FEATURE_INDEX : pb::FEATURE_INDEX_VALUE;
 }
 
-// LABEL:WEIGHT looks like the first feature of a row without a label. Unless an option or the model
-// says that rows have weights, both the labels and the weights must vary.
-bool detect_label_weights(const std::vector<Tokens>& rows, const pb::InputSchema& schema,
-                          pb::LabelType label_type) {
-  const pb::LabelType head_type = label_type == pb::LABEL_IGNORED ? pb::LABEL_BINARY : label_type;
-  const size_t weighted_count = absl::c_count_if(rows, [&](const Tokens& tokens) {
-    return absl::c_count(tokens[0], ':') == 1 && parse_label(get_head(tokens[0]), head_type).ok();
-  });
-  if (label_type == pb::LABEL_IGNORED) {
-    return !schema.weight_column().empty() && weighted_count == rows.size();
-  }
-  if (!schema.weight_column().empty()) return true;
+bool is_weighted_label(std::string_view token, pb::LabelType label_type) {
+  return absl::c_count(token, ':') == 1 && parse_label(get_head(token), label_type).ok();
+}
+
+bool vary_in_label_and_weight(const std::vector<Tokens>& rows) {
   const auto varies = [&](auto get_part) {
     return absl::c_any_of(
         rows, [&](const Tokens& tokens) { return get_part(tokens[0]) != get_part(rows[0][0]); });
   };
-  return weighted_count == rows.size() && varies(get_head) && varies(get_tail);
+  return varies(get_head) && varies(get_tail);
+}
+
+// LABEL:WEIGHT looks like the first feature of a row without a label. Unless an option or the model
+// says that rows have weights, both the labels and the weights must vary.
+bool detect_label_weights(const std::vector<Tokens>& rows, const pb::InputSchema& schema,
+                          pb::LabelType label_type) {
+  const auto is_weighted = [&](const Tokens& tokens) {
+    return is_weighted_label(tokens[0], label_type);
+  };
+  return !schema.weight_column().empty() ||
+         (absl::c_all_of(rows, is_weighted) && vary_in_label_and_weight(rows));
+}
+
+// Whether the row's first token is no feature, or none that the model could score.
+bool starts_with_label(const Tokens& tokens, const pb::WeightDetection& detection) {
+  const std::string_view head = get_head(tokens[0]);
+  const std::optional<uint64_t> index = parse_feature_index(head);
+  return !has_colon(tokens[0]) || !index ||
+         absl::c_linear_search(detection.absent_indexes(), *index) ||
+         absl::c_any_of(std::span(tokens).subspan(1), [&](std::string_view token) {
+           return get_head(token) == head || absl::c_count(token, ':') > 1;
+         });
+}
+
+// As detect_label_weights, for rows that need no labels. The model's input had weights, but these
+// rows may have weights, plain labels or neither.
+Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
+                                    const pb::InputSchema& schema) {
+  if (schema.weight_column().empty()) return false;
+  const pb::WeightDetection& detection = schema.weight_detection();
+  const auto may_have_label = [&](const Tokens& tokens) {
+    return !has_colon(tokens[0]) || is_weighted_label(tokens[0], detection.label_type());
+  };
+  if (!absl::c_all_of(rows, may_have_label)) return false;
+  if (rows.empty() || absl::c_any_of(rows, [&](const Tokens& tokens) {
+        return starts_with_label(tokens, detection);
+      })) {
+    return true;
+  }
+  // A rating is followed by a user and an item.
+  if (detection.label_type() == pb::LABEL_REAL &&
+      absl::c_all_of(rows, [](const Tokens& tokens) { return tokens.size() <= 2; })) {
+    return false;
+  }
+  const auto has_binary_features = [](const Tokens& tokens) {
+    return absl::c_all_of(std::span(tokens).subspan(1), [](std::string_view token) {
+      return parse_number(get_tail(token)) == 1;
+    });
+  };
+  if (!detection.is_inherited() ||
+      (vary_in_label_and_weight(rows) && absl::c_all_of(rows, has_binary_features)))
+    return true;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the row starts with {}, which may be LABEL:WEIGHT (pass --weight-column {}) or "
+      "a feature (start every row with the label 0)",
+      quote_text(rows[0][0]), kLibsvmWeightColumn);
 }
 
 }  // namespace
@@ -81,7 +132,11 @@ Status detect_libsvm_dialect(std::span<const std::string_view> lines, const pb::
     if (Tokens tokens = split_tokens(line); !tokens.empty()) rows.push_back(std::move(tokens));
   }
   layout.set_feature_syntax(detect_feature_syntax(rows));
-  layout.set_has_label_weights(detect_label_weights(rows, schema, label_type));
+  ASSIGN_OR_RETURN(const bool has_label_weights,
+                   label_type == pb::LABEL_IGNORED
+                       ? detect_ignored_weights(rows, schema)
+                       : detect_label_weights(rows, schema, label_type));
+  layout.set_has_label_weights(has_label_weights);
   layout.set_has_label(
       label_type != pb::LABEL_IGNORED || layout.has_label_weights() || rows.empty() ||
       !absl::c_all_of(rows, [](const Tokens& tokens) { return has_colon(tokens[0]); }));

@@ -1,5 +1,6 @@
 #include "data/text/row_splitter.h"
 
+#include "data/features/cell_text.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -14,6 +15,7 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
       splitter_(separator_.front()),
       syntax_(get_quote_syntax(schema.quoting())),
       detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
+      has_decimal_comma_(schema.decimal_separator() == ","),
       has_trailing_separator_(layout.has_trailing_separator()) {
   const std::vector<Column> columns = make_columns(schema, layout);
   column_count_ = min_cell_count_ = columns.size();
@@ -32,7 +34,7 @@ Status RowSplitter::split_row(std::string_view row) {
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {
-    if (row.find("\\\"") != kNotFound && try_syntax(row, QuoteSyntax::kBackslash)) return {};
+    if (has_escaped_quote(row) && try_syntax(row, QuoteSyntax::kBackslash)) return {};
     const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
     if ((!is_unclosed || accepts_unclosed_quotes_) && row.find('\n') == kNotFound &&
         try_literal_quotes(row)) {
@@ -50,10 +52,39 @@ std::optional<std::string_view> RowSplitter::get_label_cell() const {
   return label_index_ ? std::optional(cells_[*label_index_]) : std::nullopt;
 }
 
-bool RowSplitter::is_complete_row(std::string_view line) {
+bool RowSplitter::is_complete_row(std::string_view line, std::string_view known_label) {
   if (!try_literal_quotes(trim_line(line))) return false;
   const std::string_view label = get_label_cell().value_or("");
-  return label.empty() || parse_label(label, pb::LABEL_REAL).ok();
+  return label == known_label || is_missing_label(label) ||
+         parse_cell_number(label, has_decimal_comma_) || parse_label(label, pb::LABEL_REAL).ok();
+}
+
+Status RowSplitter::check_joined_lines(std::string_view row) {
+  if (row.find('\n') == kNotFound || !split_row(row).ok()) return {};
+  const std::string label(get_label_cell().value_or(""));
+  const auto take_complete_row = [&](std::string_view& text) {
+    const std::string_view line = take_line(text);
+    return !trim_blanks(line).empty() && is_complete_row(line, label);
+  };
+  std::string_view text = row;
+  const bool is_first_complete = take_complete_row(text);
+  bool is_previous_complete = false;
+  size_t inner_count = 0;
+  size_t complete_inner_count = 0;
+  for (; text.find('\n') != kNotFound; ++inner_count) {
+    is_previous_complete = take_complete_row(text);
+    complete_inner_count += is_previous_complete;
+  }
+  // A cell in the first or the last column makes the last or the first line complete anyway.
+  const bool has_inner_rows = complete_inner_count > std::max<size_t>(inner_count / 2, 1);
+  if (!has_inner_rows &&
+      !((is_first_complete || is_previous_complete) && take_complete_row(text))) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "quotes join {} lines that are also complete rows (pass --quoting none if "
+                    "quotes are ordinary text, or --multiline-rows if cells contain newlines)",
+                    inner_count + 2);
 }
 
 bool RowSplitter::try_syntax(std::string_view row, QuoteSyntax syntax) {

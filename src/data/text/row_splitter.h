@@ -26,8 +26,13 @@ class RowSplitter {
   // Requires a successful split_row. Returns nullopt if there is no label column.
   std::optional<std::string_view> get_label_cell() const;
 
-  // Whether line has every column and a valid label, if its stray quotes are literal text.
-  bool is_complete_row(std::string_view line);
+  // Whether line has every column, if its stray quotes are literal text, and a label that is valid,
+  // missing or equal to known_label.
+  bool is_complete_row(std::string_view line, std::string_view known_label = "");
+
+  // Two stray quotes make one cell of all the rows between them. Returns kFailedPrecondition if the
+  // lines of row look like such rows.
+  Status check_joined_lines(std::string_view row);
 
   // Whether an unclosed quote is literal text. Most tab-separated files are never quoted.
   bool accepts_unclosed_quotes() const { return accepts_unclosed_quotes_; }
@@ -41,6 +46,7 @@ class RowSplitter {
   CellSplitter splitter_;
   QuoteSyntax syntax_;
   bool detects_syntax_;
+  bool has_decimal_comma_;
   bool accepts_unclosed_quotes_;
   bool has_trailing_separator_;
   bool accepts_trailing_separator_;

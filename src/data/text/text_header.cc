@@ -18,11 +18,21 @@ namespace {
 
 constexpr int kMaxTitleRowCount = 16;
 
-NameList split_cells(std::string_view row, char separator, const pb::InputSchema& schema) {
+// Tries the syntaxes in RowSplitter's order. column_count is 0 while it is unknown.
+NameList split_cells(std::string_view row, char separator, const pb::InputSchema& schema,
+                     size_t column_count = 0) {
   CellSplitter splitter(separator);
-  if (!splitter.split_row(row, get_quote_syntax(schema.quoting())).ok()) {
-    SPOTPS_CHECK(splitter.split_row(row, QuoteSyntax::kLenient).ok());
-  }
+  const auto try_syntax = [&](QuoteSyntax syntax, size_t cell_count) {
+    return splitter.split_row(row, syntax).ok() &&
+           (cell_count == 0 || splitter.get_cells().size() == cell_count);
+  };
+  const auto try_syntaxes = [&](size_t cell_count) {
+    return try_syntax(get_quote_syntax(schema.quoting()), cell_count) ||
+           (schema.quoting() == pb::QUOTING_DETECT && has_escaped_quote(row) &&
+            try_syntax(QuoteSyntax::kBackslash, cell_count));
+  };
+  SPOTPS_CHECK(try_syntaxes(column_count) || try_syntaxes(0) ||
+               try_syntax(QuoteSyntax::kLenient, 0));
   NameList cells;
   for (const std::string_view cell : splitter.get_cells()) cells.Add(std::string(cell));
   return cells;
@@ -188,7 +198,7 @@ Status check_first_label(const std::vector<NameList>& rows, const pb::InputSchem
     return {};
   }
   const std::string& label = rows[0][index];
-  if (has_label(rows[0]) || label.empty() || label == "?" || is_missing_number(label)) return {};
+  if (has_label(rows[0]) || is_missing_label(label)) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "the first row has the label {}, as a title or a row of units would; expected a "
@@ -199,8 +209,10 @@ Status check_first_label(const std::vector<NameList>& rows, const pb::InputSchem
 Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
                           const pb::InputSchema& schema, TextHeader& header) {
   const char separator = detect_separator(prefix.get_row(), schema);
+  const std::vector<std::string_view> lines = prefix.get_lines();
   std::vector<NameList> rows;
-  for (const std::string_view line : prefix.get_lines()) {
+  rows.reserve(lines.size());
+  for (const std::string_view line : lines) {
     rows.push_back(split_cells(line, separator, schema));
   }
   pb::TextLayout& layout = header.layout;
@@ -220,8 +232,14 @@ Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
   const auto has_trailing_separator = [&](const NameList& cells) {
     return cells.size() == column_count + 1 && cells.rbegin()->empty();
   };
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = split_cells(lines[index + has_header], separator, schema, column_count);
+  }
   layout.set_has_trailing_separator(2 * absl::c_count_if(rows, has_trailing_separator) >
                                     std::ssize(rows));
+  if (has_header && schema.format() == pb::FORMAT_CSV && !schema.multiline_rows()) {
+    RETURN_IF_ERROR(RowSplitter(schema, layout).check_joined_lines(prefix.get_row()));
+  }
   return label_type == pb::LABEL_IGNORED ? check_first_label(rows, schema, layout) : Status();
 }
 

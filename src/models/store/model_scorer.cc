@@ -27,6 +27,21 @@ Status check_predictive(const pb::ModelMetadata& metadata) {
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()), index_(model, 0) {}
 
+pb::WeightDetection ModelScorer::make_weight_detection() const {
+  pb::WeightDetection detection;
+  detection.set_label_type(get_model(settings_.kind()).get_label_type());
+  // Any index is a valid rating, so an absent one may be a new user.
+  if (detection.label_type() != pb::LABEL_BINARY) return detection;
+  // The label -1 is the intercept's key.
+  detection.add_absent_indexes(UINT64_MAX);
+  std::vector<float> values(1 + settings_.factor_count());
+  for (const uint64_t key : {0, 1}) {
+    index_.read_values({&key, 1}, values);
+    if (std::ranges::count(values, 0) == std::ssize(values)) detection.add_absent_indexes(key);
+  }
+  return detection;
+}
+
 void ModelScorer::predict_batch(const data::ExampleBatch& batch,
                                 std::vector<float>& predictions) const {
   Predictor(settings_).predict(batch, *this, predictions);

@@ -23,6 +23,8 @@ class ModelScorer {
     index_.read_values(keys, values);
   }
 
+  pb::WeightDetection make_weight_detection() const;
+
   // Appends one prediction for each row.
   void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 

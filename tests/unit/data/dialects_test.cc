@@ -53,6 +53,46 @@ TEST_F(QuotingTest, QuotesThatJoinCompleteRowsRequireAnOption) {
   EXPECT_THAT(read_text(text), SizeIs(3));
 }
 
+TEST_F(QuotingTest, StrayQuotesMergeNoRowsWhateverTheirLabels) {
+  options_.label_type = pb::LABEL_IGNORED;
+  for (const char* label : {"\\N", "NULL", "NA", "?"}) {
+    EXPECT_THAT(read_text(fmt::format("label\tquery\n{0}\t\"red\n{0}\ttv 55\"\n", label)),
+                SizeIs(2))
+        << label;
+  }
+  for (const char* label : {"\\N", "unknown"}) {
+    EXPECT_THAT(get_text_error(fmt::format("label,query\n{0},\"red\n{0},tv 55\"\n", label)),
+                HasSubstr("input:2: quotes join 2 lines"));
+  }
+  options_.label_type = pb::LABEL_REAL;
+  for (const char* last_line : {"NULL,tv 55\"", "yes,tv 55\"", "tv 55\""}) {
+    EXPECT_THAT(
+        get_text_error(fmt::format("label,query\n1,\"red\n0,lamp\n1,desk\n{}\n", last_line)),
+        HasSubstr("input:2: quotes join 4 lines"));
+  }
+  EXPECT_THAT(read_text("label,query\n1,\"red\nblue, green\nand, more\"\n"), SizeIs(1));
+  options_.schema.set_decimal_separator(",");
+  EXPECT_THAT(get_text_error("rating;query\n4,5;\"red\n3,5;tv 55\"\n"),
+              HasSubstr("input:2: quotes join 2 lines"));
+}
+
+TEST_F(QuotingTest, AStrayQuoteInTheHeaderMergesNoRows) {
+  for (const char* text :
+       {"label,\"query\n1,tv 55\"\n0,x\n", "label,\"query\n0,lamp\n1,tv 55\"\n0,x\n"}) {
+    EXPECT_THAT(get_text_error(text), HasSubstr("input:1: quotes join"));
+  }
+  EXPECT_THAT(read_text("label,\"search\nquery\",site\n1,a,b\n"), SizeIs(1));
+}
+
+TEST_F(QuotingTest, BackslashEscapesBeforeAnEmptyLastCellAreNoTrailingSeparator) {
+  for (const auto& [escaped_cell, cell] : {std::pair(R"({\"os\":1,\"v\":2})", R"({"os":1,"v":2})"),
+                                           std::pair(R"(55\", led)", R"(55", led)")}) {
+    const std::string row = fmt::format("1,\"{}\",s,\n", escaped_cell);
+    EXPECT_EQ(read_text(fmt::format("label,device,site,coupon\n{0}{0}", row)).at(0),
+              (Row{1, {get_csv_key("device", cell), get_csv_key("site", "s")}}));
+  }
+}
+
 TEST_F(QuotingTest, StrayQuotesAfterTheSampleOfACompressedFileAreRefused) {
   std::string text = "label\tquery\n";
   while (text.size() < 33 << 20) text += "1\t" + std::string(1000, 'x') + "\n";

@@ -1,0 +1,49 @@
+"""predict with a model that was trained on LIBSVM rows that start with LABEL:WEIGHT."""
+
+import pytest
+
+from harness import run_spotps
+
+
+def write_rows(path, rows):
+    path.write_text("".join(f"{row}\n" for row in rows))
+    return path
+
+
+def train_model(directory, rows, *arguments):
+    run_spotps("train", "--data", write_rows(directory / "train.svm", rows), *arguments,
+               "--weight-column=label", "--coordinator-count=1", "--servers=2", "--workers=1",
+               "--output", directory / "out")
+
+    def predict_rows(rows, *arguments, check=True):
+        return run_spotps("predict", "--model", directory / "out/model", *arguments, "--data",
+                          write_rows(directory / "score.svm", rows), check=check)
+    return predict_rows
+
+
+def test_click_weights_are_no_features_and_features_are_no_weights(tmp_path):
+    features = [f"1:{index % 4 + 1} {2 + index % 2}:0.5" for index in range(2000)]
+    labels = [int(index % 4 > 1 and index % 3 > 0) for index in range(2000)]
+    predict_rows = train_model(tmp_path, [f"{label}:{4 - 2 * label} {row}"
+                                          for label, row in zip(labels, features)])
+    expected = predict_rows(f"0 {row}" for row in features).stdout
+    for heads in (["0:4", "1"], ["0:4", "1:2"], ["0:4", "0:4"], ["1:3", "1:3"]):
+        rows = [f"{heads[label]} {row}" for label, row in zip(labels, features)]
+        assert predict_rows(rows).stdout == expected, heads
+    result = predict_rows(features, check=False)
+    assert result.returncode != 0 and result.stdout == ""
+    assert all(text in result.stderr for text in ['score.svm:1', '"1:1"', "--weight-column label"])
+    assert predict_rows(["1:3 2:1"], "--weight-column=label").stdout == \
+        predict_rows(["2:1"]).stdout == predict_rows(["0 2:1"]).stdout
+
+
+@pytest.mark.parametrize("rating_format", ["{}", "{}.5"])
+def test_rating_weights_are_no_features(tmp_path, rating_format):
+    pairs = [(index % 20, 20 + index // 20 % 20) for index in range(4000)]
+    features = [f"{user}:1 {item}:1" for user, item in pairs]
+    rows = [f"{rating_format.format(1 + user % 3 + item % 2)}:{1 + index % 7} {features[index]}"
+            for index, (user, item) in enumerate(pairs)]
+    predict_rows = train_model(tmp_path, rows, "--model=mf")
+    expected = predict_rows(f"0 {row}" for row in features).stdout
+    assert predict_rows(rows).stdout == expected
+    assert predict_rows(features).stdout == expected
