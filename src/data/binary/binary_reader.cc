@@ -95,12 +95,14 @@ class BinaryReader final : public FileReader {
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
     const uint64_t end_row = get_row(end);
-    for (uint64_t row = get_row(begin); row < end_row; row = block_end_row_) {
+    for (uint64_t row = get_row(begin); row < end_row;) {
       if (row < block_first_row_ || row >= block_end_row_)
         RETURN_IF_ERROR(load_block(row, end_row));
-      RETURN_IF_ERROR(deliver_rows(row - block_first_row_,
-                                   std::min(end_row, block_end_row_) - block_first_row_,
-                                   bad_row_budget, callback));
+      ASSIGN_OR_RETURN(
+          const uint64_t row_count,
+          deliver_rows(row - block_first_row_, std::min(end_row, block_end_row_) - block_first_row_,
+                       bad_row_budget, callback));
+      row += row_count;
     }
     return {};
   }
@@ -138,12 +140,30 @@ class BinaryReader final : public FileReader {
                                              : footer_.source_location();
   }
 
-  // begin and end count from the start of the loaded block.
-  Status deliver_rows(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
-                      BatchCallback callback) {
+  // Delivers the rows from begin to end, or to the first with an invalid label, which is a bad row.
+  // Returns their number. begin and end count from the start of the loaded block.
+  Result<uint64_t> deliver_rows(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
+                                BatchCallback callback) {
     const uint64_t stored_count = decoder_.get_header().row_count;
     ExampleBatch batch =
         decoder_.get_rows(std::min(begin, stored_count), std::min(end, stored_count));
+    labels_.clear();
+    for (const float number : batch.labels) {
+      const std::optional<float> label = convert_label(number, file_.manifest.label_type());
+      if (!label) break;
+      labels_.push_back(*label);
+    }
+    if (labels_.size() < batch.labels.size()) {
+      end = begin + labels_.size() + 1;
+      if (bad_row_budget == 0) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}: row {} has label {}; expected 0, 1 or -1 (raise --max-bad-rows to "
+                          "skip malformed rows)",
+                          get_source_location(), block_first_row_ + end,
+                          batch.labels[labels_.size()]);
+      }
+      batch = decoder_.get_rows(begin, end - 1);
+    }
     batch.bad_row_count = end - begin - batch.get_row_count();
     if (batch.bad_row_count > bad_row_budget) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -152,18 +172,9 @@ class BinaryReader final : public FileReader {
                         block_first_row_ + std::max(begin, stored_count) + 1);
     }
     bad_row_budget -= batch.bad_row_count;
-    labels_.clear();
-    for (const float number : batch.labels) {
-      const std::optional<float> label = convert_label(number, file_.manifest.label_type());
-      if (!label) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "{}: row {} has label {}; expected 0, 1 or -1", get_source_location(),
-                          block_first_row_ + begin + labels_.size() + 1, number);
-      }
-      labels_.push_back(*label);
-    }
     batch.labels = labels_;
-    return callback(batch);
+    RETURN_IF_ERROR(callback(batch));
+    return end - begin;
   }
 
   Status load_page(uint64_t row) {

@@ -33,6 +33,22 @@ class RangeTest : public InputTest {
   }
 };
 
+TEST_F(RangeTest, AConvertedLabelThatTheModelRefusesIsABadRow) {
+  options_.label_type = pb::LABEL_REAL;
+  const std::string text_path =
+      write_file("input", "2 1:1\n1 2:1\n-1 3:1\n5 4:1\n0.5 5:1\n0 6:1\n3 7:1\n");
+  const std::string binary_path = convert_to_binary(text_path);
+  options_.label_type = pb::LABEL_BINARY;
+  options_.max_bad_row_count = 4;
+  const Contents expected_contents = read_location(text_path);
+  EXPECT_EQ(expected_contents.bad_row_count, 4);
+  for (const uint64_t range_size : {1, 2, 3, 100}) {
+    EXPECT_EQ(*read_contents(get_manifest({binary_path}), range_size), expected_contents);
+  }
+  options_.max_bad_row_count = 3;
+  EXPECT_THAT(get_location_error(binary_path), HasSubstr("row 7 has label 3; expected 0, 1 or -1"));
+}
+
 TEST_F(RangeTest, EveryRangeSizeYieldsEveryRowOnceAcrossFiles) {
   options_.max_bad_row_count = 3;
   write_file("parts/0", "");
