@@ -40,8 +40,6 @@ def test_converted_files_have_one_key_for_each_boolean(tmp_path):
         assert "was converted with other options" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the binary reader ignores --max-bad-rows for labels")
 def test_invalid_label_of_converted_file_is_skipped(tmp_path):
     path = convert_text(tmp_path / "clicks.csv", "label,site\n" + "1,a\n0,a\n" * 100 + "2,a\n",
                         "--max-bad-rows", 1)
