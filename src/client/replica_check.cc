@@ -27,6 +27,7 @@ Status collect_digests(const ClusterAccess& cluster, const pb::JobReply& job,
     for (const auto& replica : job.shard_map().shards(shard).replicas()) {
       pb::Message& request = requests[replica.server_id()];
       request.set_job_id(job.spec().job_id());
+      request.set_server_name(job.shard_map().servers(replica.server_id()).name());
       request.mutable_replica_query()->set_with_digests(true);
       request.mutable_replica_query()->add_shards(shard);
     }

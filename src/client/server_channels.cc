@@ -69,6 +69,7 @@ RequestId ServerChannels::send_request(Request request) {
   const RequestId request_id = next_request_id_++;
   request.message.set_job_id(job_id_);
   request.message.set_request_id(request_id);
+  request.message.set_server_name(map_.servers(static_cast<int>(request.server_id)).name());
   Channel& channel = channels_.at(request.server_id);
   const base::TimePoint now = clock_.now();
   if (!channel.waiting_since) channel.waiting_since = now;

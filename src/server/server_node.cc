@@ -41,12 +41,12 @@ class ServerNode::Implementation final : public net::TransportHandler,
     if (context_.is_stopped()) return;
     Result<pb::Message> message = protocol::decode_message(frame, role);
     if (!message.ok()) {
-      protocol::send_message(transport_, connection, protocol::make_refusal({}, message.status()));
-      transport_.close(connection);
-      handle_close(connection, message.status());
+      refuse_connection(connection, {}, message.status());
     } else if (link_.owns_connection(connection)) {
       if (link_.handle_message(connection, *message))
         stop_on_error(handle_coordinator_message(*message));
+    } else if (const Status error = check_recipient(*message); !error.ok()) {
+      refuse_connection(connection, *message, error);
     } else if (message->has_coordinator_ping()) {
       pb::Message reply;
       reply.mutable_server_report();
@@ -74,6 +74,19 @@ class ServerNode::Implementation final : public net::TransportHandler,
 
   void stop_on_error(const Status& status) {
     if (!status.ok()) context_.stop_with_error(status);
+  }
+
+  Status check_recipient(const pb::Message& request) const {
+    if (request.server_name().empty() || request.server_name() == get_options().name) return {};
+    return make_error(ErrorCode::kUnavailable, "{} is the address of server {}, not of server {}",
+                      get_options().address, get_options().name, request.server_name());
+  }
+
+  void refuse_connection(net::ConnectionId connection, const pb::Message& request,
+                         const Status& error) {
+    protocol::send_message(transport_, connection, protocol::make_refusal(request, error));
+    transport_.close(connection);
+    handle_close(connection, error);
   }
 
   void handle_link_failure(Status error) override { context_.stop_with_error(std::move(error)); }

@@ -76,12 +76,12 @@ class HolderSelector {
     for (base::Duration timeout = kFirstRequestTimeout;;) {
       Status error = make_error(ErrorCode::kUnavailable, "it has no holder");
       const base::TimePoint round_start_time = std::chrono::steady_clock::now();
-      for (const std::string& address : list_holder_addresses(shard)) {
-        ShardHolder holder{client, job_, shard, address, timeout};
+      for (const pb::ShardMap::Server& server : list_holder_servers(shard)) {
+        ShardHolder holder{client, job_, shard, server.name(), server.address(), timeout};
         error = process(holder);
         if (!holder.has_failed) return error;
         const std::lock_guard lock(mutex_);
-        if (holder.has_timed_out) silent_servers_.insert(address);
+        if (holder.has_timed_out) silent_servers_.insert(server.address());
       }
       const base::TimePoint now = std::chrono::steady_clock::now();
       error = make_error(error.code(), "cannot export shard {} yet: {}", shard, error.message());
@@ -96,16 +96,17 @@ class HolderSelector {
 
  private:
   // A server that has timed out comes last, so that it delays few shards.
-  std::vector<std::string> list_holder_addresses(protocol::ShardId shard) {
+  std::vector<pb::ShardMap::Server> list_holder_servers(protocol::ShardId shard) {
     const std::lock_guard lock(mutex_);
-    std::vector<std::string> addresses;
+    std::vector<pb::ShardMap::Server> servers;
     for (const protocol::ServerId server_id : protocol::list_holders(shard_map_.shards(shard))) {
-      addresses.insert(server_id == first_holder_ids_[shard] ? addresses.begin() : addresses.end(),
-                       shard_map_.servers(server_id).address());
+      servers.insert(server_id == first_holder_ids_[shard] ? servers.begin() : servers.end(),
+                     shard_map_.servers(server_id));
     }
-    std::stable_partition(addresses.begin(), addresses.end(),
-                          [&](const auto& address) { return !silent_servers_.contains(address); });
-    return addresses;
+    std::stable_partition(servers.begin(), servers.end(), [&](const pb::ShardMap::Server& server) {
+      return !silent_servers_.contains(server.address());
+    });
+    return servers;
   }
 
   Status refresh_shard_map(client::OperatorClient& client) {
@@ -154,6 +155,7 @@ Result<client::ServerReply> ShardHolder::call_server(pb::Message request,
                                                      pb::Message::BodyCase reply_type,
                                                      const base::Buffer& payload) {
   request.set_job_id(job.spec().job_id());
+  request.set_server_name(server_name);
   auto reply = client.call_server(address, std::move(request), reply_type, timeout, payload);
   if (reply.ok()) return reply;
   has_timed_out = reply.status().code() == ErrorCode::kDeadlineExceeded;

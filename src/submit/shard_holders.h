@@ -16,6 +16,7 @@ struct ShardHolder {
   client::OperatorClient& client;
   const pb::JobReply& job;
   const protocol::ShardId shard;
+  const std::string& server_name;
   const std::string& address;
   const base::Duration timeout;  // Of one request.
   bool has_failed = false;

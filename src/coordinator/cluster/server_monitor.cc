@@ -29,7 +29,7 @@ void ServerMonitor::start_monitoring(const protocol::JobState& state,
     }
     servers_.emplace_back();
     contacts_.push_back({{rpc::kHeartbeatInterval, contact_time}});
-    handle_session_end(servers_.size() - 1, server.address());
+    handle_session_end(servers_.size() - 1, server.name(), server.address());
   }
 }
 
@@ -62,9 +62,11 @@ void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb:
   record_contact(server_id);
 }
 
-void ServerMonitor::handle_session_end(protocol::ServerId server_id, const std::string& address) {
+void ServerMonitor::handle_session_end(protocol::ServerId server_id, const std::string& name,
+                                       const std::string& address) {
   Liveness& liveness = servers_[server_id].liveness;
   if (liveness == Liveness::kLive) liveness = Liveness::kUnknown;
+  contacts_[server_id].server_name = name;
   contacts_[server_id].probe_address = address;
   start_probe(contacts_[server_id]);
 }
@@ -180,6 +182,7 @@ void ServerMonitor::start_probe(Contact& contact) {
 void ServerMonitor::send_ping(Contact& contact) {
   contact.ping_time = context_.get_running_time();
   pb::Message message;
+  message.set_server_name(contact.server_name);
   message.mutable_coordinator_ping();
   protocol::send_message(context_.transport, contact.probe, message);
 }

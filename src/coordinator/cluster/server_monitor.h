@@ -54,7 +54,8 @@ class ServerMonitor {
   // server_id is at most the number of servers.
   void handle_session_start(protocol::ServerId server_id, const pb::ServerHello& hello,
                             bool is_new_process);
-  void handle_session_end(protocol::ServerId server_id, const std::string& address);
+  void handle_session_end(protocol::ServerId server_id, const std::string& name,
+                          const std::string& address);
   void record_contact(protocol::ServerId server_id);
   void record_report(protocol::ServerId server_id, const pb::ServerReport& report);
   void set_speed(protocol::ServerId server_id, double speed) { servers_[server_id].speed = speed; }
@@ -70,6 +71,7 @@ class ServerMonitor {
   struct Contact {
     rpc::FailureDetector detector;
     net::ConnectionId probe = 0;
+    std::string server_name;
     std::string probe_address;
     base::TimePoint connect_time;  // The executor's, like the transport's timeout.
     base::TimePoint ping_time;

@@ -78,7 +78,9 @@ void ServerSessions::handle_close(net::ConnectionId connection) {
     return monitor_.handle_close(connection);
   }
   const Session& session = entry->second;
-  if (session.server_id) monitor_.handle_session_end(*session.server_id, session.hello.address());
+  if (session.server_id) {
+    monitor_.handle_session_end(*session.server_id, session.hello.name(), session.hello.address());
+  }
   sessions_.erase(entry);
 }
 

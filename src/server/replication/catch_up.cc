@@ -116,7 +116,7 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   const std::optional<protocol::ServerId> source = find_source(*replica);
   if (!source || !has_memory_for_transfer()) return;
   const auto transfer = std::make_shared<Transfer>(
-      Transfer{replica, *source, replicas_.make_empty_rows(), make_request()});
+      Transfer{replica, *source, replicas_.make_empty_rows(), make_request(*source)});
   transfer->request.mutable_snapshot_request()->set_shard(shard);
   transfer->request.mutable_snapshot_request()->set_min_applied_index(
       get_min_snapshot_index(*replica));
@@ -139,7 +139,7 @@ void CatchUp::query_holders(const std::vector<protocol::ShardId>& shards) {
           transport_.connect(map.servers(server_id).address(), net::PeerRole::kServer);
       peer.last_reply_time = context_.now();
     }
-    pb::Message request = make_request();
+    pb::Message request = make_request(server_id);
     *request.mutable_replica_query() = std::move(query);
     protocol::send_message(transport_, peer.connection, request);
   }
@@ -256,9 +256,11 @@ void CatchUp::drop_peer(protocol::ServerId server_id) {
   });
 }
 
-pb::Message CatchUp::make_request() {
+pb::Message CatchUp::make_request(protocol::ServerId server_id) {
+  const protocol::JobState& state = replicas_.get_log().get_state();
   pb::Message request;
-  request.set_job_id(replicas_.get_log().get_state().get_spec().job_id());
+  request.set_job_id(state.get_spec().job_id());
+  request.set_server_name(state.get_shard_map().servers(server_id).name());
   request.set_request_id(++last_request_id_);
   return request;
 }

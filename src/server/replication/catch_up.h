@@ -57,7 +57,7 @@ class CatchUp {
   void finish_chunk(const std::shared_ptr<Transfer>& transfer, const pb::SnapshotReply& reply);
   void install_snapshot(const Transfer& transfer, protocol::LogPosition position);
   void drop_peer(protocol::ServerId server_id);
-  pb::Message make_request();
+  pb::Message make_request(protocol::ServerId server_id);
 
   NodeContext& context_;
   net::Transport& transport_;
