@@ -207,8 +207,9 @@ AttemptOutcome JobState::get_attempt_outcome(AttemptId attempt_id) const {
 }
 
 uint32_t JobState::count_under_replicated_shards() const {
-  const auto& shards = get_shard_map().shards();
-  return shards.size() - std::ranges::count_if(shards, is_fully_synced);
+  return std::ranges::count_if(get_shard_map().shards(), [&](const pb::ShardMap::Shard& shard) {
+    return !is_fully_synced(get_shard_map(), shard);
+  });
 }
 
 void JobState::create_job(const pb::JobSpec& spec) {

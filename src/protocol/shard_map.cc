@@ -43,8 +43,14 @@ std::vector<ServerId> list_holders(const pb::ShardMap::Shard& shard) {
   return holders;
 }
 
-bool is_fully_synced(const pb::ShardMap::Shard& shard) {
-  return std::ranges::count_if(shard.replicas(), &pb::ShardMap::Replica::synced) >= kReplicaCount;
+bool is_colocated(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
+  return map.servers(shard.replicas(0).server_id()).machine() ==
+         map.servers(shard.replicas(1).server_id()).machine();
+}
+
+bool is_fully_synced(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
+  return std::ranges::count_if(shard.replicas(), &pb::ShardMap::Replica::synced) >= kReplicaCount &&
+         !is_colocated(map, shard);
 }
 
 void apply_server_started(const pb::ServerStarted& record, LogIndex log_index, pb::ShardMap& map) {
@@ -94,7 +100,7 @@ void apply_replicas_synced(const pb::ReplicasSynced& record, pb::ShardMap& map) 
         replica.set_synced(true);
       }
     }
-    if (is_fully_synced(shard)) shard.clear_retired_server_ids();
+    if (is_fully_synced(map, shard)) shard.clear_retired_server_ids();
   }
 }
 

@@ -202,7 +202,7 @@ void SimulatedCluster::heal_all_faults() {
 bool SimulatedCluster::is_redundancy_restored() const {
   const pb::ShardMap& map = job_state_.get_shard_map();
   return !map.shards().empty() && std::ranges::all_of(map.shards(), [&](const auto& shard) {
-    return protocol::is_fully_synced(shard) &&
+    return protocol::is_fully_synced(map, shard) &&
            std::ranges::all_of(shard.replicas(), [&](const auto& replica) {
              const auto& server = map.servers(replica.server_id());
              const Host& host = *std::ranges::find(servers, server.name(), &Host::name);

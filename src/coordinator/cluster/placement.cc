@@ -332,7 +332,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
   Layout layout(map, map.shards_size(), capacities);
   const auto is_healthy = [&](protocol::ShardId shard) {
     const auto [first, second] = layout.get_pair(shard);
-    return protocol::is_fully_synced(map.shards(shard)) && is_live(capacities[first]) &&
+    return protocol::is_fully_synced(map, map.shards(shard)) && is_live(capacities[first]) &&
            is_live(capacities[second]);
   };
   move_replicas(
@@ -345,8 +345,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
 
 bool has_colocated_replicas(const pb::ShardMap& map) {
   return std::ranges::any_of(map.shards(), [&](const pb::ShardMap::Shard& shard) {
-    return map.servers(shard.replicas(0).server_id()).machine() ==
-           map.servers(shard.replicas(1).server_id()).machine();
+    return protocol::is_colocated(map, shard);
   });
 }
 

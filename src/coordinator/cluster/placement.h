@@ -56,8 +56,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count);
 
-// Returns whether both replicas of some shard are on one machine, which happens when a server
-// restarts on another machine.
+// Returns whether both replicas of some shard are on one machine.
 bool has_colocated_replicas(const pb::ShardMap& map);
 
 // Returns the number of machines with a live server that is neither draining nor excluded_server.

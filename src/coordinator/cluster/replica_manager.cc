@@ -170,13 +170,15 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
     }
   }
   if (!has_unfinished_job(log_.get_durable_state())) return;
+  const auto is_unavailable = [&](const pb::ShardMap::Replica& replica) {
+    // A restart that is being appended has already replaced the process that was synced.
+    return servers[replica.server_id()].liveness != Liveness::kLive ||
+           servers[replica.server_id()].report.incarnation() == 0;
+  };
   status.set_under_replicated_shard_count(
       std::ranges::count_if(map.shards(), [&](const pb::ShardMap::Shard& shard) {
-        return std::ranges::any_of(shard.replicas(), [&](const pb::ShardMap::Replica& replica) {
-          // A restart that is being appended has already replaced the process that was synced.
-          return !replica.synced() || servers[replica.server_id()].liveness != Liveness::kLive ||
-                 servers[replica.server_id()].report.incarnation() == 0;
-        });
+        return !protocol::is_fully_synced(map, shard) ||
+               std::ranges::any_of(shard.replicas(), is_unavailable);
       }));
 }
 

@@ -21,7 +21,7 @@ int apply_and_count_copies(TestMap& test, const pb::ShardMapChanged& change) {
   int copy_count = 0;
   for (const auto& shard : test.map.shards()) {
     EXPECT_TRUE(shard.replicas(0).synced() || shard.replicas(1).synced());
-    if (!protocol::is_fully_synced(shard)) ++copy_count;
+    if (!protocol::is_fully_synced(test.map, shard)) ++copy_count;
   }
   return copy_count;
 }

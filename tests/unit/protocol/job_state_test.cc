@@ -92,11 +92,11 @@ TEST(JobStateTest, RefusesABatchOfAnotherLog) {
 TEST(JobStateTest, KeepsARetiredReplicaUntilBothCurrentIncarnationsAreSynced) {
   JobState state = make_running_job();
   for (const char* server_id : {"0", "1", "2"}) {  // Indexes 3 to 5.
-    append_record(state, fmt::format("server_started {{ server_id: {} }}", server_id));
+    append_record(state, fmt::format("server_started {{ server_id: {0} machine: '{0}' }}", server_id));
   }
   append_record(state, "shard_map_changed { placements { server_ids: [0, 1] } }");
   append_record(state, "shard_map_changed { placements { server_ids: [2, 1] } }");
-  append_record(state, "server_started { server_id: 1 }");  // Index 8.
+  append_record(state, "server_started { server_id: 1 machine: '1' }");  // Index 8.
   const auto report_synced = [&state](int server_id, int incarnation, int durable_index) {
     append_record(state, fmt::format("replicas_synced {{ server_id: {} incarnation: {} shards: 0 "
                                      "durable_indexes: {} }}",

@@ -59,6 +59,7 @@ void ServerFixture::log_server_start(protocol::ServerId server_id, const std::st
   started.set_server_id(server_id);
   started.set_name(name);
   started.set_address(name + ":1");
+  started.set_machine(name);
   started.set_process_nonce(process_nonce);
   append_to_log(record);
 }
