@@ -18,6 +18,7 @@
 #include "net/threaded_transport.h"
 #include "protocol/messaging.h"
 #include "rpc/timing.h"
+#include "server/server_name.h"
 #include "server/server_node.h"
 
 namespace spotps::cli {
@@ -74,7 +75,12 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   }
   if (address.port == 0) address.port = bound_port;
   options.address = net::format_address(address);
-  if (options.name.empty()) options.name = options.address;
+  ASSIGN_OR_RETURN(const server::ServerName name,
+                   server::resolve_server_name(base::get_posix_file_system(),
+                                               options.data_directory, options.name,
+                                               options.address));
+  options.name = name.name;
+  options.must_record_name = !name.is_recorded;
   if (options.machine.empty()) options.machine = asio::ip::host_name();
   return options;
 }
@@ -134,7 +140,7 @@ void add_server_command(CLI::App& app) {
       ->type_name("DIRECTORY")
       ->required();
   command.add_option("--name", arguments->server.name,
-                     "Unique name that stays with --data-directory (default: --advertise)");
+                     "Unique name, which --data-directory records (default: the first --advertise)");
   command.add_option("--machine", arguments->server.machine,
                      "Failure domain; a shard's replicas never share one (default: the host name)");
   command

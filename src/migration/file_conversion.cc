@@ -42,6 +42,7 @@ class FileConverter {
     for (const CheckpointFile& checkpoint : checkpoints) {
       RETURN_IF_ERROR(verify_position(checkpoint.position, directory));
       const auto entry = histories_.find(checkpoint.shard);
+      has_foreign_shards_ |= entry == histories_.end();
       if (entry == histories_.end() || checkpoint.position.index <= entry->second.start_index) {
         continue;
       }
@@ -86,6 +87,9 @@ class FileConverter {
     return incomplete_shards;
   }
 
+  // Whether the files have rows or commits of a shard that this server does not hold.
+  bool has_foreign_shards() const { return has_foreign_shards_; }
+
  private:
   Status verify_position(protocol::LogPosition position, const std::string& directory) const {
     if (!log_.conflicts_with(position)) return {};
@@ -110,6 +114,7 @@ class FileConverter {
     }
     for (const LegacySlice& slice : *slices) {
       const auto history = histories_.find(slice.shard);
+      has_foreign_shards_ |= history == histories_.end();
       if (history == histories_.end()) continue;
       history->second.committed_blocks.try_emplace(entry.attempt_id, slice.blocks);
     }
@@ -170,6 +175,7 @@ class FileConverter {
   const uint64_t job_id_;
   std::map<protocol::ShardId, ShardHistory> histories_;
   absl::flat_hash_set<protocol::AttemptId> uncommitted_attempt_ids_;
+  bool has_foreign_shards_ = false;
 };
 
 // Nothing is written to job_directory before this is durable, so either all of its files are of an
@@ -211,6 +217,8 @@ Status convert_job_files(base::FileSystem& file_system, const std::string& job_d
   }
   ASSIGN_OR_RETURN(const auto incomplete_shards,
                    converter.write_checkpoints(job_directory, thread_count));
+  // They may be the only copy, if the server has been started under another name.
+  if (incomplete_shards.empty() && converter.has_foreign_shards()) return {};
   // Any files that a crash leaves reach no further than the new checkpoints, so they are not
   // loaded.
   if (incomplete_shards.empty()) return file_system.remove_path(legacy_directory);

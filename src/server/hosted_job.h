@@ -23,6 +23,11 @@ class HostedJob {
   uint64_t get_job_id() const { return job_id_; }
   ReplicaSet& get_replicas() { return replicas_; }
 
+  // True once all of this server's replicas are synced, and no other server needs its files.
+  bool is_name_confirmed() const {
+    return !storage_.has_foreign_files() && replicas_.are_all_synced();
+  }
+
   // Handles any message that is not from the coordinator. Requires that the shard map is at least
   // as new as a stage request's.
   void handle_request(Request request);

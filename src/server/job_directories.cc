@@ -13,6 +13,13 @@ constexpr const char* kNamePrefix = "job-";
 
 }  // namespace
 
+std::optional<uint64_t> parse_job_id(const std::string& directory_name) {
+  absl::string_view name = directory_name;
+  uint64_t job_id = 0;
+  if (!absl::ConsumePrefix(&name, kNamePrefix) || !absl::SimpleAtoi(name, &job_id)) return {};
+  return job_id;
+}
+
 std::string JobDirectories::get_path(uint64_t job_id) const {
   return fmt::format("{}/{}{}", context_.get_options().data_directory, kNamePrefix, job_id);
 }
@@ -37,10 +44,10 @@ Status JobDirectories::remove_directories(const std::set<uint64_t>& job_ids) con
   base::FileSystem& file_system = context_.get_file_system();
   ASSIGN_OR_RETURN(const auto names,
                    file_system.list_directory(context_.get_options().data_directory));
-  for (absl::string_view name : names) {
-    uint64_t job_id = 0;
-    if (!absl::ConsumePrefix(&name, kNamePrefix) || !absl::SimpleAtoi(name, &job_id)) continue;
-    if (job_ids.contains(job_id)) RETURN_IF_ERROR(file_system.remove_path(get_path(job_id)));
+  for (const std::string& name : names) {
+    const std::optional<uint64_t> job_id = parse_job_id(name);
+    if (!job_id || !job_ids.contains(*job_id)) continue;
+    RETURN_IF_ERROR(file_system.remove_path(get_path(*job_id)));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -7,6 +8,9 @@
 #include "server/node_context.h"
 
 namespace spotps::server {
+
+// Returns nullopt unless directory_name is that of a job's directory.
+std::optional<uint64_t> parse_job_id(const std::string& directory_name);
 
 // The directories in which a server keeps each job's files.
 class JobDirectories {

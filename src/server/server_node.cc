@@ -11,6 +11,7 @@
 #include "rpc/leader_link.h"
 #include "server/hosted_job.h"
 #include "server/job_directories.h"
+#include "server/server_name.h"
 
 namespace spotps::server {
 
@@ -140,6 +141,18 @@ class ServerNode::Implementation final : public net::TransportHandler,
     });
     send_report();
     remove_ended_jobs();
+    record_confirmed_name();
+  }
+
+  void record_confirmed_name() {
+    if (!must_record_name_ || !job_ || !job_->is_name_confirmed()) return;
+    must_record_name_ = false;
+    context_.run_in_background(
+        [this] {
+          return record_server_name(context_.get_file_system(), get_options().data_directory,
+                                    get_options().name);
+        },
+        [] {});
   }
 
   void send_report() {
@@ -329,6 +342,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   rpc::RunningClock clock_;
   rpc::LeaderLink link_;
   bool is_report_due_ = false;
+  bool must_record_name_ = get_options().must_record_name;
   JobDirectories directories_;
   std::unique_ptr<HostedJob> job_;
   std::list<std::unique_ptr<HostedJob>> ending_jobs_;  // Their background work is unfinished.

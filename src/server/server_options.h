@@ -44,6 +44,8 @@ struct ServerOptions {
   std::string machine;  // A shard's two replicas are on different machines.
   std::vector<std::string> coordinator_addresses;
   std::string data_directory;
+  // If set, the server records name in data_directory once a job has confirmed it (server_name.h).
+  bool must_record_name = false;
 
   uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;
   // Returns how many more bytes the process may use. It is called on a background thread. With

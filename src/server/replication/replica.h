@@ -27,10 +27,17 @@ class Replica {
   // Its entry in the shard map; nullptr for a retired replica.
   void set_placement(const pb::ShardMap::Replica* placement);
   bool is_current() const { return placement_.has_value(); }
+  bool is_synced() const { return placement_ && placement_->synced(); }
+
+  // A checkpoint below this index could replace a newer one that this replica has not loaded.
+  protocol::LogIndex get_min_checkpoint_index() const { return min_checkpoint_index_; }
 
   // True from the server's start until its checkpoint and the WAL have been read.
   bool is_recovering() const { return is_recovering_; }
-  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+  void set_recovering(bool is_recovering) {
+    is_recovering_ = is_recovering;
+    min_checkpoint_index_ = 0;
+  }
 
   // True if it cannot apply the next batch, for lack of a slice or of the batch itself.
   bool is_stalled() const;
@@ -67,6 +74,7 @@ class Replica {
   std::shared_ptr<ShardExecutor> executor_;
   protocol::LogPosition applied_;
   protocol::LogIndex checkpoint_index_;
+  protocol::LogIndex min_checkpoint_index_ = log_.get_last_index();
   std::optional<pb::ShardMap::Replica> placement_;
   bool is_recovering_ = false;
   bool lacks_slice_ = false;

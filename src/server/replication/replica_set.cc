@@ -88,6 +88,24 @@ bool ReplicaSet::needs_snapshot(const Replica& replica) const {
                                   std::ranges::any_of(staged_.get_attempts(), is_unapplied_commit));
 }
 
+bool ReplicaSet::are_all_synced() const {
+  return std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second->is_synced(); });
+}
+
+bool ReplicaSet::has_verified_replicas(protocol::ShardId shard) const {
+  const protocol::JobState& state = log_.get_state();
+  const pb::ShardMap& map = state.get_shard_map();
+  if (std::cmp_greater_equal(shard, map.shards_size()) ||
+      !protocol::is_fully_synced(map, map.shards(shard))) {
+    return false;
+  }
+  // Every server with a replica has acknowledged the stage of a committed unit.
+  return state.get_committed_unit_count() > initial_unit_count_ ||
+         std::ranges::all_of(map.shards(shard).replicas(), [&](const auto& replica) {
+           return replica.join_index() > initial_log_index_;
+         });
+}
+
 bool ReplicaSet::has_lagging_replica() const {
   return std::ranges::any_of(replicas_, [&](const auto& entry) {
     return entry.second->get_applied_index() < log_.get_last_index() &&

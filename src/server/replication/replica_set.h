@@ -55,6 +55,13 @@ class ReplicaSet {
   // True if it is stalled, and is current or has committed slices that may exist nowhere else.
   bool needs_snapshot(const Replica& replica) const;
 
+  bool are_all_synced() const;
+
+  // True if the shard has synced replicas on two machines, whose servers have been running since
+  // this one joined the job. The map alone does not show that: this process may have the disk of a
+  // stopped server that the map still lists as synced.
+  bool has_verified_replicas(protocol::ShardId shard) const;
+
   // True if a replica that has staged slices is behind the log.
   bool has_lagging_replica() const;
 
@@ -98,6 +105,8 @@ class ReplicaSet {
   NodeContext& context_;
   const RetainedLog& log_;
   const protocol::ServerId server_id_;
+  const protocol::LogIndex initial_log_index_ = log_.get_last_index();
+  const uint64_t initial_unit_count_ = log_.get_state().get_committed_unit_count();
   const std::function<void()> on_progress_;
   const std::shared_ptr<const table::TableSchema> schema_;
   const std::shared_ptr<table::MemoryPool> pool_;

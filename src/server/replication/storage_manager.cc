@@ -61,6 +61,12 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
                                         job_directory_, slices.status().message()));
     return;
   }
+  for (const protocol::Slice& slice : *slices) {
+    const Replica* const replica = replicas_.find_replica(slice.shard);
+    if (replica != nullptr && replica->is_recovering()) continue;
+    foreign_wal_shards_.insert(slice.shard);
+    foreign_segments_.insert(segment);
+  }
   replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
 }
 
@@ -69,6 +75,13 @@ void StorageManager::run_maintenance() {
   replicas_.get_memory().measure_free_memory();
   release_wal_segments();
   start_operations();
+}
+
+bool StorageManager::has_foreign_files() const {
+  return !is_wal_recovered_ || !are_checkpoints_listed_ || !foreign_segments_.empty() ||
+         !std::ranges::all_of(stored_shards_, [&](protocol::ShardId shard) {
+           return replicas_.find_replica(shard) != nullptr;
+         });
 }
 
 void StorageManager::fill_report(pb::ServerReport& report) const {
@@ -129,6 +142,10 @@ void StorageManager::release_wal_segments() {
   const uint64_t committed_bytes = wal_.count_closed_bytes(segments);
   // Undecided slices are carried across checkpoints by keeping their segments.
   staged.collect_segments(segments);
+  std::erase_if(foreign_wal_shards_,
+                [&](protocol::ShardId shard) { return replicas_.has_verified_replicas(shard); });
+  if (foreign_wal_shards_.empty()) foreign_segments_.clear();
+  segments.insert(foreign_segments_.begin(), foreign_segments_.end());
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
 
   const WalLimits limits = update_wal_limits(retained_bytes - committed_bytes);
@@ -179,7 +196,8 @@ void StorageManager::start_operations() {
   }
   if (has_recovered_replica) replicas_.apply_batches();
   for (const protocol::ShardId shard : stored_shards_) {
-    if (has_capacity() && !busy_shards_.contains(shard) && !replicas_.find_replica(shard)) {
+    if (replicas_.find_replica(shard)) continue;
+    if (has_capacity() && !busy_shards_.contains(shard) && replicas_.has_verified_replicas(shard)) {
       remove_checkpoint(shard);
     }
   }
@@ -204,6 +222,7 @@ std::shared_ptr<Replica> StorageManager::select_replica_to_checkpoint() const {
 bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   const uint64_t batch_count = replica.get_applied_index() - replica.get_checkpoint_index();
   if (batch_count == 0 || replica.is_recovering()) return false;
+  if (replica.get_applied_index() < replica.get_min_checkpoint_index()) return false;
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   // After the seal nothing grows, and the export needs the disk.
   if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;

@@ -12,7 +12,7 @@
 namespace spotps::server {
 
 // Keeps the job's files in step with the replicas: recovers them at the start, writes checkpoints,
-// releases WAL segments, and removes the files of removed replicas.
+// releases WAL segments, and removes the files of shards that have verified replicas on other servers.
 class StorageManager {
  public:
   // on_log_conflict is called, and must stop the node, if a file stems from another log.
@@ -29,6 +29,9 @@ class StorageManager {
   // True while the WAL exceeds its limits. Checkpoints and catch-up end that without any grant;
   // undecided slices might need one, and so do not count.
   bool is_overloaded() const { return is_overloaded_; }
+
+  // True while it may have files of a shard that this server does not hold.
+  bool has_foreign_files() const;
 
   // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes.
   void fill_report(pb::ServerReport& report) const;
@@ -70,6 +73,9 @@ class StorageManager {
   std::set<protocol::ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
   std::set<protocol::ShardId> busy_shards_;      // Each has one operation on its files in progress.
   std::set<protocol::ShardId> stored_shards_;    // They may have files.
+  // The shards that have slices in the recovered WAL and had no replica here, and those segments.
+  std::set<protocol::ShardId> foreign_wal_shards_;
+  SegmentSet foreign_segments_;
   std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
   const base::TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;

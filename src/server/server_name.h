@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "base/file_system.h"
+
+// The file in a data directory that records the name of its server.
+
+namespace spotps::server {
+
+struct ServerName {
+  std::string name;
+  // If false, the directory has job files of a release that recorded no name. They may be another
+  // server's, so record_server_name must wait until the job has confirmed the name.
+  bool is_recorded = false;
+};
+
+// Returns the recorded name, else requested_name unless it is empty, else default_name. Records the
+// name if data_directory has no job files. Returns kFailedPrecondition if requested_name differs
+// from the recorded name.
+Result<ServerName> resolve_server_name(base::FileSystem& file_system,
+                                       const std::string& data_directory,
+                                       const std::string& requested_name,
+                                       const std::string& default_name);
+
+Status record_server_name(base::FileSystem& file_system, const std::string& data_directory,
+                          const std::string& name);
+
+}  // namespace spotps::server
