@@ -173,8 +173,8 @@ MUTATIONS = [
     Mutation(
         "keeping an unknown job's files",
         "src/server/job_directories.cc",
-        "if (job_ids.contains(job_id))",
-        "if (job_ids.contains(job_id) || job_id % 2 == 0)",
+        "!job_ids.contains(*job_id)",
+        "(!job_ids.contains(*job_id) && *job_id % 2 != 0)",
     ),
     Mutation(
         "remembering ended jobs",

@@ -7,6 +7,7 @@ namespace spotps::cli {
 // The first touch of a page is expensive, so a busy process keeps freed buffers in the heap.
 // malloc_trim does not shrink the other threads' heaps: only a free call without retention does.
 inline void set_heap_retention(bool is_retained) {
+  mallopt(M_MMAP_THRESHOLD, is_retained ? 32 << 20 : 128 << 10);
   mallopt(M_TRIM_THRESHOLD, is_retained ? 64 << 20 : 128 << 10);
 }
 

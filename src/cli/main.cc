@@ -21,8 +21,6 @@ int main(int argc, char** argv) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
-  // The first touch of a page is expensive, so freed message buffers stay in the heap.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
   spotps::cli::set_heap_retention(true);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("spotps"));
   // On a terminal a log line first erases the progress display's line.

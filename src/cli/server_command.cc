@@ -36,10 +36,14 @@ uint64_t measure_free_memory(bool trims_heap) {
   return base::measure_free_memory();
 }
 
-// Each arena of malloc reserves 64 MiB of address space when a new thread first allocates.
+// Each arena of malloc reserves 64 MiB of address space when a new thread first allocates, and its
+// peak size counts against RLIMIT_DATA even after a trim.
 void limit_heap_arenas() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) mallopt(M_ARENA_MAX, 1);
+  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
+      mallopt(M_ARENA_MAX, 1);
+  }
 }
 
 // Each thread has 3 file descriptors.
@@ -75,10 +79,10 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   }
   if (address.port == 0) address.port = bound_port;
   options.address = net::format_address(address);
-  ASSIGN_OR_RETURN(const server::ServerName name,
-                   server::resolve_server_name(base::get_posix_file_system(),
-                                               options.data_directory, options.name,
-                                               options.address));
+  ASSIGN_OR_RETURN(
+      const server::ServerName name,
+      server::resolve_server_name(base::get_posix_file_system(), options.data_directory,
+                                  options.name, options.address));
   options.name = name.name;
   options.must_record_name = !name.is_recorded;
   if (options.machine.empty()) options.machine = asio::ip::host_name();
@@ -139,8 +143,9 @@ void add_server_command(CLI::App& app) {
                   "Directory for the write-ahead log and checkpoints")
       ->type_name("DIRECTORY")
       ->required();
-  command.add_option("--name", arguments->server.name,
-                     "Unique name, which --data-directory records (default: the first --advertise)");
+  command.add_option(
+      "--name", arguments->server.name,
+      "Unique name, which --data-directory records (default: the first --advertise)");
   command.add_option("--machine", arguments->server.machine,
                      "Failure domain; a shard's replicas never share one (default: the host name)");
   command

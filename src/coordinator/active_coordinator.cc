@@ -21,7 +21,7 @@ ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log
       log_(log),
       servers_(context, log, std::move(searching_server_nonces)),
       workers_(context, log),
-      commits_(context, log, workers_),
+      commits_(context, log, servers_, workers_),
       operators_(context, log,
                  {.get_status = [this](bool detailed) { return get_status(detailed); },
                   .drain_server =

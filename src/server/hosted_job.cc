@@ -9,7 +9,11 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       transport_(transport),
       log_(log),
       job_id_(log.get_state().get_spec().job_id()),
-      replicas_(context_, log, server_id, [this] { pulls_.answer_ready_pulls(); }),
+      replicas_(context_, log, server_id,
+                [this] {
+                  pulls_.answer_ready_pulls();
+                  storage_.continue_replay();
+                }),
       storage_(context_, replicas_, job_directory, std::move(on_log_conflict)),
       catch_up_(context_, transport, replicas_),
       retained_pulls_(context.get_options().retained_pull_bytes),
@@ -72,7 +76,8 @@ void HostedJob::handle_close(net::ConnectionId connection) {
 }
 
 pb::ServerReport HostedJob::run_maintenance() {
-  log_.advance_base(replicas_.get_lowest_applied_index());
+  // The recovery checks each entry of the WAL against the log.
+  if (storage_.is_recovered()) log_.advance_base(replicas_.get_lowest_applied_index());
   replicas_.start_sweeps();
   storage_.run_maintenance();
   pulls_.check_all_pulls();
@@ -89,7 +94,8 @@ pb::ServerReport HostedJob::run_maintenance() {
   const WriteAheadLog& wal = storage_.get_wal();
   report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes());
   storage_.fill_report(report);
-  report.set_overloaded(report.staged_bytes() > context_.get_options().staged_bytes_budget ||
+  report.set_overloaded(report.staged_bytes() >
+                            storage_.compute_staging_budget(report.staged_bytes()) ||
                         storage_.is_overloaded());
   // These are bounded, and so cause no overload.
   report.set_staged_bytes(report.staged_bytes() + replicas_.get_queued_bytes());

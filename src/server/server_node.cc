@@ -271,7 +271,6 @@ class ServerNode::Implementation final : public net::TransportHandler,
         get_options().convert_job_files && protocol::needs_conversion(state.get_spec());
     if (server_id && has_unfinished_job(state) && !awaits_conversion) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
-      get_options().set_heap_retention(true);
       job_ = std::make_unique<HostedJob>(
           context_, transport_, log_, *server_id, directories_.get_path(state.get_spec().job_id()),
           [this](Status error) { report_log_conflict(std::move(error)); });

@@ -86,7 +86,8 @@ struct ServerOptions {
   // Like Executor::post, which is the default, but may run the task before it returns.
   TaskRunner dispatch_task;
 
-  // Called with true when a job starts, and with false before its memory is freed.
+  // Called with false before a job's recovery and before its memory is freed, and with true in
+  // between.
   std::function<void(bool)> set_heap_retention = [](bool) {};
   // Replaces any files that an earlier release left in a job's directory, for the shards that this
   // server holds. It is called on a background thread before anything else opens the directory, and

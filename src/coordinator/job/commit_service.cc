@@ -38,7 +38,7 @@ void CommitService::handle_commit(net::ConnectionId connection, const pb::Messag
     workers_.flush_effects();  // Logs the attempt's abort, if the scheduler still holds it.
   } else if (request.map_version() != log_.get_pending_state().get_shard_map().version()) {
     pending.has_stale_map = true;
-  } else if (!has_separate_replicas()) {
+  } else if (!can_replicas_accept_commits()) {
     return;  // The worker repeats the request.
   } else {
     scheduler->accept_commit(pending.attempt_id, context_.get_running_time());
@@ -77,14 +77,27 @@ void CommitService::append_commit(const pb::CommitRequest& request, const Lease&
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
 }
 
-bool CommitService::has_separate_replicas() {
+// If both servers of a shard run on the wrong disks, a commit would leave no disk with both its
+// rows and the commit's slice.
+bool CommitService::can_replicas_accept_commits() {
   const protocol::JobState& state = log_.get_pending_state();
   const std::pair map(state.get_created_index(), state.get_shard_map().version());
-  if (map != checked_map_) {
-    checked_map_ = map;
-    has_separate_replicas_ = !has_colocated_replicas(state.get_shard_map());
+  if (map == checked_map_) return true;
+  if (has_colocated_replicas(state.get_shard_map())) return false;
+  for (int shard = 0; shard < state.get_shard_map().shards_size(); ++shard) {
+    if (!has_intact_replica(shard)) return false;
   }
-  return has_separate_replicas_;
+  checked_map_ = map;
+  return true;
+}
+
+bool CommitService::has_intact_replica(protocol::ShardId shard) const {
+  const auto& replicas = log_.get_pending_state().get_shard_map().shards(shard).replicas();
+  return std::ranges::any_of(replicas, [&](const pb::ShardMap::Replica& replica) {
+    const pb::ServerReport& report = servers_.get_servers()[replica.server_id()].report;
+    return replica.synced() || (report.received_index() >= replica.join_index() &&
+                                std::ranges::binary_search(report.caught_up_shards(), shard));
+  });
 }
 
 void CommitService::send_reply(const PendingReply& pending) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/cluster/server_sessions.h"
 #include "coordinator/job/worker_sessions.h"
 
 namespace spotps::coordinator {
@@ -10,8 +11,9 @@ namespace spotps::coordinator {
 // Every answer is read from the durable state.
 class CommitService {
  public:
-  CommitService(CoordinatorContext& context, LogWriter& log, WorkerSessions& workers)
-      : context_(context), log_(log), workers_(workers) {}
+  CommitService(CoordinatorContext& context, LogWriter& log, const ServerSessions& servers,
+                WorkerSessions& workers)
+      : context_(context), log_(log), servers_(servers), workers_(workers) {}
 
   // Requires that the message is for the durable job, and its attempt of this term or an earlier.
   void handle_commit(net::ConnectionId connection, const pb::Message& message);
@@ -29,16 +31,17 @@ class CommitService {
   };
 
   void append_commit(const pb::CommitRequest& request, const Lease& lease);
-  bool has_separate_replicas();
+  bool can_replicas_accept_commits();
+  bool has_intact_replica(protocol::ShardId shard) const;
   void send_reply(const PendingReply& pending);
   void count_rejection(protocol::AttemptId attempt_id);
 
   CoordinatorContext& context_;
   LogWriter& log_;
+  const ServerSessions& servers_;
   WorkerSessions& workers_;
-  // The created_index and map version for which has_separate_replicas_ was computed.
+  // The last created_index and map version for which can_replicas_accept_commits returned true.
   std::pair<protocol::LogIndex, uint64_t> checked_map_;
-  bool has_separate_replicas_ = false;
   // By created_index and attempt ID, which recurs in the jobs of one term.
   std::set<std::pair<protocol::LogIndex, protocol::AttemptId>> recent_rejections_;
 };

@@ -37,7 +37,8 @@ void CatchUp::run_round() {
     if (!replicas_.needs_snapshot(*replica)) continue;
     stalled_shards.push_back(shard);
     start_transfer(replica);
-    if (find_source(*replica) && (!transfers_.empty() || has_memory_for_transfer())) continue;
+    const std::optional<protocol::ServerId> source = find_source(*replica);
+    if (source && (!transfers_.empty() || has_memory_for_transfer(*replica, *source))) continue;
     const auto previous = previous_times.find(shard);
     sourceless_times_[shard] = previous == previous_times.end() ? context_.now() : previous->second;
   }
@@ -78,10 +79,11 @@ std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) c
   // A retired replica may be on a server that was evicted for being slow.
   std::pair<bool, protocol::LogIndex> source_rank;
   for (const auto& [server_id, peer] : peers_) {
-    const auto applied = peer.applied_indexes.find(replica.get_shard());
-    if (applied == peer.applied_indexes.end() || applied->second < get_min_snapshot_index(replica))
-      continue;
-    const std::pair rank(protocol::find_replica(shard, server_id) != nullptr, applied->second);
+    const auto entry = peer.replicas.find(replica.get_shard());
+    if (entry == peer.replicas.end()) continue;
+    const protocol::LogIndex applied_index = entry->second.applied_index();
+    if (applied_index < get_min_snapshot_index(replica)) continue;
+    const std::pair rank(protocol::find_replica(shard, server_id) != nullptr, applied_index);
     if (rank <= source_rank) continue;
     source = server_id;
     source_rank = rank;
@@ -102,9 +104,14 @@ void CatchUp::fill_report(pb::ServerReport& report) const {
   }
 }
 
-bool CatchUp::has_memory_for_transfer() const {
-  const uint64_t replica_bytes = replicas_.measure_replica_size().replica_memory_bytes();
-  return replicas_.get_memory().can_install((transfers_.size() + 1) * replica_bytes);
+uint64_t CatchUp::get_source_bytes(const Replica& replica, protocol::ServerId source) const {
+  return peers_.at(source).replicas.at(replica.get_shard()).memory_bytes();
+}
+
+bool CatchUp::has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const {
+  uint64_t row_bytes = get_source_bytes(replica, source);
+  for (const auto& [shard, transfer] : transfers_) row_bytes += transfer->memory_bytes;
+  return replicas_.get_memory().can_install(row_bytes);
 }
 
 void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
@@ -114,9 +121,10 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
     return;
   }
   const std::optional<protocol::ServerId> source = find_source(*replica);
-  if (!source || !has_memory_for_transfer()) return;
+  if (!source || !has_memory_for_transfer(*replica, *source)) return;
   const auto transfer = std::make_shared<Transfer>(
-      Transfer{replica, *source, replicas_.make_empty_rows(), make_request(*source)});
+      Transfer{replica, *source, replicas_.make_empty_rows(), make_request(*source),
+               get_source_bytes(*replica, *source)});
   transfer->request.mutable_snapshot_request()->set_shard(shard);
   transfer->request.mutable_snapshot_request()->set_min_applied_index(
       get_min_snapshot_index(*replica));
@@ -159,9 +167,9 @@ void CatchUp::handle_reply(net::ConnectionId connection, const pb::Message& repl
     if (reply.has_snapshot_reply()) {
       handle_chunk(peer, reply, std::move(payload));
     } else if (reply.has_replica_query_reply()) {
-      peer.applied_indexes.clear();
+      peer.replicas.clear();
       for (const auto& replica : reply.replica_query_reply().replicas()) {
-        peer.applied_indexes[replica.shard()] = replica.applied_index();
+        peer.replicas[replica.shard()] = replica;
       }
     } else {
       drop_peer(server_id);
@@ -178,7 +186,7 @@ void CatchUp::handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer pa
   if (entry == transfers_.end()) return;
   const pb::SnapshotReply& chunk = reply.snapshot_reply();
   if (!chunk.available()) {
-    peer.applied_indexes.erase(entry->first);
+    peer.replicas.erase(entry->first);
     transfers_.erase(entry);
     return;
   }

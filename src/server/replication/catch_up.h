@@ -32,7 +32,7 @@ class CatchUp {
     net::ConnectionId connection = 0;
     base::TimePoint last_reply_time;
     bool has_replied = false;
-    std::map<protocol::ShardId, protocol::LogIndex> applied_indexes;
+    std::map<protocol::ShardId, pb::ReplicaQueryReply::Replica> replicas;
   };
 
   struct Transfer {
@@ -40,6 +40,7 @@ class CatchUp {
     protocol::ServerId source = 0;
     std::shared_ptr<table::ShardRows> rows;
     pb::Message request;                          // For the next chunk.
+    uint64_t memory_bytes = 0;                    // Of the source's replica.
     std::optional<base::TimePoint> request_time;  // Set while the request is unanswered.
     std::optional<protocol::LogPosition>
         completed_position;  // Set when rows holds the whole snapshot.
@@ -49,7 +50,8 @@ class CatchUp {
   void advance_transfers();
   protocol::LogIndex get_min_snapshot_index(const Replica& replica) const;
   std::optional<protocol::ServerId> find_source(const Replica& replica) const;
-  bool has_memory_for_transfer() const;
+  uint64_t get_source_bytes(const Replica& replica, protocol::ServerId source) const;
+  bool has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const;
   void start_transfer(const std::shared_ptr<Replica>& replica);
   void query_holders(const std::vector<protocol::ShardId>& shards);
   void request_chunk(Transfer& transfer);

@@ -54,6 +54,14 @@ uint64_t MemoryBudget::compute_capacity_bytes(uint64_t staged_bytes) const {
   return limit_bytes - std::min(limit_bytes, get_reserve_bytes());
 }
 
+uint64_t MemoryBudget::compute_catch_up_budget(uint64_t staged_bytes,
+                                               uint64_t unloaded_bytes) const {
+  const uint64_t available_bytes = get_free_bytes() + staged_bytes;
+  return std::max(available_bytes - std::min(available_bytes, unloaded_bytes),
+                  get_reserve_bytes()) /
+         4;
+}
+
 uint64_t MemoryBudget::get_reserve_bytes() const {
   return std::clamp(get_limit_bytes() / 16, kMinReserveBytes, kMaxReserveBytes);
 }

@@ -27,6 +27,10 @@ class MemoryBudget {
   // Returns how much memory rows could occupy once staged_bytes are released.
   uint64_t compute_capacity_bytes(uint64_t staged_bytes) const;
 
+  // Returns how much memory staged slices may take while replicas lack their rows, of which
+  // unloaded_bytes are known to come.
+  uint64_t compute_catch_up_budget(uint64_t staged_bytes, uint64_t unloaded_bytes) const;
+
   // While true, the server asks for no more work.
   bool is_exhausted() const { return get_free_bytes() < get_reserve_bytes(); }
 

@@ -16,6 +16,11 @@ void Replica::set_placement(const pb::ShardMap::Replica* placement) {
   placement_ = placement != nullptr ? std::optional(*placement) : std::nullopt;
 }
 
+void Replica::start_recovery() {
+  is_recovering_ = is_loading_ = true;
+  min_checkpoint_index_ = 0;
+}
+
 bool Replica::is_stalled() const {
   return !is_recovering_ && (lacks_slice_ || applied_.index < log_.get_base_index());
 }
@@ -31,7 +36,7 @@ bool Replica::is_awaiting_sync() const {
 }
 
 bool Replica::has_next_batch() const {
-  return !is_recovering_ && applied_.index >= log_.get_base_index() &&
+  return !is_loading_ && applied_.index >= log_.get_base_index() &&
          applied_.index < log_.get_last_index();
 }
 

@@ -34,10 +34,10 @@ class Replica {
 
   // True from the server's start until its checkpoint and the WAL have been read.
   bool is_recovering() const { return is_recovering_; }
-  void set_recovering(bool is_recovering) {
-    is_recovering_ = is_recovering;
-    min_checkpoint_index_ = 0;
-  }
+  void start_recovery();
+  // Its checkpoint is loaded, or it has none. It applies the WAL as that is read.
+  void start_replay() { is_loading_ = false; }
+  void finish_recovery() { is_recovering_ = false; }
 
   // True if it cannot apply the next batch, for lack of a slice or of the batch itself.
   bool is_stalled() const;
@@ -50,7 +50,7 @@ class Replica {
     return placement_ && checkpoint_index_ >= placement_->join_index();
   }
 
-  // True if the log has its next batch, and it is not recovering.
+  // True if the log has its next batch, and no checkpoint is still to be loaded.
   bool has_next_batch() const;
   void set_lacks_slice(bool lacks_slice) { lacks_slice_ = lacks_slice; }
 
@@ -77,6 +77,7 @@ class Replica {
   protocol::LogIndex min_checkpoint_index_ = log_.get_last_index();
   std::optional<pb::ShardMap::Replica> placement_;
   bool is_recovering_ = false;
+  bool is_loading_ = false;
   bool lacks_slice_ = false;
   // For each segment, the checkpoint index that includes all its applied slices.
   absl::btree_map<SegmentNumber, protocol::LogIndex> applied_segments_;

@@ -15,6 +15,8 @@ constexpr size_t kMaxRunningSweepCount = 3;
 constexpr uint64_t kTableBytesPerDeferredByte = 8;
 // Less is not worth the wake-up of a thread.
 constexpr uint64_t kMinDeferredBytes = uint64_t{32} << 10;
+// Bounds the memory of the slices that a recovery reads ahead.
+constexpr uint64_t kSweepBacklogBytes = uint64_t{16} << 20;
 
 // Compute tasks can use rows after their job has ended.
 struct RowsWithSchema {
@@ -54,7 +56,7 @@ ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::S
       pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)),
       memory_(context, pool_) {
   follow_shard_map();
-  for (const auto& [shard, replica] : replicas_) replica->set_recovering(true);
+  for (const auto& [shard, replica] : replicas_) replica->start_recovery();
 }
 
 Replica* ReplicaSet::find_replica(protocol::ShardId shard) const {
@@ -89,21 +91,8 @@ bool ReplicaSet::needs_snapshot(const Replica& replica) const {
 }
 
 bool ReplicaSet::are_all_synced() const {
-  return std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second->is_synced(); });
-}
-
-bool ReplicaSet::has_verified_replicas(protocol::ShardId shard) const {
-  const protocol::JobState& state = log_.get_state();
-  const pb::ShardMap& map = state.get_shard_map();
-  if (std::cmp_greater_equal(shard, map.shards_size()) ||
-      !protocol::is_fully_synced(map, map.shards(shard))) {
-    return false;
-  }
-  // Every server with a replica has acknowledged the stage of a committed unit.
-  return state.get_committed_unit_count() > initial_unit_count_ ||
-         std::ranges::all_of(map.shards(shard).replicas(), [&](const auto& replica) {
-           return replica.join_index() > initial_log_index_;
-         });
+  return std::ranges::all_of(replicas_,
+                             [](const auto& entry) { return entry.second->is_synced(); });
 }
 
 bool ReplicaSet::has_lagging_replica() const {
@@ -151,8 +140,14 @@ void ReplicaSet::handle_log_snapshot() {
   prune_all_stages();
 }
 
+bool ReplicaSet::is_blocked(const Replica& replica) const {
+  // A retired replica receives stages only from the WAL.
+  if (replica.is_recovering()) return replica.get_applied_index() < recovered_index_;
+  return replica.is_current() && replica.is_stalled();
+}
+
 void ReplicaSet::add_stage(protocol::AttemptId attempt_id, DurableStage added) {
-  if (has_stalled_current_replica_) {
+  if (has_blocked_replica_) {
     add_stage_with_stalled_replicas(attempt_id, added);
   } else {
     staged_.add_stage(attempt_id, std::move(added));
@@ -169,7 +164,7 @@ void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
   std::vector<std::vector<protocol::Slice>> parts(1);
   for (const protocol::Slice& slice : added.stage->slices) {
     const Replica* const replica = find_replica(slice.shard);
-    if (replica != nullptr && replica->is_stalled()) {
+    if (replica != nullptr && is_blocked(*replica)) {
       parts.push_back(*protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span())));
     } else {
       parts.front().push_back(slice);
@@ -209,9 +204,8 @@ void ReplicaSet::apply_batches() {
     can_advance = start_rounds();
     if (deferred_bytes_ >= max_deferred_bytes_) start_sweeps();
   }
-  has_stalled_current_replica_ = std::ranges::any_of(replicas_, [](const auto& entry) {
-    return entry.second->is_current() && entry.second->is_stalled();
-  });
+  has_blocked_replica_ =
+      std::ranges::any_of(replicas_, [&](const auto& entry) { return is_blocked(*entry.second); });
   memory_.replenish_pool();
   on_progress_();
 }
@@ -306,10 +300,16 @@ void ReplicaSet::prune_applied_stages(protocol::LogIndex first_index,
   }
 }
 
+bool ReplicaSet::has_sweep_backlog() const {
+  return running_sweep_count_ >= kMaxRunningSweepCount || sweeping_bytes_ > kSweepBacklogBytes;
+}
+
 void ReplicaSet::finish_sweeps(uint64_t swept_bytes) {
+  const bool had_backlog = has_sweep_backlog();
   queued_bytes_ -= swept_bytes;
   sweeping_bytes_ -= swept_bytes;
-  if (running_sweep_count_-- >= kMaxRunningSweepCount) return apply_batches();
+  --running_sweep_count_;
+  if (had_backlog) return apply_batches();
   memory_.replenish_pool();
 }
 
@@ -349,6 +349,7 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
     }
     report.set_checkpoint_index(
         std::min(report.checkpoint_index(), replica->get_checkpoint_index()));
+    if (replica->is_awaiting_sync()) report.add_caught_up_shards(shard);
     if (replica->is_awaiting_sync() && replica->has_durable_join()) {
       pb::ReplicasSynced& synced = *report.mutable_synced();
       synced.set_server_id(server_id_);

@@ -57,11 +57,6 @@ class ReplicaSet {
 
   bool are_all_synced() const;
 
-  // True if the shard has synced replicas on two machines, whose servers have been running since
-  // this one joined the job. The map alone does not show that: this process may have the disk of a
-  // stopped server that the map still lists as synced.
-  bool has_verified_replicas(protocol::ShardId shard) const;
-
   // True if a replica that has staged slices is behind the log.
   bool has_lagging_replica() const;
 
@@ -70,6 +65,12 @@ class ReplicaSet {
   void handle_log_snapshot();
 
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
+
+  // See WriteAheadLog::get_recovered_index.
+  void set_recovered_index(protocol::LogIndex index) { recovered_index_ = index; }
+
+  // True while the compute threads have enough work. Its end is followed by on_progress.
+  bool has_sweep_backlog() const;
 
   // Queues the received batches on the replicas' executors. It queues a backlog piece by piece.
   // They wait there for the next read of the rows, or until they are worth a sweep of their own.
@@ -90,6 +91,8 @@ class ReplicaSet {
  private:
   std::shared_ptr<ShardExecutor> make_executor(std::shared_ptr<table::ShardRows> rows) const;
   void follow_shard_map();
+  // True if it is stalled, or will be after its recovery.
+  bool is_blocked(const Replica& replica) const;
   void add_stage_with_stalled_replicas(protocol::AttemptId attempt_id, const DurableStage& added);
   // Drops the attempt's stages if it lost, or if the rows of their shards include it.
   void prune_stages(protocol::AttemptId attempt_id);
@@ -105,8 +108,6 @@ class ReplicaSet {
   NodeContext& context_;
   const RetainedLog& log_;
   const protocol::ServerId server_id_;
-  const protocol::LogIndex initial_log_index_ = log_.get_last_index();
-  const uint64_t initial_unit_count_ = log_.get_state().get_committed_unit_count();
   const std::function<void()> on_progress_;
   const std::shared_ptr<const table::TableSchema> schema_;
   const std::shared_ptr<table::MemoryPool> pool_;
@@ -114,7 +115,8 @@ class ReplicaSet {
   ReplicaMap replicas_;
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;
-  bool has_stalled_current_replica_ = false;
+  protocol::LogIndex recovered_index_ = 0;
+  bool has_blocked_replica_ = false;
   uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
   uint64_t queued_bytes_ = 0;    // On all replicas.
   uint64_t sweeping_bytes_ = 0;  // The part of queued_bytes_ that is in running sweeps.

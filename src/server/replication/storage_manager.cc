@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/shard_map.h"
+
 namespace spotps::server {
 
 StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
@@ -20,6 +22,8 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       start_time_(context.now()) {}
 
 void StorageManager::start_recovery() {
+  // The buffers of the recovery would fragment the heap between the rows.
+  context_.get_options().set_heap_retention(false);
   const auto& convert_files = context_.get_options().convert_job_files;
   std::vector<protocol::ShardId> shards;
   for (const auto& [shard, replica] : replicas_.get_replicas()) shards.push_back(shard);
@@ -35,10 +39,7 @@ void StorageManager::start_recovery() {
 }
 
 void StorageManager::open_files() {
-  wal_.start_recovery(std::bind_front(&StorageManager::recover_entry, this), [this] {
-    is_wal_recovered_ = true;
-    start_operations();
-  });
+  wal_.open([this] { start_operations(); });
   const auto shards = std::make_shared<std::vector<protocol::ShardId>>();
   context_.run_in_background(
       [this, shards]() -> Status {
@@ -48,9 +49,49 @@ void StorageManager::open_files() {
       [this, shards] {
         stored_shards_.insert(shards->begin(), shards->end());
         unloaded_shards_ = stored_shards_;
+        has_found_foreign_files_ = !std::ranges::all_of(
+            *shards, [&](protocol::ShardId shard) { return is_recovering(shard); });
         are_checkpoints_listed_ = true;
         start_operations();
       });
+}
+
+void StorageManager::advance_recovery() {
+  bool is_loading = false;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (!replica->is_recovering()) continue;
+    if (unloaded_shards_.contains(shard) && can_start_operation()) load_checkpoint(replica);
+    is_loading |= unloaded_shards_.contains(shard) || busy_shards_.contains(shard);
+  }
+  if (is_loading) return;
+  is_replaying_ = true;
+  if (wal_.is_recovered() && !std::exchange(retains_heap_, true)) {
+    context_.get_options().set_heap_retention(true);
+  }
+  bool has_recovering_replica = false;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (!replica->is_recovering()) continue;
+    has_recovering_replica = true;
+    replica->start_replay();
+    if (wal_.is_recovered()) replica->finish_recovery();
+  }
+  if (has_recovering_replica) {
+    replicas_.set_recovered_index(wal_.get_recovered_index());
+    replicas_.apply_batches();
+    replicas_.start_sweeps();
+  }
+  continue_replay();
+}
+
+void StorageManager::continue_replay() {
+  if (!is_replaying_ || wal_.is_recovered() || replicas_.has_sweep_backlog()) return;
+  wal_.recover_chunk(std::bind_front(&StorageManager::recover_entry, this),
+                     [this] { start_operations(); });
+}
+
+bool StorageManager::is_recovering(protocol::ShardId shard) const {
+  const Replica* const replica = replicas_.find_replica(shard);
+  return replica != nullptr && replica->is_recovering();
 }
 
 void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment) {
@@ -62,10 +103,10 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
     return;
   }
   for (const protocol::Slice& slice : *slices) {
-    const Replica* const replica = replicas_.find_replica(slice.shard);
-    if (replica != nullptr && replica->is_recovering()) continue;
+    if (is_recovering(slice.shard)) continue;
     foreign_wal_shards_.insert(slice.shard);
     foreign_segments_.insert(segment);
+    has_found_foreign_files_ = true;
   }
   replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
 }
@@ -77,11 +118,39 @@ void StorageManager::run_maintenance() {
   start_operations();
 }
 
+bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
+  const protocol::JobState& state = replicas_.get_log().get_state();
+  const pb::ShardMap& map = state.get_shard_map();
+  if (std::cmp_greater_equal(shard, map.shards_size()) ||
+      !protocol::is_fully_synced(map, map.shards(shard))) {
+    return false;
+  }
+  // Every server with a replica has acknowledged the stage of a committed unit.
+  if (state.get_committed_unit_count() > initial_unit_count_) return true;
+  // Until a commit, servers that run on each other's disks may have to return to their own.
+  return is_recovered() && !has_found_foreign_files_ &&
+         std::ranges::all_of(map.shards(shard).replicas(), [&](const auto& replica) {
+           return replica.join_index() > initial_log_index_;
+         });
+}
+
 bool StorageManager::has_foreign_files() const {
-  return !is_wal_recovered_ || !are_checkpoints_listed_ || !foreign_segments_.empty() ||
+  return !is_recovered() || !foreign_segments_.empty() ||
          !std::ranges::all_of(stored_shards_, [&](protocol::ShardId shard) {
            return replicas_.find_replica(shard) != nullptr;
          });
+}
+
+uint64_t StorageManager::compute_staging_budget(uint64_t staged_bytes) const {
+  const uint64_t max_bytes = context_.get_options().staged_bytes_budget;
+  const auto lacks_rows = [](const auto& entry) {
+    return entry.second->is_current() && !entry.second->can_serve_pulls();
+  };
+  if (std::ranges::none_of(replicas_.get_replicas(), lacks_rows)) return max_bytes;
+  // Rows take less than twice as much memory as disk space.
+  const uint64_t unloaded_bytes = is_recovered() ? 0 : 2 * file_bytes_;
+  return std::min(max_bytes,
+                  replicas_.get_memory().compute_catch_up_budget(staged_bytes, unloaded_bytes));
 }
 
 void StorageManager::fill_report(pb::ServerReport& report) const {
@@ -107,6 +176,7 @@ void StorageManager::measure_capacity() {
       [this, space] {
         capacity_bytes_ = space->used_bytes + space->free_bytes;
         free_disk_bytes_ = space->free_bytes;
+        file_bytes_ = space->used_bytes;
         is_measuring_capacity_ = false;
       });
 }
@@ -143,7 +213,7 @@ void StorageManager::release_wal_segments() {
   // Undecided slices are carried across checkpoints by keeping their segments.
   staged.collect_segments(segments);
   std::erase_if(foreign_wal_shards_,
-                [&](protocol::ShardId shard) { return replicas_.has_verified_replicas(shard); });
+                [&](protocol::ShardId shard) { return has_verified_replicas(shard); });
   if (foreign_wal_shards_.empty()) foreign_segments_.clear();
   segments.insert(foreign_segments_.begin(), foreign_segments_.end());
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
@@ -179,29 +249,20 @@ void StorageManager::select_wal_due_shards(uint64_t applied_bytes, uint64_t chec
     wal_due_shards_.insert(candidates[index].second);
 }
 
+bool StorageManager::can_start_operation() const {
+  return busy_shards_.size() < context_.get_options().max_checkpoint_count;
+}
+
 void StorageManager::start_operations() {
-  if (!are_checkpoints_listed_) return;
-  const auto has_capacity = [&] {
-    return busy_shards_.size() < context_.get_options().max_checkpoint_count;
-  };
-  bool has_recovered_replica = false;
-  for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (!replica->is_recovering() || busy_shards_.contains(shard)) continue;
-    if (unloaded_shards_.contains(shard)) {
-      if (has_capacity()) load_checkpoint(replica);
-    } else if (is_wal_recovered_) {
-      replica->set_recovering(false);
-      has_recovered_replica = true;
-    }
-  }
-  if (has_recovered_replica) replicas_.apply_batches();
+  if (!are_checkpoints_listed_ || context_.is_stopped()) return;
+  advance_recovery();
   for (const protocol::ShardId shard : stored_shards_) {
     if (replicas_.find_replica(shard)) continue;
-    if (has_capacity() && !busy_shards_.contains(shard) && replicas_.has_verified_replicas(shard)) {
+    if (can_start_operation() && !busy_shards_.contains(shard) && has_verified_replicas(shard)) {
       remove_checkpoint(shard);
     }
   }
-  while (has_capacity()) {
+  while (can_start_operation()) {
     std::shared_ptr<Replica> replica = select_replica_to_checkpoint();
     if (!replica) break;
     start_checkpoint(std::move(replica));

@@ -12,7 +12,8 @@
 namespace spotps::server {
 
 // Keeps the job's files in step with the replicas: recovers them at the start, writes checkpoints,
-// releases WAL segments, and removes the files of shards that have verified replicas on other servers.
+// releases WAL segments, and removes the files of shards that have verified replicas on other
+// servers.
 class StorageManager {
  public:
   // on_log_conflict is called, and must stop the node, if a file stems from another log.
@@ -21,7 +22,11 @@ class StorageManager {
 
   WriteAheadLog& get_wal() { return wal_; }
 
+  // Loads the checkpoints, and then applies the WAL as it reads it.
   void start_recovery();
+  // Call it whenever the replicas' sweep backlog may have ended.
+  void continue_replay();
+  bool is_recovered() const { return is_replaying_ && wal_.is_recovered(); }
 
   // Starts the work that is due. Call it periodically.
   void run_maintenance();
@@ -32,6 +37,10 @@ class StorageManager {
 
   // True while it may have files of a shard that this server does not hold.
   bool has_foreign_files() const;
+
+  // The size beyond which staged slices cause overload. It leaves memory for rows that are still to
+  // be loaded or copied, which release those slices.
+  uint64_t compute_staging_budget(uint64_t staged_bytes) const;
 
   // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes.
   void fill_report(pb::ServerReport& report) const;
@@ -45,11 +54,18 @@ class StorageManager {
   };
 
   void open_files();
+  void advance_recovery();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
+  bool is_recovering(protocol::ShardId shard) const;
+  // True if the shard has synced replicas on two machines, whose servers have been running since
+  // this one joined the job. The map alone does not show that: this process may have the disk of a
+  // stopped server that the map still lists as synced.
+  bool has_verified_replicas(protocol::ShardId shard) const;
   void measure_capacity();
   WalLimits update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
   void select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes);
+  bool can_start_operation() const;
   void start_operations();
   std::shared_ptr<Replica> select_replica_to_checkpoint() const;
   bool is_checkpoint_due(const Replica& replica) const;
@@ -65,10 +81,13 @@ class StorageManager {
   ReplicaSet& replicas_;
   const std::string job_directory_;
   const std::function<void(Status)> on_log_conflict_;
+  const protocol::LogIndex initial_log_index_ = replicas_.get_log().get_last_index();
+  const uint64_t initial_unit_count_ = replicas_.get_log().get_state().get_committed_unit_count();
   WriteAheadLog wal_;
   CheckpointDirectory checkpoints_;
 
-  bool is_wal_recovered_ = false;
+  bool is_replaying_ = false;  // Set once all checkpoints are loaded.
+  bool retains_heap_ = false;
   bool are_checkpoints_listed_ = false;
   std::set<protocol::ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
   std::set<protocol::ShardId> busy_shards_;      // Each has one operation on its files in progress.
@@ -76,6 +95,7 @@ class StorageManager {
   // The shards that have slices in the recovered WAL and had no replica here, and those segments.
   std::set<protocol::ShardId> foreign_wal_shards_;
   SegmentSet foreign_segments_;
+  bool has_found_foreign_files_ = false;  // Those, or checkpoints of such shards.
   std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
   const base::TimePoint start_time_;
   std::vector<RecordWriter> idle_writers_;
@@ -83,6 +103,7 @@ class StorageManager {
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   std::optional<uint64_t> free_disk_bytes_;
+  uint64_t file_bytes_ = 0;
   uint64_t row_bytes_ = 0;
   uint64_t max_row_bytes_ = 0;
   bool is_measuring_capacity_ = false;

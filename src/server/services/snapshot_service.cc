@@ -111,6 +111,7 @@ void SnapshotService::handle_replica_query(const Request& request) {
     pb::ReplicaQueryReply::Replica& entry = *reply.add_replicas();
     entry.set_shard(shard);
     entry.set_applied_index(replica->get_applied_index());
+    entry.set_memory_bytes(replica->get_executor()->get_sizes().memory_bytes);
     if (header.with_digests()) {
       query->unfinished_scans.emplace_back(context_, replica->get_executor());
     }

@@ -50,16 +50,24 @@ Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
 
 Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment,
                                                          uint32_t min_format_version) const {
+  ASSIGN_OR_RETURN(WalChunk chunk, read_chunk(segment, 0, UINT64_MAX, min_format_version));
+  return std::move(chunk.entries);
+}
+
+Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset,
+                                          uint64_t min_bytes, uint32_t min_format_version) const {
   const std::string path = get_file_path(segment, kSegmentSuffix);
   ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment),
                                                    min_format_version));
+  reader.seek_record(offset);
   std::vector<WalEntry> entries;
   while (true) {
-    const uint64_t offset = reader.get_offset();
+    const uint64_t record_offset = reader.get_offset();
+    if (record_offset - offset >= min_bytes) return WalChunk{std::move(entries), record_offset};
     ASSIGN_OR_RETURN(const auto record, reader.read_record());
     if (!record) break;
     if (!decode_entries(*record, entries)) {
-      return make_corruption_error(path, offset, "an entry exceeds its record");
+      return make_corruption_error(path, record_offset, "an entry exceeds its record");
     }
   }
   // A record is written only after the one before it is synced, so only the last can be torn.
@@ -67,7 +75,7 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment,
   if (has_later_record) {
     return make_corruption_error(path, reader.get_offset(), "a synced record fails its checksum");
   }
-  return entries;
+  return WalChunk{std::move(entries)};
 }
 
 Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,12 @@ struct WalStream {
   bool has_open_segment = false;
 };
 
+// Consecutive records of a segment.
+struct WalChunk {
+  std::vector<WalEntry> entries;
+  std::optional<uint64_t> next_offset;  // Unset at the segment's end or torn tail.
+};
+
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
 class WalDirectory {
  public:
@@ -38,6 +45,10 @@ class WalDirectory {
   // corrupt.
   Result<std::vector<WalEntry>> read_segment(
       SegmentNumber segment, uint32_t min_format_version = kRecordFormatVersion) const;
+
+  // Like read_segment, but starts at offset and stops after the record that reaches min_bytes.
+  Result<WalChunk> read_chunk(SegmentNumber segment, uint64_t offset, uint64_t min_bytes,
+                              uint32_t min_format_version = kRecordFormatVersion) const;
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.

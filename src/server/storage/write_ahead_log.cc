@@ -8,7 +8,8 @@ namespace {
 
 // Larger writes are no faster, and delay their first entry.
 constexpr uint64_t kMaxGroupBytes = (uint64_t{8} << 20) - (uint64_t{64} << 10);
-constexpr size_t kRecoveryConcurrency = 4;
+// The recovery reads a segment in about this many chunks.
+constexpr uint64_t kChunksPerSegment = 8;
 
 }  // namespace
 
@@ -17,46 +18,64 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t jo
       directory_(context.get_file_system(), std::move(path), job_id),
       streams_(context.get_options().wal_stream_count) {}
 
-void WriteAheadLog::start_recovery(EntryCallback on_entry, base::Task on_finished) {
-  on_recovered_entry_ = std::move(on_entry);
-  on_recovery_finished_ = std::move(on_finished);
+void WriteAheadLog::open(base::Task on_opened) {
   context_.run_in_background(
       [this]() -> Status {
-        ASSIGN_OR_RETURN(unrecovered_segments_, directory_.open_directory());
+        ASSIGN_OR_RETURN(const auto segments, directory_.open_directory());
+        unopened_segments_.insert(segments.begin(), segments.end());
         return {};
       },
-      [this] {
+      [this, on_opened = std::move(on_opened)]() mutable {
         open_start_time_.reset();
+        add_next_cursor(0);
         start_writes();
-        for (size_t count = 0; count < kRecoveryConcurrency; ++count) recover_next_segment();
+        on_opened();
       });
 }
 
-void WriteAheadLog::recover_next_segment() {
-  if (unrecovered_segments_.empty()) {
-    if (recovering_segment_count_ == 0 && on_recovery_finished_) {
-      std::exchange(on_recovery_finished_, nullptr)();
-    }
-    return;
-  }
-  const SegmentNumber segment = unrecovered_segments_.back();
-  unrecovered_segments_.pop_back();
-  ++recovering_segment_count_;
-  const auto entries = std::make_shared<std::vector<WalEntry>>();
+void WriteAheadLog::recover_chunk(EntryCallback on_entry, base::Task on_finished) {
+  if (recovery_cursors_.empty() || std::exchange(is_reading_, true)) return;
+  const RecoveryCursor cursor = *recovery_cursors_.begin();
+  const uint64_t min_bytes = context_.get_options().wal_segment_bytes / kChunksPerSegment + 1;
+  const auto chunk = std::make_shared<WalChunk>();
   context_.run_in_background(
-      [this, segment, entries]() -> Status {
-        ASSIGN_OR_RETURN(*entries, directory_.read_segment(segment));
+      [this, cursor, min_bytes, chunk]() -> Status {
+        ASSIGN_OR_RETURN(*chunk, directory_.read_chunk(cursor.segment, cursor.offset, min_bytes));
         return {};
       },
-      [this, segment, entries] {
-        uint64_t& segment_bytes = closed_segment_bytes_[segment];
-        for (const WalEntry& entry : *entries) {
-          segment_bytes += entry.payload.size();
-          on_recovered_entry_(entry, segment);
-        }
-        --recovering_segment_count_;
-        recover_next_segment();
+      [this, cursor, chunk, on_entry = std::move(on_entry),
+       on_finished = std::move(on_finished)]() mutable {
+        for (const WalEntry& entry : chunk->entries) on_entry(entry, cursor.segment);
+        advance_cursor(cursor, *chunk);
+        is_reading_ = false;
+        on_finished();
       });
+}
+
+protocol::LogIndex WriteAheadLog::get_recovered_index() const {
+  return recovery_cursors_.empty() ? 0 : recovery_cursors_.begin()->log_index;
+}
+
+void WriteAheadLog::add_next_cursor(protocol::LogIndex log_index) {
+  if (unopened_segments_.empty()) return;
+  recovery_cursors_.insert(
+      {log_index, unopened_segments_.extract(unopened_segments_.begin()).value()});
+}
+
+void WriteAheadLog::advance_cursor(RecoveryCursor cursor, const WalChunk& chunk) {
+  recovery_cursors_.erase(cursor);
+  const std::vector<WalEntry>& entries = chunk.entries;
+  // The next segment was started after this one.
+  if (cursor.offset == 0) {
+    add_next_cursor(entries.empty() ? cursor.log_index : entries.front().position.index);
+  }
+  if (!entries.empty()) cursor.log_index = entries.back().position.index;
+  if (chunk.next_offset) {
+    recovery_cursors_.insert({cursor.log_index, cursor.segment, *chunk.next_offset});
+    return;
+  }
+  uint64_t& segment_bytes = closed_segment_bytes_[cursor.segment] = cursor.offset;
+  for (const WalEntry& entry : entries) segment_bytes += entry.payload.size();
 }
 
 void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished) {

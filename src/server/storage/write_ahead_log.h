@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "server/node_context.h"
 #include "server/storage/wal_directory.h"
@@ -24,9 +25,19 @@ class WriteAheadLog {
 
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
 
-  // Passes each entry of earlier incarnations to on_entry, and then calls on_finished. Entries can
-  // be appended before and meanwhile.
-  void start_recovery(EntryCallback on_entry, base::Task on_finished);
+  // Lists the segments of earlier incarnations, and calls on_opened. Entries can be appended before
+  // and during the recovery.
+  void open(base::Task on_opened);
+
+  bool is_recovered() const { return !open_start_time_ && recovery_cursors_.empty(); }
+
+  // Passes the next few MiB of entries to on_entry, and then calls on_finished. Does nothing before
+  // the WAL is open, after its recovery, or until the previous call has finished.
+  void recover_chunk(EntryCallback on_entry, base::Task on_finished);
+
+  // The entries that were appended before this log index have been recovered, apart from a few that
+  // raced with the start of a segment.
+  protocol::LogIndex get_recovered_index() const;
 
   // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
   void append_entry(WalEntry entry, AppendCallback on_finished);
@@ -69,7 +80,19 @@ class WriteAheadLog {
     bool needs_marker = false;
   };
 
-  void recover_next_segment();
+  // Streams write to several segments at once, so the recovery merges those by log index.
+  struct RecoveryCursor {
+    protocol::LogIndex log_index = 0;  // A lower bound for its unread entries.
+    SegmentNumber segment = 0;
+    uint64_t offset = 0;
+
+    bool operator<(const RecoveryCursor& other) const {
+      return std::pair(log_index, segment) < std::pair(other.log_index, other.segment);
+    }
+  };
+
+  void add_next_cursor(protocol::LogIndex log_index);
+  void advance_cursor(RecoveryCursor cursor, const WalChunk& chunk);
   void start_recycling();
   void start_writes();
   void start_write(Stream& stream);
@@ -90,10 +113,9 @@ class WriteAheadLog {
   size_t max_spare_count_ = SIZE_MAX;
   bool is_recycling_ = false;
 
-  std::vector<SegmentNumber> unrecovered_segments_;
-  size_t recovering_segment_count_ = 0;
-  EntryCallback on_recovered_entry_;
-  base::Task on_recovery_finished_;
+  std::set<SegmentNumber> unopened_segments_;
+  std::set<RecoveryCursor> recovery_cursors_;
+  bool is_reading_ = false;
 };
 
 }  // namespace spotps::server

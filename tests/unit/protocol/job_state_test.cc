@@ -92,7 +92,8 @@ TEST(JobStateTest, RefusesABatchOfAnotherLog) {
 TEST(JobStateTest, KeepsARetiredReplicaUntilBothCurrentIncarnationsAreSynced) {
   JobState state = make_running_job();
   for (const char* server_id : {"0", "1", "2"}) {  // Indexes 3 to 5.
-    append_record(state, fmt::format("server_started {{ server_id: {0} machine: '{0}' }}", server_id));
+    append_record(state,
+                  fmt::format("server_started {{ server_id: {0} machine: '{0}' }}", server_id));
   }
   append_record(state, "shard_map_changed { placements { server_ids: [0, 1] } }");
   append_record(state, "shard_map_changed { placements { server_ids: [2, 1] } }");
