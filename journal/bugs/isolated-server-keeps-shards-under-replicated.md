@@ -1,0 +1,18 @@
+# A server that cannot connect to the other servers keeps shards under-replicated
+
+- **Status:** open
+- **Severity:** 2
+- **Area:** Servers
+- **Found by:** the tester of the core
+- **Test:** `tests/cluster/test_server_changes.py::test_server_that_cannot_reach_its_peers_leaves_the_shards_replicated`
+- **Known issue:** A new server that reaches the coordinators but not the other servers keeps some shards under-replicated, and the loss of one other server can then stop the job.
+
+A fourth server joined a job while its connections to the other servers were dropped. From 30 to 60 s later, shards were
+under-replicated in 30 and in 29 of 30 samples, and in none without the cut. `status` called the server live and gave no
+reason. After one other server was killed, the job waited for a shard without an intact copy in 2 of 3 runs.
+
+`plan_replacements` moves the stalled replicas back, but `ShareController` does not learn of `stalled_shards`. The server keeps
+its share, and `rebalance_replicas` gives it replicas again about 0.4 s later. The slices of the meantime are only on it and on the
+shard's other server, and it cannot pass them on without the rows before them.
+
+**Cost:** none, as nothing has changed.
