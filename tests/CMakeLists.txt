@@ -20,7 +20,7 @@ function(spotps_add_test program)
   endforeach()
 endfunction()
 
-set(scheduler_shard_count 12)
+set(scheduler_shard_count 32)
 
 # One executable, <component>_test, for each directory tests/unit/<component>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

@@ -428,45 +428,48 @@ TEST(SplitsTest, ThrottledStoreRepeatsFewReads) {
   EXPECT_LT(measure_read_ratio(fleet, 300s), 1.2);
 }
 
-TEST(SplitsTest, FinishesUnderRandomFaultsAndMessageLoss) {
-  for (uint64_t seed = 1; seed <= 200; ++seed) {
-    SCOPED_TRACE(seed);
-    std::mt19937 generator(seed);
-    const auto draw = [&](uint32_t bound) -> uint32_t { return generator() % bound; };
-    FleetOptions options = make_split_options(1 + draw(12), 10 * static_cast<int>(1 + draw(5)));
-    options.thread_count = 1 + draw(3);
-    options.staleness_bound = draw(4);
-    options.loss_probability = 0.05 * draw(3);
-    options.seed = seed;
-    options.scheduling.mutable_split_unit_counts()->Truncate(
-        static_cast<int>(draw(options.scheduling.split_unit_counts_size())));
-    options.scheduling.set_max_units_in_flight(draw(100));
-    options.scheduling.set_taper_fraction(0.5 * draw(2));
-    FleetSimulation fleet(options);
-    for (int step = 0; step < 20 && !fleet.is_complete(); ++step) {
-      fleet.add_worker();
-      Worker& worker = fleet.choose_live_worker();
-      const std::function<void()> faults[] = {
-          [&] { fleet.kill_worker(worker); },
-          [&] { fleet.warn_worker(worker); },
-          [&] { worker.is_silent = true; },
-          [&] { worker.speed = 0.05 * draw(3); },
-          [&] { worker.fetch_speed = 0.01; },
-          [&] { worker.hangs_read = [](UnitRange) { return true; }; },
-          [&] { worker.reaches_servers = false; },
-          [&] { fleet.pause_coordinator(4s); },
-          [&] { fleet.pause_servers(3s); }};
-      faults[draw(std::size(faults))]();
-      fleet.run_for(draw(2000) * 1ms);
-    }
-    for (int minute = 0; minute < 20 && !fleet.is_complete(); ++minute) {
-      fleet.add_worker();
-      fleet.run_for(60s);
-    }
-    ASSERT_TRUE(fleet.is_complete())
-        << fleet.get_status().wait_reason() << fleet.get_failure_reason().value_or("");
-    EXPECT_EQ(fleet.count_undecided_attempts(), 0);
+// Each seed is a test, so that the shards of a sanitized run share them.
+using SeededSplitsTest = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededSplitsTest, testing::Range<uint64_t>(1, 201),
+                         testing::PrintToStringParamName());
+
+TEST_P(SeededSplitsTest, FinishesUnderRandomFaultsAndMessageLoss) {
+  const uint64_t seed = GetParam();
+  std::mt19937 generator(seed);
+  const auto draw = [&](uint32_t bound) -> uint32_t { return generator() % bound; };
+  FleetOptions options = make_split_options(1 + draw(12), 10 * static_cast<int>(1 + draw(5)));
+  options.thread_count = 1 + draw(3);
+  options.staleness_bound = draw(4);
+  options.loss_probability = 0.05 * draw(3);
+  options.seed = seed;
+  options.scheduling.mutable_split_unit_counts()->Truncate(
+      static_cast<int>(draw(options.scheduling.split_unit_counts_size())));
+  options.scheduling.set_max_units_in_flight(draw(100));
+  options.scheduling.set_taper_fraction(0.5 * draw(2));
+  FleetSimulation fleet(options);
+  for (int step = 0; step < 20 && !fleet.is_complete(); ++step) {
+    fleet.add_worker();
+    Worker& worker = fleet.choose_live_worker();
+    const std::function<void()> faults[] = {
+        [&] { fleet.kill_worker(worker); },
+        [&] { fleet.warn_worker(worker); },
+        [&] { worker.is_silent = true; },
+        [&] { worker.speed = 0.05 * draw(3); },
+        [&] { worker.fetch_speed = 0.01; },
+        [&] { worker.hangs_read = [](UnitRange) { return true; }; },
+        [&] { worker.reaches_servers = false; },
+        [&] { fleet.pause_coordinator(4s); },
+        [&] { fleet.pause_servers(3s); }};
+    faults[draw(std::size(faults))]();
+    fleet.run_for(draw(2000) * 1ms);
   }
+  for (int minute = 0; minute < 20 && !fleet.is_complete(); ++minute) {
+    fleet.add_worker();
+    fleet.run_for(60s);
+  }
+  ASSERT_TRUE(fleet.is_complete())
+      << fleet.get_status().wait_reason() << fleet.get_failure_reason().value_or("");
+  EXPECT_EQ(fleet.count_undecided_attempts(), 0);
 }
 
 }  // namespace
