@@ -7,6 +7,8 @@
 #include <ctime>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "base/curl_library.h"
 
@@ -136,9 +138,14 @@ class AzureSource final : public NoticeSource {
     if (events == document.end() || !events->is_array()) {
       return make_reply_error("scheduledevents", reply);
     }
-    is_service_on_ = true;
+    if (!std::exchange(is_service_on_, true)) {
+      for (const Json& event : *events) {
+        if (is_started_restart(event)) past_event_ids_.insert(get_string(event, "EventId"));
+      }
+    }
     return std::any_of(events->begin(), events->end(), [this](const Json& event) {
-      return names_this_machine(event) && is_imminent_revocation(event);
+      return names_this_machine(event) && is_imminent_revocation(event) &&
+             !(is_started_restart(event) && past_event_ids_.contains(get_string(event, "EventId")));
     });
   }
 
@@ -168,6 +175,13 @@ class AzureSource final : public NoticeSource {
            });
   }
 
+  // Such an event stays listed for minutes after the machine has started again.
+  static bool is_started_restart(const Json& event) {
+    const std::string type = get_string(event, "EventType");
+    return (type == "Reboot" || type == "Redeploy") &&
+           get_string(event, "EventStatus") == "Started";
+  }
+
   // Maintenance is announced minutes ahead and can be cancelled, so it counts only near its time.
   static bool is_imminent_revocation(const Json& event) {
     const std::string type = get_string(event, "EventType");
@@ -182,6 +196,7 @@ class AzureSource final : public NoticeSource {
   std::chrono::milliseconds timeout_;
   std::string machine_name_;
   bool is_service_on_ = false;
+  std::set<std::string> past_event_ids_;  // The restarts that had begun before the first poll.
 };
 
 }  // namespace

@@ -189,6 +189,25 @@ TEST_F(SpotNoticeTest, AzureDrainsOnlyForAnImminentEventOfThisMachine) {
   EXPECT_EQ(request.get_param_value("api-version"), "2020-07-01");
 }
 
+TEST_F(SpotNoticeTest, AzureIgnoresARestartThatBeganBeforeTheWorker) {
+  const auto make_reply = [](const char* type, int event_id) {
+    return MockReply{200, fmt::format(R"({{"Events": [{{"EventType": "{}", "EventId": "{}",
+        "Resources": ["vm-1"], "NotBefore": "", "EventStatus": "Started"}}]}})",
+                                      type, event_id)};
+  };
+  set_replies(kNamePath, {{200, "vm-1"}});
+  for (const char* type : {"Reboot", "Redeploy"}) {
+    select_provider("azure");
+    set_replies(kEventsPath, {make_reply(type, 1), make_reply(type, 1), make_reply(type, 2)});
+    EXPECT_EQ(poll_notice(), PollResult::kNone) << type;
+    EXPECT_EQ(poll_notice(), PollResult::kNone) << type;
+    EXPECT_EQ(poll_notice(), PollResult::kNotice) << type;
+  }
+  select_provider("azure");
+  set_replies(kEventsPath, {make_reply("Terminate", 1)});
+  EXPECT_EQ(poll_notice(), PollResult::kNotice);
+}
+
 TEST_F(SpotNoticeTest, AzureWaitsForASlowFirstReply) {
   select_provider("azure");
   set_replies(kNamePath, {{200, "vm-1"}});
