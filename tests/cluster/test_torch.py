@@ -5,6 +5,7 @@ import copy
 import pytest
 
 import spotps
+from custom_jobs import run_custom_job
 from harness import DEFAULT_TIMEOUT_SECONDS
 
 torch = pytest.importorskip("torch")
@@ -88,3 +89,26 @@ def test_field_embedding_matches_autograd(tmp_path):
     torch.testing.assert_close(sums, expected_sums)
     torch.testing.assert_close(torch.from_numpy(model["factors"].lookup(examples.distinct_keys)),
                                rows - 0.001 * rows.grad)
+
+
+def test_embedding_counts_every_occurrence_for_admission(tmp_path):
+    data_path = tmp_path / "clicks.csv"
+    data_path.write_text("label,ad\n0,rare\n1,rare\n" + "0,common\n" * 3)
+    network = torch.nn.ModuleList([spotps_torch.Embedding("ids", 2, padding_idx=0),
+                                   spotps_torch.Embedding("keys", 2),
+                                   spotps_torch.FieldEmbedding("fields", 2)])
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            network[0](torch.tensor([0, 0, 0, -1, -1, -1, 2, 2])).sum().backward()
+            for _ in range(2):  # A key of the unit's examples counts as often as it occurs there.
+                network[1](torch.from_numpy(unit.examples.keys.view("int64"))).sum().backward()
+            network[2](next(spotps.read_examples(other_path))).sum().backward()
+
+    other_path = tmp_path / "other.csv"
+    other_path.write_text("label,site\n1,rare\n" + "0,common\n" * 3)
+    job = spotps.Job(spotps_torch.make_tables(network), 1, data=data_path)
+    model, _ = run_custom_job(job, tmp_path / "out", process_unit,
+                              ["--admission-count=3", "--unit-size=1000"])
+    assert model["ids"].keys.tolist() == [2**64 - 1]
+    assert (len(model["keys"]), len(model["fields"])) == (1, 1)

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.examples import Examples
 from spotps.torch.table_module import TableModule
@@ -17,6 +19,14 @@ from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
 GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class Lookup:
+    keys: NDArray[Any]  # Distinct.
+    leaf: torch.Tensor
+    map_gradient: GradientMap  # From the gradient of leaf to the rows of keys.
+    count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
 
 
 class SparseModule(TableModule):
@@ -28,8 +38,7 @@ class SparseModule(TableModule):
         self._dimension = dimension
         self._optimizer = optimizer
         self._options = options
-        # The keys of each lookup, its leaf tensor, and the map from that tensor's gradient to rows.
-        self._lookups: list[tuple[NDArray[Any], torch.Tensor, GradientMap]] = []
+        self._lookups: list[Lookup] = []
 
     def make_table(self) -> Table:
         if self._dimension is None:
@@ -43,9 +52,19 @@ class SparseModule(TableModule):
         self._lookups = []
 
     def buffer_updates(self, unit: Unit) -> None:
-        for keys, leaf, map_gradient in self._lookups:
-            if leaf.grad is not None:
-                unit.update(self.table, keys, map_gradient(leaf.grad.cpu().numpy()))
+        table = unit.job.tables[self.table]
+        for lookup in self._lookups:
+            if lookup.leaf.grad is None:
+                continue
+            keys, gradients = lookup.keys, lookup.map_gradient(lookup.leaf.grad.cpu().numpy())
+            if table.update_dimension > table.dimension:
+                # For admission, the unit itself counts the keys of its examples.
+                example_keys = unit.examples.distinct_keys if unit.job.field_count > 0 else keys[:0]
+                is_counted = np.isin(convert_keys(keys), convert_keys(example_keys))
+                rows = np.column_stack([gradients, lookup.count_occurrences()])
+                unit.update(self.table, keys[~is_counted], rows[~is_counted])
+                keys, gradients = keys[is_counted], gradients[is_counted]
+            unit.update(self.table, keys, gradients)
 
     def _read_rows(self, keys: NDArray[Any]) -> NDArray[Any]:
         source = self._get_source()
@@ -53,10 +72,10 @@ class SparseModule(TableModule):
             return source.pull(self.table, keys)
         return source[self.table].lookup(keys)
 
-    def _record_lookup(self, keys: NDArray[Any], leaf: torch.Tensor,
-                       map_gradient: GradientMap) -> None:
+    def _record_lookup(self, lookup: Lookup) -> None:
         if isinstance(self._source, Unit) and torch.is_grad_enabled():
-            self._lookups.append((keys, leaf.requires_grad_(), map_gradient))
+            lookup.leaf.requires_grad_()
+            self._lookups.append(lookup)
 
 
 class Embedding(SparseModule):
@@ -78,7 +97,8 @@ class Embedding(SparseModule):
             is_stored = keys != self.padding_idx
             values[~is_stored] = 0
         rows = torch.from_numpy(values).to(ids.device)
-        self._record_lookup(keys[is_stored], rows, operator.itemgetter(is_stored))
+        self._record_lookup(Lookup(keys[is_stored], rows, operator.itemgetter(is_stored),
+                                   lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
         indexes = torch.from_numpy(row_indexes).to(ids.device)
         return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
 
@@ -105,5 +125,6 @@ class FieldEmbedding(SparseModule):
                      and examples is source.examples)
         rows = self._unit_rows if is_pulled else self._read_rows(examples.distinct_keys)
         sums = torch.from_numpy(examples.sum_rows_by_field(rows))
-        self._record_lookup(examples.distinct_keys, sums, examples.sum_gradients_by_key)
+        self._record_lookup(Lookup(examples.distinct_keys, sums, examples.sum_gradients_by_key,
+                                   lambda: np.bincount(examples.key_indexes)))
         return sums
