@@ -27,7 +27,9 @@ constexpr size_t kMaxRequestBytes = size_t{240} << 20;
 enum class PushOutcome {
   kSaved,     // Durable on two machines, and applied exactly once.
   kRejected,  // Never applied; another attempt runs the unit.
-  kUnknown,   // The worker ended before the answer. The unit is still applied exactly once.
+  // The worker ended before the answer, or the coordinator no longer remembers the attempt. The
+  // unit is still applied exactly once.
+  kUnknown,
 };
 
 // What a unit measured. It counts towards status and the report if the unit is saved.
@@ -122,8 +124,9 @@ class Unit {
 
   // Stores the row of keys[i] at values[i * dimension]. Keys may be in any order and may repeat.
   // The rows include every unit of a clock <= get_clock() - staleness_bound - 1 and every push that
-  // this worker has seen saved, but not this unit's own updates. Blocks until a replica has those,
-  // through any failover.
+  // this worker has seen saved, but not this unit's own updates. With muon and adam, a push
+  // changes the rows only when its window closes. Blocks until a replica has those, through any
+  // failover.
   //
   // Returns kInvalidArgument for a wrong table, type or size, and kAborted if the worker ends or
   // is interrupted first. On an error, values is unchanged.

@@ -62,7 +62,8 @@ struct WorkerOptions {
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.
-// Thread-safe.
+// Thread-safe. A forked child needs its own: there the parent's worker has no units, and calls on
+// it and on its units and handles return kAborted.
 //
 //   auto worker = Worker::connect({});
 //   while (std::optional<Unit> unit = worker->next_unit()) {
@@ -98,7 +99,8 @@ class Worker {
   // Returns a unit only if one is already granted.
   std::optional<Unit> try_next_unit();
 
-  // Releases the queued units and takes no more. Units already returned can still be pushed.
+  // Releases the queued units and takes no more. Units already returned can still be pushed, but
+  // the worker ends once a pull or push has waited for 20 s since the drain.
   void drain();
 
   // Drains, releases the units that have not ended, waits for the pushes in progress, and

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
@@ -18,9 +19,16 @@ using Array = py::array_t<Value, py::array::c_style>;
 // Raises a pending Python exception, or else the one for status.
 void raise_if_error(const Status& status);
 
+// These replace pybind11's guards, whose destructors abort in a daemon thread at the process's
+// exit. acquire_gil requires an earlier release_gil on its thread, and never returns during that
+// exit.
+void release_gil();
+void acquire_gil();
+
 template <typename Function>
 auto call_without_gil(Function function) {
-  const py::gil_scoped_release release;
+  release_gil();
+  const absl::Cleanup reacquire = [] { acquire_gil(); };
   return function();
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -16,10 +17,14 @@ namespace {
 
 using namespace py::literals;
 
+thread_local PyThreadState* released_thread_state = nullptr;
+
 // Runs Python's signal handlers. An exception that one raises stays pending for raise_if_error.
 Status check_signals() {
-  const py::gil_scoped_acquire acquire;
-  return PyErr_CheckSignals() == 0 ? Status() : Status(ErrorCode::kAborted, "interrupted");
+  acquire_gil();
+  const bool is_interrupted = PyErr_CheckSignals() != 0;
+  release_gil();
+  return is_interrupted ? Status(ErrorCode::kAborted, "interrupted") : Status();
 }
 
 // Calls release the GIL, so a lock keeps Python threads that share a unit from corrupting it.
@@ -72,11 +77,11 @@ void assign_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
   }));
 }
 
-void assign_values(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
+template <auto kAssign>
+void assign_floats(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
                    const Array<float>& values) {
-  raise_if_error(shared.call([&](Unit& unit) {
-    return client::EncodedAccess::assign_values(unit, table, view_array(keys), view_array(values));
-  }));
+  raise_if_error(shared.call(
+      [&](Unit& unit) { return kAssign(unit, table, view_array(keys), view_array(values)); }));
 }
 
 // Returns nullptr, and has ended the unit, if its input cannot be read.
@@ -141,7 +146,8 @@ void bind_unit(py::module_& module) {
       .def("read_examples", &read_examples)
       .def("start_pulls", &start_pulls)
       .def("assign", &assign_rows)
-      .def("assign_values", &assign_values)
+      .def("assign_values", &assign_floats<client::EncodedAccess::assign_values>)
+      .def("initialize_rows", &assign_floats<client::EncodedAccess::initialize_rows>)
       .def(
           "require_observed_commits",
           [](SharedUnit& shared) { shared.call(&client::EncodedAccess::require_observed_commits); })
@@ -207,6 +213,18 @@ void bind_worker(py::module_& module) {
 }
 
 }  // namespace
+
+void release_gil() { released_thread_state = PyEval_SaveThread(); }
+
+void acquire_gil() {
+  try {
+    PyEval_RestoreThread(released_thread_state);
+  } catch (...) {
+    // The interpreter is exiting, and has called pthread_exit. Unwinding would run destructors that
+    // need the GIL, so the thread sleeps until the process ends.
+    while (true) pause();
+  }
+}
 
 void raise_if_error(const Status& status) {
   if (PyErr_Occurred() != nullptr) throw py::error_already_set();

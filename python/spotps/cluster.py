@@ -46,7 +46,7 @@ class Table:
 class Job:
     """A job for the user's own workers: partition_count * clock_count units.
 
-    With data, each unit has examples, and both counts default from the input and the fleet.
+    With data, each unit has examples, and both counts default from the input.
     """
 
     tables: Sequence[Table]

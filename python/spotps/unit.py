@@ -92,7 +92,7 @@ class Unit:
 
         Keys may be in any order and may repeat. The rows include every unit with a clock of at most
         clock - staleness_bound - 1 and every push that this worker has seen saved, but not this
-        unit's own updates.
+        unit's own updates. With muon and adam, a push changes the rows only when its window closes.
         """
         return self.start_pull(table, keys).wait()
 

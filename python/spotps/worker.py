@@ -39,7 +39,8 @@ class Worker:
         spot_notice_address: The metadata service's base URL. Default: $SPOTPS_SPOT_NOTICE_ADDRESS,
             or else the provider's own.
         coordinator_timeout_seconds: The worker fails after this long without a coordinator.
-        input_memory_mib: The budget for input that is read ahead. Default: half the free memory.
+        input_memory_mib: The budget for input that is read ahead. Default: half of what the
+            process may use.
     """
 
     def __init__(self, coordinators: str | None = None, *,
@@ -50,7 +51,9 @@ class Worker:
         self._native_worker: _native.Worker | None = None
         self._job: JobInfo | None = None
         self._pipeline_depth = pipeline_depth
-        self._units: weakref.WeakSet[Unit] = weakref.WeakSet()
+        # By attempt ID. Threads share both without a lock, which a fork could leave held.
+        self._units: weakref.WeakValueDictionary[int, Unit] = weakref.WeakValueDictionary()
+        self._receiving_thread_ids: set[int] = set()  # Those in next_unit.
         # A worker that arrives after the end of the job has no units, which is not a failure.
         with contextlib.suppress(JobEnded):
             self._native_worker = _native.Worker(
@@ -74,7 +77,7 @@ class Worker:
         while unit is not None:
             yield unit
             unit = self._wait_with_open_unit(unit) or self.next_unit()
-        if all(unit.has_ended() for unit in list(self._units)):
+        if not self._receiving_thread_ids and all(unit.has_ended() for unit in self._list_units()):
             self.close()
 
     def next_unit(self, *, block: bool = True) -> Unit | None:
@@ -83,15 +86,23 @@ class Worker:
         Do not block while holding an unpushed unit: the staleness bound may be waiting for it.
         """
         native_worker = self._native_worker
-        while native_worker and (native_unit := native_worker.take_unit(block)) is not None:
-            unit = Unit(native_unit, self.job)
-            if not unit.has_ended():  # It has if its input is empty or cannot be read.
-                self._units.add(unit)
-                return unit
-        return None
+        self._receiving_thread_ids.add(threading.get_ident())
+        try:
+            while native_worker and (native_unit := native_worker.take_unit(block)) is not None:
+                unit = Unit(native_unit, self.job)
+                if not unit.has_ended():  # It has if its input is empty or cannot be read.
+                    self._units[unit.attempt_id] = unit
+                    return unit
+            return None
+        finally:
+            self._receiving_thread_ids.discard(threading.get_ident())
+            del native_worker  # A traceback must not keep it, with its SIGTERM handler.
 
     def drain(self) -> None:
-        """Takes no more units. Those already returned can still be pushed."""
+        """Takes no more units. Those already returned can still be pushed.
+
+        The worker ends once a pull or push has waited for 20 s since the drain.
+        """
         if self._native_worker:
             self._native_worker.drain()
 
@@ -101,9 +112,12 @@ class Worker:
         Raises Error if the job or the worker has failed.
         """
         native_worker, self._native_worker = self._native_worker, None
-        if native_worker:
-            with contextlib.suppress(JobEnded):
-                native_worker.finish()
+        try:
+            if native_worker:
+                with contextlib.suppress(JobEnded):
+                    native_worker.finish()
+        finally:
+            del native_worker  # As in next_unit.
 
     def __enter__(self) -> Worker:
         return self
@@ -115,16 +129,19 @@ class Worker:
             return exception is not None
         if isinstance(exception, KeyboardInterrupt):
             self.drain()
-            for unit in list(self._units):
+            for unit in self._list_units():
                 unit.release()
             self._native_worker = None  # Does not wait for the pushes in progress.
             return False
         if isinstance(exception, Exception):
-            for unit in list(self._units):
+            for unit in self._list_units():
                 unit.fail(describe_exception(exception))
         with contextlib.suppress(Error):
             self.close()
         return False
+
+    def _list_units(self) -> list[Unit]:
+        return [unit for reference in self._units.valuerefs() if (unit := reference()) is not None]
 
     def _wait_with_open_unit(self, unit: Unit) -> Unit | None:
         """Returns another unit, or None once unit has ended or is revoked.

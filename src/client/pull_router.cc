@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "client/request_limit.h"
+
 namespace spotps::client {
 
 PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
@@ -13,9 +15,9 @@ PullRouter::PullRouter(base::Executor& executor, ServerChannels& channels)
 void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_index,
                             protocol::AttemptId retaining_attempt_id, std::vector<ShardRead> reads,
                             PullCallback callback) {
-  Batch batch{.pull_id = next_pull_id_++, .read_indexes = ReadIndexes(reads.size())};
-  std::iota(batch.read_indexes.begin(), batch.read_indexes.end(), 0);
-  Pull& pull = pulls_[batch.pull_id];
+  waiting_pull_ids_.push_back(next_pull_id_);
+  Pull& pull = pulls_[next_pull_id_++];
+  for (const ShardRead& read : reads) pull.byte_count += read.slice.size() + read.value_bytes;
   pull.request.set_clock(clock);
   pull.request.set_min_log_index(min_log_index);
   pull.request.set_attempt_id(retaining_attempt_id);
@@ -23,11 +25,26 @@ void PullRouter::start_pull(protocol::Clock clock, protocol::LogIndex min_log_in
   pull.remaining_read_count = reads.size();
   pull.reads = std::move(reads);
   pull.callback = std::move(callback);
-  route_batch(batch);
+  start_waiting_pulls();
+}
+
+void PullRouter::start_waiting_pulls() {
+  while (!waiting_pull_ids_.empty()) {
+    const Pull& pull = pulls_.at(waiting_pull_ids_.front());
+    if (!is_request_allowed(pull.byte_count, started_byte_count_)) return;
+    started_byte_count_ += pull.byte_count;
+    Batch batch{.pull_id = waiting_pull_ids_.front(),
+                .read_indexes = ReadIndexes(pull.reads.size())};
+    std::iota(batch.read_indexes.begin(), batch.read_indexes.end(), 0);
+    waiting_pull_ids_.pop_front();
+    route_batch(batch);
+  }
 }
 
 void PullRouter::abort_pulls(const Status& error) {
-  while (!pulls_.empty()) finish_pull(pulls_.begin()->first, error);
+  waiting_pull_ids_.clear();
+  started_byte_count_ = 0;
+  for (auto& [pull_id, pull] : std::exchange(pulls_, {})) pull.callback(error);
 }
 
 protocol::ServerId PullRouter::choose_replica(
@@ -142,6 +159,8 @@ void PullRouter::reroute_unready_batch(const Pull& pull, Batch batch, const pb::
 
 void PullRouter::finish_pull(PullId pull_id, const Status& status) {
   Pull pull = std::move(pulls_.extract(pull_id).mapped());
+  started_byte_count_ -= pull.byte_count;
+  start_waiting_pulls();
   if (!status.ok()) return pull.callback(status);
   pull.callback(std::move(pull.result));
 }

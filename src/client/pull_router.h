@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -15,6 +16,8 @@ using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 
 // Reads each shard from one replica, and moves to the other one on NOT_READY, a closed connection
 // or a timeout. It retries until it has every shard or a server refuses the request.
+//
+// A connection closes if too many bytes are queued on it, so large pulls take turns.
 class PullRouter {
  public:
   PullRouter(base::Executor& executor, ServerChannels& channels);
@@ -37,6 +40,7 @@ class PullRouter {
     PulledValues result;
     size_t remaining_read_count = 0;
     PullCallback callback;
+    size_t byte_count = 0;  // Of its requests and replies.
   };
 
   // Some reads of a pull that share a request.
@@ -50,6 +54,7 @@ class PullRouter {
 
   protocol::ServerId choose_replica(protocol::ShardId shard,
                                     std::optional<protocol::ServerId> previous_server_id) const;
+  void start_waiting_pulls();
   void route_batch(const Batch& batch);
   void send_batch(const Pull& pull, protocol::ServerId server_id, Batch batch);
   void handle_reply(Batch batch, base::Duration latency, const Status& status,
@@ -61,6 +66,8 @@ class PullRouter {
   ServerChannels& channels_;
   ServerLatencies latencies_;
   std::map<PullId, Pull> pulls_;
+  std::deque<PullId> waiting_pull_ids_;
+  size_t started_byte_count_ = 0;  // Of the other pulls.
   PullId next_pull_id_ = 1;
 };
 

@@ -129,6 +129,14 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
   return {};
 }
 
+Status UpdateBatch::add_initial_rows(TableId table, std::span<const uint64_t> keys,
+                                     std::span<const float> prefixes) {
+  RETURN_IF_ERROR(layout_->check_table(table));
+  RETURN_IF_ERROR(check_request_size(keys.size_bytes() + prefixes.size_bytes()));
+  encode_assignments(table, protocol::Operation::kAssignIfAbsent, keys, std::as_bytes(prefixes));
+  return {};
+}
+
 Status UpdateBatch::add_value_assignments(TableId table, std::span<const uint64_t> keys,
                                           std::span<const float> values) {
   RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),

@@ -34,6 +34,10 @@ class UpdateBatch {
                          std::span<const std::byte> rows,
                          protocol::Operation operation = protocol::Operation::kAssign);
 
+  // As Operation::kAssignIfAbsent of a prefix of each stored row. The prefixes have equal sizes.
+  Status add_initial_rows(TableId table, std::span<const uint64_t> keys,
+                          std::span<const float> prefixes);
+
   // See Operation::kAssignValues. These follow the other assignments. Requires distinct keys.
   Status add_value_assignments(TableId table, std::span<const uint64_t> keys,
                                std::span<const float> values);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text_format.h"
+#include "client/request_limit.h"
 #include "protocol/messaging.h"
 #include "rpc/timing.h"
 
@@ -14,6 +15,9 @@ namespace spotps::client {
 namespace {
 
 constexpr base::Duration kTickInterval = rpc::kWorkerHeartbeatInterval / 2;
+
+// The shortest warning of a revocation is 30 s.
+constexpr base::Duration kDrainTimeout = 2 * rpc::kReassignmentDeadline;
 
 // A process that uses a smaller share of one core is only polling.
 constexpr double kMinActiveCpuFraction = 0.01;
@@ -166,6 +170,7 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
   commit_metrics.set_loss_sum(metrics.loss_sum);
   commit_metrics.set_label_sum(metrics.label_sum);
   commit_metrics.set_bad_row_count(metrics.bad_row_count);
+  for (const base::Buffer& slice : slices) attempt.push_byte_count += slice.size();
   attempt.waiting_push = {std::move(slices), std::move(commit_metrics)};
   start_waiting_push(attempt);
 }
@@ -173,8 +178,15 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
 // A revoked attempt cannot commit, so its push need not wait.
 void WorkerSession::start_waiting_push(Attempt& attempt) {
   if (!attempt.waiting_push || (attempt.pull_count > 0 && !attempt.is_revoked)) return;
+  if (attempt.phase != pb::ATTEMPT_PUSHING) set_phase(attempt, pb::ATTEMPT_PUSHING);
+  const bool is_revoked = attempt.is_revoked || is_stopped_;
+  if (is_revoked) {
+    attempt.push_byte_count = 0;
+  } else if (!is_request_allowed(attempt.push_byte_count, started_push_byte_count_)) {
+    return;
+  }
+  started_push_byte_count_ += attempt.push_byte_count;
   WaitingPush push = *std::exchange(attempt.waiting_push, std::nullopt);
-  set_phase(attempt, pb::ATTEMPT_PUSHING);
   notify_event(attempt, AttemptEvent::kPushStarted);
   schedule_report();
 
@@ -183,7 +195,7 @@ void WorkerSession::start_waiting_push(Attempt& attempt) {
   *commit.mutable_metrics() = std::move(push.metrics);
   if (attempt.read_progress) commit.set_read_progress(*attempt.read_progress);
   push_tracker_.start_push(std::move(commit), std::move(push.slices),
-                           std::move(attempt.retained_reads), attempt.is_revoked || is_stopped_);
+                           std::move(attempt.retained_reads), is_revoked);
 }
 
 void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
@@ -223,6 +235,21 @@ void WorkerSession::drain() {
   stop_input();
   release_queued_attempts();
   stop_if_finished();
+}
+
+void WorkerSession::start_drain_timeout() {
+  if (!drain_timeout_start_) drain_timeout_start_ = executor_.now();
+}
+
+bool WorkerSession::is_drain_blocked() const {
+  if (!drain_timeout_start_) return false;
+  const base::TimePoint cutoff_time = executor_.now() - kDrainTimeout;
+  return *drain_timeout_start_ <= cutoff_time &&
+         std::ranges::any_of(attempts_, [&](const auto& entry) {
+           const Attempt& attempt = entry.second;
+           return (attempt.phase == pb::ATTEMPT_PULLING || attempt.phase == pb::ATTEMPT_PUSHING) &&
+                  attempt.phase_start_time <= cutoff_time;
+         });
 }
 
 void WorkerSession::stop(const Status& status) {
@@ -351,6 +378,8 @@ void WorkerSession::handle_push_outcome(protocol::AttemptId attempt_id,
                                         const Result<PushOutcome>& outcome,
                                         protocol::LogIndex log_index) {
   min_pull_log_index_ = std::max(min_pull_log_index_, log_index);
+  started_push_byte_count_ -= attempts_.at(attempt_id).push_byte_count;
+  for (auto& [other_id, attempt] : attempts_) start_waiting_push(attempt);
   post_result(executor_, std::exchange(attempts_.at(attempt_id).push_callback, nullptr), outcome);
   if (outcome.ok()) return remove_attempt(attempt_id, convert_to_event(*outcome));
   fail_attempt(attempt_id, outcome.status().message(), classify_failure(outcome.status()));
@@ -461,7 +490,7 @@ void WorkerSession::run_tick() {
   const base::TimePoint now = executor_.now();
   const base::Duration gap = now - std::exchange(last_tick_time_, now);
   clock_.tick();
-  if ((linger_deadline_ && now >= *linger_deadline_) ||
+  if ((linger_deadline_ && now >= *linger_deadline_) || is_drain_blocked() ||
       (is_draining_ && link_.get_silence_duration() >= rpc::kReassignmentDeadline)) {
     return stop({});
   }

@@ -116,6 +116,9 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   // Releases assigned units and queued attempts. The session ends when the started ones have.
   void drain();
 
+  // Makes the session end when one pull or push has waited too long for a spot notice's warning.
+  void start_drain_timeout();
+
   // Ends the session at once.
   void stop(const Status& status);
 
@@ -139,6 +142,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     std::vector<RetainedRead> retained_reads;
     PushCallback push_callback;
     std::optional<WaitingPush> waiting_push;
+    size_t push_byte_count = 0;
   };
 
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
@@ -152,6 +156,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void handle_job_phase(const pb::WorkerUpdate& update);
   void handle_pull_result(protocol::AttemptId attempt_id, const Result<PulledValues>& result);
   void start_waiting_push(Attempt& attempt);
+  bool is_drain_blocked() const;
   void handle_push_outcome(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
                            protocol::LogIndex log_index);
   void update_shard_map(const pb::ShardMap& map);
@@ -190,6 +195,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   protocol::AttemptId highest_attempt_id_ = 0;
   protocol::LogIndex min_pull_log_index_ = 0;
   protocol::LogIndex max_pulled_log_index_ = 0;
+  size_t started_push_byte_count_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;
@@ -203,6 +209,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   bool has_logged_failure_ = false;
   bool has_logged_exclusion_ = false;
   bool is_draining_ = false;
+  std::optional<base::TimePoint> drain_timeout_start_;
   // Set once the job has ended, while attempts are still open.
   std::optional<base::TimePoint> linger_deadline_;
   bool is_stopped_ = false;

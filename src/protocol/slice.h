@@ -32,7 +32,8 @@ enum class Operation : uint8_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key.
   kAssign,  // One whole stored row for each key.
-  // As kAssign, but a row that exists keeps its values and state.
+  // As kAssign, but a row that exists keeps its values and state. The rows of a float32 table may
+  // end anywhere in their state, whose rest is then zero.
   kAssignIfAbsent,
   // The quantized operations of compact_rows.h, for tables that blend updates.
   kReadState,
@@ -56,7 +57,7 @@ constexpr bool is_read(Operation operation) {
          operation == Operation::kReadValues || operation == Operation::kReadExported;
 }
 
-// Returns whether operation has whole stored rows.
+// Returns whether operation has stored rows.
 constexpr bool is_assignment(Operation operation) {
   return operation == Operation::kAssign || operation == Operation::kAssignIfAbsent;
 }

@@ -23,14 +23,19 @@ void copy_row(const std::byte* source, size_t row_bytes, std::byte* row) {
 
 void assign_rows(const protocol::Block& block, size_t first_index,
                  const protocol::RowLayout& layout, const RowBatch& batch) {
-  const std::byte* source = block.values + first_index * layout.row_bytes;
+  const std::byte* source = block.values + first_index * block.row_bytes;
   auto new_index = batch.new_indexes.begin();
-  for (size_t index = 0; index < batch.rows.size(); ++index, source += layout.row_bytes) {
+  for (size_t index = 0; index < batch.rows.size(); ++index, source += block.row_bytes) {
     const bool is_new = new_index != batch.new_indexes.end() && *new_index == index;
     if (is_new) ++new_index;
     // A row that keeps its values takes the metadata, so that it does not expire.
     const size_t offset =
         is_new || block.operation == Operation::kAssign ? 0 : layout.metadata_offset;
+    if (block.row_bytes < layout.row_bytes) {
+      if (is_new) std::memcpy(batch.rows[index], source, block.row_bytes);  // New rows are zero.
+      protocol::write_row_metadata(layout, {}, batch.rows[index]);
+      continue;
+    }
     copy_row(source + offset, layout.row_bytes - offset, batch.rows[index] + offset);
   }
 }

@@ -23,6 +23,23 @@ bool are_rows_finite(const RowKernel& kernel, const protocol::Block& block) {
   return true;
 }
 
+bool has_row_prefixes(const protocol::Block& block, const protocol::RowLayout& layout) {
+  return block.operation == protocol::Operation::kAssignIfAbsent &&
+         block.row_bytes % sizeof(float) == 0 && block.row_bytes >= layout.state_offset &&
+         block.row_bytes <= layout.metadata_offset && block.row_bytes < layout.row_bytes &&
+         layout.value_bytes == sizeof(float);
+}
+
+// Requires a block of float32 values.
+template <typename Predicate>
+bool has_value(const protocol::Block& block, Predicate predicate) {
+  const protocol::WireValues<float> values{block.values};
+  for (size_t index = 0; index < block.get_values().size() / sizeof(float); ++index) {
+    if (predicate(values[index])) return true;
+  }
+  return false;
+}
+
 // Operation::kAssignValues.
 void assign_values(const protocol::RowLayout& layout, protocol::WireValues<float> values,
                    std::span<std::byte* const> rows) {
@@ -159,9 +176,10 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   if (block.operation == protocol::Operation::kAssignValues) return validate_assigned_values(block);
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
+  const bool has_prefixes = has_row_prefixes(block, layout);
   size_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
   if (compact_kernel != nullptr) expected_row_bytes = compact_kernel->get_row_bytes(block);
-  if (block.row_bytes != expected_row_bytes) {
+  if (block.row_bytes != expected_row_bytes && !has_prefixes) {
     return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}", name,
                       block.row_bytes, expected_row_bytes);
   }
@@ -171,9 +189,11 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
                       "an update of table {} contains NaN, infinity or invalid step parameters",
                       name);
   }
-  if (is_update ? kernel.are_updates_finite(block.get_values()) : are_rows_finite(kernel, block)) {
-    return {};
-  }
+  const bool is_finite = is_update ? kernel.are_updates_finite(block.get_values())
+                         : has_prefixes
+                             ? !has_value(block, [](float value) { return !std::isfinite(value); })
+                             : are_rows_finite(kernel, block);
+  if (is_finite) return {};
   return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
                     name);
 }
@@ -186,13 +206,9 @@ Status TableSchema::validate_assigned_values(const protocol::Block& block) const
                       "table and {} values",
                       spec.name(), block.row_bytes, spec.dimension());
   }
-  const protocol::WireValues<float> values{block.values};
-  for (size_t index = 0; index < size_t{block.key_count} * spec.dimension(); ++index) {
-    if (!std::isinf(values[index])) continue;
-    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains infinity",
-                      spec.name());
-  }
-  return {};
+  if (!has_value(block, [](float value) { return std::isinf(value); })) return {};
+  return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains infinity",
+                    spec.name());
 }
 
 }  // namespace spotps::table

@@ -178,3 +178,29 @@ def test_version_2_model_loads_and_warm_starts_a_job(tmp_path):
                          init_model=model.directory)
     expected_values["1.num_batches_tracked"] += 3
     assert list_values(load_module(model, make_normalized_layer())) == expected_values
+
+
+def test_released_first_attempt_leaves_no_change_in_the_buffers(tmp_path):
+    dense = spotps_torch.Dense("dense", make_module(count=torch.tensor(0)))
+    with spotps.LocalCluster(spotps.Job(spotps_torch.make_tables(dense), 1, 2),
+                             tmp_path / "out") as cluster:
+        with cluster.connect_worker() as worker:
+            for index, unit in enumerate(worker.units()):
+                with spotps_torch.train_unit(dense, unit):
+                    dense.module.count += 1
+                unit.release() if index == 0 else unit.push()
+        model = cluster.wait(DEFAULT_TIMEOUT_SECONDS)
+    assert load_module(model, dense.module).count.item() == 2
+
+
+def test_first_push_of_a_large_adam_module_fits_the_request_limit(start_train):
+    dense = spotps_torch.Dense("dense", torch.nn.Linear(3900, 3900), optimizer="adam")
+    train = start_train("--model", "custom", "--partitions", 1, "--table",
+                        dense.make_table().format_argument())
+    worker = spotps.Worker(train.get_coordinators())
+    unit = worker.next_unit()
+    with spotps_torch.train_unit(dense, unit):
+        dense(torch.ones(3900)).sum().backward()
+    train.kill()  # The size is checked at the call, so no server has to store the rows.
+    unit.start_push()
+    assert unit.has_ended()

@@ -43,6 +43,7 @@ class Dense(TableModule):
         self._options = options
         self._job: JobInfo | None = None
         self._has_read_header = False
+        self._initial_buffer_rows: Values | None = None
         self._has_loaded_model = False
 
     def forward(self, *arguments: Any, **keyword_arguments: Any) -> Any:
@@ -78,6 +79,7 @@ class Dense(TableModule):
             self._layout = DenseLayout(self.module, table.dimension, table.optimizer)
             self._job = unit.job
             self._has_read_header = False
+            self._initial_buffer_rows = None
         return self._layout.tensor_keys if self._has_read_header else self._layout.header_keys
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
@@ -124,6 +126,10 @@ class Dense(TableModule):
         """Buffers the values of rows, except those that are NaN."""
         unit._native_unit.assign_values(unit.job.tables[self.table].index, keys, rows)
 
+    def _initialize_rows(self, unit: Unit, keys: Keys, rows: Values) -> None:
+        """As Unit.assign with if_absent, but does not send the zeros that follow rows."""
+        unit._native_unit.initialize_rows(unit.job.tables[self.table].index, keys, rows)
+
     def _load_stored_rows(self, layout: DenseLayout, header_rows: Values,
                           read_rows: Callable[[Keys], Values]) -> None:
         layout.adopt_header(self.table, header_rows)
@@ -148,12 +154,15 @@ class Dense(TableModule):
             load_from_warm_start(self.module, unit, self.table)
         self._has_read_header = version == FORMAT_VERSION
         if self._has_read_header:
+            self._initial_buffer_rows = None
             return
-        unit.assign(self.table, layout.buffers.keys,
-                    layout.buffers.encode_rows(layout.get_buffers(), 0), if_absent=True)
+        if self._initial_buffer_rows is None:
+            self._initial_buffer_rows = layout.buffers.encode_rows(layout.get_buffers(), 0)
+        # An earlier attempt may have changed the buffers, and may never be saved.
+        layout.buffers.load_buffers(layout.get_buffers(), self._initial_buffer_rows)
+        self._initialize_rows(unit, layout.buffers.keys, self._initial_buffer_rows)
         if version is None:
-            unit.assign(self.table, layout.parameter_keys, layout.encode_stored_parameters(),
-                        if_absent=True)
-            unit.assign(self.table, layout.header_keys, layout.encode_header_rows(), if_absent=True)
+            self._initialize_rows(unit, layout.parameter_keys, layout.encode_stored_parameters())
+            self._initialize_rows(unit, layout.header_keys, layout.encode_header_rows())
         else:
             self._assign_values(unit, layout.header_keys, layout.encode_header_rows())

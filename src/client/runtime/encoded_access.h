@@ -20,6 +20,10 @@ struct EncodedAccess {
   static Status assign_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
                               std::span<const float> values);
 
+  // See UpdateBatch::add_initial_rows.
+  static Status initialize_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
+                                std::span<const float> prefixes);
+
   // See WorkerSession::require_observed_commits.
   static void require_observed_commits(const Unit& unit);
 };

@@ -9,14 +9,15 @@
 namespace spotps::client {
 
 // Calls a handler on an event loop once the process has received SIGTERM. A handler that the
-// program had installed is still called, and is restored when the last watcher is destroyed.
+// program had installed is still called, and is restored when the last watcher is destroyed,
+// unless the program has since installed another.
 // After a SIGTERM nothing is restored, so that a second one cannot kill a process that is exiting.
 class SigtermWatcher {
  public:
   static Result<std::unique_ptr<SigtermWatcher>> create(net::EventLoop& loop,
                                                         std::function<void()> handler);
 
-  // Destroy it after the loop has stopped and before the loop is destroyed.
+  // Destroy it on the loop, or after the loop has stopped and before it is destroyed.
   virtual ~SigtermWatcher() = default;
 };
 

@@ -10,7 +10,7 @@ namespace spotps {
 namespace {
 
 Status check_open(const client::UnitState& state) {
-  if (!state.has_ended) return {};
+  if (!state.has_ended) return state.runtime->check_process();
   const protocol::UnitId unit = state.attempt->grant.unit;
   return make_error(ErrorCode::kFailedPrecondition,
                     "the unit of partition {} and clock {} is already pushed, failed or released",
@@ -20,6 +20,7 @@ Status check_open(const client::UnitState& state) {
 // If this succeeds, so has the pull.
 Status wait_for_pull(client::WorkerRuntime& runtime, protocol::AttemptId attempt_id,
                      client::PullCompletion& completion) {
+  RETURN_IF_ERROR(runtime.check_process());
   client::ActivityMeter& meter = runtime.get_activity_meter();
   meter.set_activity(client::Activity::kPull, attempt_id);
   const Status status = completion.wait(runtime.get_interrupt_check());
@@ -63,6 +64,13 @@ Status client::EncodedAccess::assign_values(Unit& unit, TableId table,
   return unit.state_->updates.add_value_assignments(table, keys, values);
 }
 
+Status client::EncodedAccess::initialize_rows(Unit& unit, TableId table,
+                                              std::span<const uint64_t> keys,
+                                              std::span<const float> prefixes) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  return unit.state_->updates.add_initial_rows(table, keys, prefixes);
+}
+
 void client::EncodedAccess::require_observed_commits(const Unit& unit) {
   unit.state_->runtime->require_observed_commits();
 }
@@ -82,6 +90,7 @@ std::optional<PushOutcome> PendingPush::poll() const {
 }
 
 Result<PushOutcome> PendingPush::wait() const {
+  RETURN_IF_ERROR(state_->runtime->check_process());
   client::ActivityMeter& meter = state_->runtime->get_activity_meter();
   meter.set_activity(client::Activity::kWaiting);
   const Status status = state_->completion->wait(state_->runtime->get_interrupt_check());

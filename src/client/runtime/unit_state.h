@@ -30,7 +30,11 @@ struct UnitState {
         updates(this->runtime->get_layout()) {}
 
   ~UnitState() {
-    if (!has_ended) runtime->abandon_attempt(attempt->grant.attempt_id);
+    if (runtime->is_inherited()) {
+      leak_object(attempt);
+    } else if (!has_ended) {
+      runtime->abandon_attempt(attempt->grant.attempt_id);
+    }
   }
 
   const std::shared_ptr<WorkerRuntime> runtime;

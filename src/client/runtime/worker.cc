@@ -18,7 +18,17 @@ Worker& Worker::operator=(Worker&& other) noexcept {
 }
 
 Worker::~Worker() {
-  if (runtime_) runtime_->stop();
+  if (!runtime_) return;
+  if (runtime_->is_inherited()) {
+    client::leak_object(std::move(loader_));
+    client::leak_object(std::move(input_));
+    return;
+  }
+  runtime_->stop();
+  loader_.reset();
+  input_.reset();
+  // Units and handles may keep the runtime for much longer.
+  runtime_->stop_watchers();
 }
 
 const JobInfo& Worker::get_job() const { return runtime_->get_layout().info; }

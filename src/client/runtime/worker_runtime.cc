@@ -77,7 +77,10 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
 Result<std::shared_ptr<WorkerRuntime>> WorkerRuntime::connect(WorkerOptions options) {
   raise_heap_thresholds();
   apply_defaults(options);
-  auto runtime = std::make_shared<WorkerRuntime>(std::move(options));
+  std::shared_ptr<WorkerRuntime> runtime(new WorkerRuntime(std::move(options)),
+                                         [](WorkerRuntime* pointer) {
+                                           if (!pointer->is_inherited()) delete pointer;
+                                         });
   RETURN_IF_ERROR(runtime->start_thread());
   RETURN_IF_ERROR(runtime->joined_.wait(runtime->get_interrupt_check()));
   RETURN_IF_ERROR(runtime->joined_.get_value());
@@ -91,6 +94,12 @@ WorkerRuntime::~WorkerRuntime() {
   loop_.stop();
   thread_.join();
   loop_.shut_down();
+}
+
+Status WorkerRuntime::check_process() const {
+  if (!is_inherited()) return {};
+  return make_error(ErrorCode::kAborted,
+                    "the worker belongs to process {}; a forked child needs its own", process_id_);
 }
 
 void WorkerRuntime::start_input(InputCallbacks callbacks) {
@@ -136,6 +145,7 @@ void WorkerRuntime::set_load_handler(LoadHandler handler) {
 }
 
 std::shared_ptr<OpenAttempt> WorkerRuntime::take_attempt(bool is_blocking) {
+  if (is_inherited()) return nullptr;
   const auto completion = std::make_shared<AttemptCompletion>();
   if (is_blocking) activity_meter_.set_activity(Activity::kWaiting);
   loop_.post([this, completion, is_blocking] {
@@ -211,6 +221,7 @@ std::shared_ptr<PushCompletion> WorkerRuntime::start_push(protocol::AttemptId at
 
 void WorkerRuntime::fail_attempt(protocol::AttemptId attempt_id, std::string reason,
                                  pb::FailureKind kind) {
+  if (is_inherited()) return;
   loop_.post([this, attempt_id, reason = std::move(reason), kind]() mutable {
     open_attempts_.erase(attempt_id);
     session_->fail_attempt(attempt_id, std::move(reason), kind);
@@ -218,6 +229,7 @@ void WorkerRuntime::fail_attempt(protocol::AttemptId attempt_id, std::string rea
 }
 
 void WorkerRuntime::release_attempt(protocol::AttemptId attempt_id) {
+  if (is_inherited()) return;
   loop_.post([this, attempt_id] {
     open_attempts_.erase(attempt_id);
     session_->release_attempt(attempt_id);
@@ -235,10 +247,11 @@ void WorkerRuntime::abandon_attempt(protocol::AttemptId attempt_id) {
 }
 
 void WorkerRuntime::drain() {
-  loop_.post([this] { begin_drain(); });
+  if (!is_inherited()) loop_.post([this] { begin_timed_drain(); });
 }
 
 Status WorkerRuntime::finish() {
+  RETURN_IF_ERROR(check_process());
   const auto interruption = std::make_shared<Completion<Status>>();
   loop_.post([this, interruption] {
     begin_drain();
@@ -257,6 +270,16 @@ Status WorkerRuntime::finish() {
 void WorkerRuntime::stop() {
   loop_.post([this] { session_->stop({}); });
   SPOTPS_CHECK(ended_.wait().ok());
+}
+
+void WorkerRuntime::stop_watchers() {
+  notice_poller_ = {};
+  const auto completion = std::make_shared<Completion<Status>>();
+  loop_.post([this, completion] {
+    sigterm_watcher_.reset();
+    completion->set_value({});
+  });
+  SPOTPS_CHECK(completion->wait().ok());
 }
 
 Status WorkerRuntime::create_transport() {
@@ -281,7 +304,8 @@ Status WorkerRuntime::start_thread() {
     ASSIGN_OR_RETURN(trace_, TraceWriter::open(trace_directory, options_.name));
   }
   if (options_.drain_on_sigterm) {
-    ASSIGN_OR_RETURN(sigterm_watcher_, SigtermWatcher::create(loop_, [this] { begin_drain(); }));
+    ASSIGN_OR_RETURN(sigterm_watcher_,
+                     SigtermWatcher::create(loop_, [this] { begin_timed_drain(); }));
   }
   if (!options_.spot_notice.empty()) {
     const auto handle_notice = [this] {
@@ -364,6 +388,11 @@ void WorkerRuntime::begin_drain() {
   trace_.write_event("draining");
   session_->drain();
   serve_waiters();
+}
+
+void WorkerRuntime::begin_timed_drain() {
+  session_->start_drain_timeout();
+  begin_drain();
 }
 
 std::shared_ptr<OpenAttempt> WorkerRuntime::open_next_attempt() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <ctime>
 #include <deque>
@@ -31,11 +33,20 @@ struct OpenAttempt {
   std::atomic<bool> is_revoked = false;
 };
 
+// Keeps the target of pointer from ever being destroyed.
+template <typename T>
+void leak_object(std::shared_ptr<T> pointer) {
+  new std::shared_ptr<T>(std::move(pointer));  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks)
+}
+
 using PullCompletion = Completion<Result<PulledValues>>;
 using PushCompletion = Completion<Result<PushOutcome>>;
 
 // Runs a WorkerSession on a network thread, and gives other threads blocking access to it. The
 // thread runs until the destructor, so every call is answered even after the session has ended.
+//
+// A forked child has none of the threads, and their locks may be held for good. There the runtime
+// acts as one whose session has ended, and is never destroyed.
 class WorkerRuntime {
  public:
   // Returns once the worker has joined a job. See Worker::connect.
@@ -43,6 +54,11 @@ class WorkerRuntime {
 
   explicit WorkerRuntime(WorkerOptions options) : options_(std::move(options)) {}
   ~WorkerRuntime();
+
+  bool is_inherited() const { return getpid() != process_id_; }
+
+  // Returns kAborted in a forked child.
+  Status check_process() const;
 
   const JobLayout& get_layout() const { return *layout_; }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
@@ -83,6 +99,9 @@ class WorkerRuntime {
   // Ends the session, and waits until it has ended.
   void stop();
 
+  // Stops watching for SIGTERM and spot notices.
+  void stop_watchers();
+
  private:
   using AttemptCompletion = Completion<std::shared_ptr<OpenAttempt>>;
 
@@ -95,11 +114,13 @@ class WorkerRuntime {
   void handle_ended(const Status& status);
   void handle_attempt_event(const Grant& grant, AttemptEvent event);
   void begin_drain();
+  void begin_timed_drain();
   std::shared_ptr<OpenAttempt> open_next_attempt();
   void dispatch_load_units();
   void serve_waiters();
   void take_usage(pb::WorkerUsage& usage);
 
+  const pid_t process_id_ = getpid();
   WorkerOptions options_;
   net::EventLoop loop_;
   std::unique_ptr<net::Transport> transport_;

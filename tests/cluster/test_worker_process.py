@@ -1,0 +1,110 @@
+"""A Python worker leaves its process usable after close, across fork and at exit."""
+
+import signal
+import sys
+import threading
+
+import pytest
+
+import spotps
+import spotps.worker
+
+CUSTOM_JOB = ["--model", "custom", "--table", "t:int64:1:add", "--partitions", 4,
+              "--clocks", 100_000]
+
+
+@pytest.fixture
+def start_program(start_train, start_process):
+    """start_program(text) runs text as a worker of an endless job."""
+    def start(text):
+        coordinators = start_train(*CUSTOM_JOB).get_coordinators()
+        program = "import os, signal, sys, threading, time, spotps\n" + text
+        return start_process([sys.executable, "-c", program], {"SPOTPS_COORDINATORS": coordinators})
+    return start
+
+
+def test_forked_child_drops_the_objects_of_its_parent(start_program):
+    start_program("""
+with spotps.Worker() as closed_worker:
+    push = closed_worker.next_unit().start_push()
+with spotps.Worker() as worker:
+    unit = worker.next_unit()
+    if os.fork() == 0:
+        signal.alarm(30)
+        del push
+        assert worker.next_unit() is None
+        try:
+            unit.push()
+            sys.exit("the parent's unit is usable")
+        except spotps.JobEnded:
+            del unit
+        with spotps.Worker() as own_worker:
+            own_worker.next_unit().push()
+        sys.exit(0)
+    unit.release()
+    assert os.wait()[1] == 0
+    while not worker.next_unit().push():
+        pass
+""").wait_for_success()
+
+
+def test_process_exits_while_daemon_threads_are_in_blocking_calls(start_program):
+    start_program("""
+def run_units():
+    for unit in worker.units():
+        unit.push()
+        has_pushed.set()
+
+worker = spotps.Worker(pipeline_depth=3)
+has_pushed = threading.Event()
+for _ in range(8):
+    threading.Thread(target=run_units, daemon=True).start()
+has_pushed.wait()
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)  # The threads ask for the GIL while the interpreter exits.
+
+sys.finalizer = SlowFinalizer()
+""").wait_for_success()
+
+
+@pytest.mark.parametrize("statement, expected_status", [
+    ("pass", -signal.SIGTERM), ("signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))", 7)])
+def test_close_returns_sigterm_to_the_program(start_program, statement, expected_status):
+    program = start_program(f"""
+with spotps.Worker() as worker:
+    unit = worker.next_unit()
+    push = unit.start_push()
+    {statement}
+if {expected_status} > 0:
+    del unit, push
+os.kill(os.getpid(), signal.SIGTERM)
+time.sleep(10)
+""")
+    assert program.wait_for_exit() == expected_status
+
+
+def test_drained_worker_stays_open_while_a_thread_receives_a_unit(start_train, monkeypatch):
+    is_receiving, has_loop_ended = threading.Event(), threading.Event()
+
+    def make_unit_slowly(*arguments):
+        is_receiving.set()
+        has_loop_ended.wait()
+        return spotps.Unit(*arguments)
+
+    monkeypatch.setattr(spotps.worker, "Unit", make_unit_slowly)
+    units = []
+    with spotps.Worker(start_train(*CUSTOM_JOB).get_coordinators()) as worker:
+        thread = threading.Thread(target=lambda: units.append(worker.next_unit()), daemon=True)
+        thread.start()
+        is_receiving.wait()
+        worker.drain()
+        assert list(worker.units()) == []
+        has_loop_ended.set()
+        thread.join()
+        try:
+            rows = units[0].pull("t", [1]).tolist()
+        except spotps.JobEnded:
+            rows = None
+        assert rows == [[0]]
