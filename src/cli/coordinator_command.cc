@@ -11,6 +11,7 @@
 #include "cli/dashboard_option.h"
 #include "cli/outage_option.h"
 #include "coordinator/coordinator_node.h"
+#include "coordinator/log/stored_values.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/etcd_store.h"
 #include "etcd/member_addresses.h"
@@ -90,11 +91,14 @@ Result<etcd::EtcdStoreOptions> make_existing_store_options(const CoordinatorArgu
   return options;
 }
 
-etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member) {
+etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member,
+                                              const etcd::MemberSupervisor& supervisor) {
   std::vector<std::string> addresses = member.coordinator_addresses;
   std::rotate(addresses.begin(), std::ranges::find(addresses, member.address), addresses.end());
-  etcd::EtcdStoreOptions options{.security = member.security,
-                                 .supervised_member_count = static_cast<int>(addresses.size())};
+  etcd::EtcdStoreOptions options{
+      .security = member.security,
+      .supervised_member_count = static_cast<int>(addresses.size()),
+      .check_identity = std::bind_front(&etcd::MemberSupervisor::check_identity, &supervisor)};
   for (const std::string& address : addresses) {
     options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));
   }
@@ -122,8 +126,10 @@ Status validate_member_arguments(const CoordinatorArguments& arguments) {
 Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments,
                                            const coordinator::CoordinatorOptions& node_options) {
   ASSIGN_OR_RETURN(const std::string executable, etcd::find_etcd_executable());
+  ASSIGN_OR_RETURN(const uint32_t etcd_series, etcd::read_etcd_series(executable));
   etcd::MemberOptions options{
       .executable = executable,
+      .etcd_series = etcd_series,
       .address = node_options.address,
       .listen_address = arguments.listen_address,
       .coordinator_addresses = node_options.coordinator_addresses,
@@ -132,6 +138,8 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
                                                               : arguments.etcd_data_directory,
       .election_timeout = std::chrono::milliseconds(arguments.etcd_election_timeout_ms),
       .restart_delay = std::chrono::milliseconds(arguments.etcd_restart_delay_ms)};
+  options.verify_log = std::bind_front(coordinator::verify_stored_log,
+                                       coordinator::StoreKeys(node_options.key_prefix));
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
     options.security.credentials_directory =
@@ -190,7 +198,7 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(supervisor_,
                      etcd::MemberSupervisor::start(
                          options, loop_, arguments_.connection.credentials_directory, on_failure));
-    return make_own_store_options(options);
+    return make_own_store_options(options, *supervisor_);
   }
 
   void stop(Status status) {

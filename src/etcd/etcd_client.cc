@@ -4,16 +4,20 @@
 
 namespace spotps::etcd {
 
-etcd_pb::TransactionRequest encode_transaction(Transaction transaction) {
-  etcd_pb::TransactionRequest request;
+void add_condition(KeyValue condition, etcd_pb::TransactionRequest& request) {
   etcd_pb::Comparison& comparison = *request.add_comparisons();
-  comparison.set_key(transaction.condition.key);
-  if (transaction.condition.value.empty()) {
+  comparison.set_key(std::move(condition.key));
+  if (condition.value.empty()) {
     comparison.set_version(0);
   } else {
     comparison.set_target(etcd_pb::Comparison::VALUE);
-    comparison.set_value(std::move(transaction.condition.value));
+    comparison.set_value(std::move(condition.value));
   }
+}
+
+etcd_pb::TransactionRequest encode_transaction(Transaction transaction) {
+  etcd_pb::TransactionRequest request;
+  add_condition(transaction.condition, request);
   for (KeyValue& entry : transaction.puts) {
     etcd_pb::PutRequest& put = *request.add_on_success()->mutable_put();
     put.set_key(std::move(entry.key));

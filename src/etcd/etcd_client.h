@@ -9,6 +9,9 @@
 
 namespace spotps::etcd {
 
+// Requires that condition.key has condition.value, or is absent if that value is empty.
+void add_condition(KeyValue condition, etcd_pb::TransactionRequest& request);
+
 // If the condition is false, the response's first operation has the current value of its key.
 etcd_pb::TransactionRequest encode_transaction(Transaction transaction);
 

@@ -32,6 +32,10 @@ std::string identify_file(const std::string& path) {
                      attributes.st_ctim.tv_nsec);
 }
 
+bool is_checked_by_parent(const std::string& path) {
+  return base::get_environment_value({kCheckedVariable}) == identify_file(path);
+}
+
 std::optional<Version> find_version(const std::string& text, const std::string& prefix) {
   std::smatch match;
   if (!std::regex_search(text, match, std::regex(prefix + R"((\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
@@ -73,7 +77,7 @@ Result<std::string> find_etcd_executable() {
     return make_error(ErrorCode::kNotFound, "{}; install the package etcd-server",
                       path.status().message());
   }
-  if (base::get_environment_value({kCheckedVariable}) == identify_file(*path)) return path;
+  if (is_checked_by_parent(*path)) return path;
   ASSIGN_OR_RETURN(const Version version, read_version(*path));
   RETURN_IF_ERROR(check_min_version(*path, version));
   if (version >= kMinUntestedVersion &&
@@ -84,6 +88,12 @@ Result<std::string> find_etcd_executable() {
                       *path, fmt::join(version, "."), kAllowUntestedVariable);
   }
   return path;
+}
+
+Result<uint32_t> read_etcd_series(const std::string& path) {
+  if (is_checked_by_parent(path)) return 0;
+  ASSIGN_OR_RETURN(const Version version, read_version(path));
+  return 1000 * version[0] + version[1];
 }
 
 base::Environment make_checked_etcd_environment(const std::string& path) {

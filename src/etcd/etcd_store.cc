@@ -41,6 +41,12 @@ Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   return check_durable_version("etcd at " + endpoint, status->version());
 }
 
+Status check_voter_count(int voter_count, int required_count) {
+  if (voter_count >= required_count) return {};
+  return make_error(ErrorCode::kUnavailable, "etcd has {} voting members; {} are required",
+                    voter_count, required_count);
+}
+
 // A connection to one member. A recovery keeps only the writes below a stored commit index, which a
 // member syncs together with the next write. So a result is withheld until that write, its flush.
 class DurableClient {
@@ -64,8 +70,11 @@ class DurableClient {
     const bool has_same_leader =
         std::exchange(raft_term_, header.raft_term()) == header.raft_term();
     int flush_count = is_provisional && response.succeeded() && has_same_leader ? 0 : 1;
+    const pb::MembershipRecords records = parse_records(response.responses().rbegin()->range());
+    RETURN_IF_ERROR(check_voter_count(static_cast<int>(records.voter_count()),
+                                      std::min(supervised_member_count_, kMinVoterCount)));
     // One flush can count the vote of a member whose stored state is still a learner's.
-    if (parse_records(response.responses().rbegin()->range()).has_joining_member()) ++flush_count;
+    if (records.has_joining_member()) ++flush_count;
     if (header.revision() > flushed_revision_) {
       for (int index = 0; index < flush_count; ++index)
         RETURN_IF_ERROR(flush_commit_index(client_, header));
@@ -152,8 +161,7 @@ class ConnectionPool {
     }
   }
 
-  // One check per connection suffices: the voter count falls below 2 only when every member has
-  // been stopped (see MemberSupervisor), which closes the connection.
+  // A member never changes its cluster. DurableClient counts the voters again in each response.
   Status check_membership(EtcdClient& client, const std::string& endpoint) const {
     const bool is_initial = steady_clock::now() < creation_time_ + kInitialPeriod;
     if (is_initial) {
@@ -162,14 +170,13 @@ class ConnectionPool {
         return make_error(ErrorCode::kUnavailable, "{} is not etcd's leader", endpoint);
       }
     }
-    RETURN_IF_ERROR(read_records(client).status());
+    ASSIGN_OR_RETURN(const auto records, read_records(client));
+    if (options_.check_identity) RETURN_IF_ERROR(options_.check_identity(endpoint, records));
     ASSIGN_OR_RETURN(const auto list, client.list_members());
-    const int voter_count = count_voters(list);
-    const int required_count = is_initial ? options_.supervised_member_count
-                                          : std::min(options_.supervised_member_count, 2);
-    if (voter_count >= required_count) return {};
-    return make_error(ErrorCode::kUnavailable, "{}: etcd has {} voting members; {} are required",
-                      endpoint, voter_count, required_count);
+    const int member_count = options_.supervised_member_count;
+    const int min_count = std::min(member_count, kMinVoterCount);
+    RETURN_IF_ERROR(check_voter_count(count_voters(list), is_initial ? member_count : min_count));
+    return check_voter_count(static_cast<int>(records.voter_count()), min_count);
   }
 
   Result<DurableClient> connect_to(const std::string& endpoint) const {
@@ -241,13 +248,15 @@ class EtcdStore final : public KeyValueStore {
         });
   }
 
-  void read_range(KeyRange range, size_t limit,
-                  absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) override {
+  void read_ranges(std::vector<KeyRange> ranges, size_t limit,
+                   absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) override {
     etcd_pb::TransactionRequest request;
-    etcd_pb::RangeRequest& read = *request.add_on_success()->mutable_range();
-    read.set_key(std::move(range.begin));
-    read.set_range_end(std::move(range.end));
-    read.set_limit(static_cast<int64_t>(limit));
+    for (KeyRange& range : ranges) {
+      etcd_pb::RangeRequest& read = *request.add_on_success()->mutable_range();
+      read.set_key(std::move(range.begin));
+      read.set_range_end(std::move(range.end));
+      read.set_limit(static_cast<int64_t>(limit));
+    }
     run_request(
         [request =
              std::move(request)](DurableClient& client) mutable -> Result<std::vector<KeyValue>> {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "base/executor.h"
 #include "etcd/grpc_channel.h"
 #include "etcd/key_value_store.h"
+#include "etcd/membership.pb.h"
 
 namespace spotps::etcd {
 
@@ -16,6 +18,8 @@ struct EtcdStoreOptions {
   // The number of coordinators that supervise a member of the cluster; 0 for an existing etcd. With
   // several, a cluster of one voter is not used: its writes would be on one disk.
   int supervised_member_count = 0;
+  // A supervised endpoint is used only if this accepts its records. Called on any thread.
+  std::function<Status(const std::string& endpoint, const pb::MembershipRecords&)> check_identity;
   // Compaction, which is global to the cluster, keeps the revisions that are younger than this.
   base::Duration history_retention{0};
   std::stop_token stop_token;  // A stop request fails all requests at once.

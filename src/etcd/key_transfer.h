@@ -10,10 +10,12 @@
 
 namespace spotps::etcd {
 
-// Returns all keys except for the membership records.
+// Returns all keys except for the membership records, at one revision of the member's local state.
 Result<std::vector<KeyValue>> export_entries(EtcdClient& client);
 
-// Idempotent.
-Status import_entries(EtcdClient& client, const std::vector<KeyValue>& entries);
+// Idempotent. Each transaction requires all conditions, so a delayed copy of it has no effect once
+// one of them is false.
+Status import_entries(EtcdClient& client, const std::vector<KeyValue>& entries,
+                      const std::vector<KeyValue>& conditions);
 
 }  // namespace spotps::etcd

@@ -46,8 +46,14 @@ class KeyValueStore {
                                    absl::AnyInvocable<void(Result<TransactionResult>)> done) = 0;
 
   // Returns the first `limit` entries of range, in key order.
-  virtual void read_range(KeyRange range, size_t limit,
-                          absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) = 0;
+  void read_range(KeyRange range, size_t limit,
+                  absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) {
+    read_ranges({std::move(range)}, limit, std::move(done));
+  }
+
+  // Returns the concatenated results of read_range for each of ranges, at one instant.
+  virtual void read_ranges(std::vector<KeyRange> ranges, size_t limit,
+                           absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) = 0;
 
   // Discards overwritten and deleted values. Best effort.
   virtual void compact() = 0;

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "etcd/cluster_identity.h"
 #include "etcd/key_transfer.h"
 #include "etcd/legacy_log.h"
 #include "etcd/member_directories.h"
 #include "etcd/membership_records.h"
+#include "etcd/polling.h"
 #include "etcd/seed_selection.h"
 
 namespace spotps::etcd {
@@ -15,24 +17,39 @@ constexpr int64_t kEmptyRevision = 1;
 // Version 0.1.0 wrote no records; each of its seeds raised the Raft term by this much.
 constexpr uint64_t kRaftTermsPerUnrecordedSeed = 1'000'000;
 
-// Returns a log whose copy serves, or kDataLoss if etcd cannot start from directory.
-Result<StoredLog> start_log_copy(const MemberOptions& options, const std::string& directory,
-                                 bool commits_legacy_log, const std::stop_token& stop_token) {
+Status read_log_copy(TemporaryMember& copy, const std::stop_token& stop_token, StoredLog& log) {
+  ASSIGN_OR_RETURN(EtcdClient client, copy.wait_until_serving(stop_token));
+  ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
+  log.summary.set_revision(response.header().revision());
+  *log.summary.mutable_records() = parse_records(response);
+  ASSIGN_OR_RETURN(log.entries, export_entries(client));
+  return {};
+}
+
+// Returns the unverified log, or kDataLoss if etcd cannot serve it from a copy of directory.
+Result<StoredLog> read_log(const MemberOptions& options, const std::string& directory,
+                           bool commits_legacy_log, const std::stop_token& stop_token) {
   StoredLog log{.directory = directory};
   const auto edit_copy = [&](const std::string& path) -> Status {
     if (!commits_legacy_log) return {};
     ASSIGN_OR_RETURN(*log.summary.mutable_legacy_log_end(), commit_legacy_log(path));
     return {};
   };
-  ASSIGN_OR_RETURN(log.copy, TemporaryMember::start_standalone_copy(options, directory, edit_copy));
-  const Status status = log.copy->wait_until_serving(stop_token).status();
+  ASSIGN_OR_RETURN(auto copy,
+                   TemporaryMember::start_standalone_copy(options, directory, edit_copy));
+  Status status = read_log_copy(*copy, stop_token, log);
   if (status.ok()) return log;
-  if (!log.copy->get_process().has_failed()) return status;
+  // An etcd that fails on a value closes the connection before its exit can be observed.
+  if (status.code() == ErrorCode::kUnavailable) {
+    RETURN_IF_ERROR(sleep_for(rpc::kPollInterval, stop_token));
+  }
+  if (!copy->get_process().has_failed()) return status;
+  status = copy->get_process().check_running();
   // The log is the cause only if etcd can start without it.
   RETURN_IF_ERROR(check_free_space(options.data_directory));
-  log.copy.reset();
-  ASSIGN_OR_RETURN(log.copy, TemporaryMember::start_new_member(options, {}, kMinElectionTimeout));
-  RETURN_IF_ERROR(log.copy->wait_until_serving(stop_token).status());
+  copy.reset();
+  ASSIGN_OR_RETURN(copy, TemporaryMember::start_new_member(options, {}, kMinElectionTimeout));
+  RETURN_IF_ERROR(copy->wait_until_serving(stop_token).status());
   return Status(ErrorCode::kDataLoss, status.message());
 }
 
@@ -40,18 +57,18 @@ Result<StoredLog> start_log_copy(const MemberOptions& options, const std::string
 Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirectory& directory,
                                 bool commits_legacy_log, const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(StoredLog log,
-                   start_log_copy(options, directory.path, commits_legacy_log, stop_token));
-  ASSIGN_OR_RETURN(EtcdClient client, log.copy->wait_until_serving(stop_token));
-  ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
-  log.summary.set_revision(response.header().revision());
+                   read_log(options, directory.path, commits_legacy_log, stop_token));
   pb::MembershipRecords& records = *log.summary.mutable_records();
-  records = parse_records(response);
-  if (records.is_initialized()) return log;
-  if (!directory.is_legacy || records.seed_term() != 0 ||
-      log.summary.revision() == kEmptyRevision) {
-    return StoredLog();
+  if (records.is_damaged()) return Status(ErrorCode::kDataLoss, "its seed record is invalid");
+  if (!records.is_initialized()) {
+    if (!directory.is_legacy || records.seed_term() != 0 ||
+        log.summary.revision() == kEmptyRevision) {
+      return StoredLog();
+    }
+    records.set_seed_term(log.summary.legacy_log_end().term() / kRaftTermsPerUnrecordedSeed);
   }
-  records.set_seed_term(log.summary.legacy_log_end().term() / kRaftTermsPerUnrecordedSeed);
+  ASSIGN_OR_RETURN(const uint64_t write_count, options.verify_log(log.entries));
+  log.summary.set_write_count(write_count);
   return log;
 }
 
@@ -72,7 +89,6 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options.data_directory));
   StoredLog freshest;
   for (const MemberDirectory& directory : directories) {
-    freshest.copy.reset();
     Result<StoredLog> log = inspect_log(options, directory, stop_token);
     if (log.status().code() == ErrorCode::kDataLoss) {
       // etcd also refuses the directory of a learner, which has acknowledged no write.
@@ -83,28 +99,18 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
     }
     RETURN_IF_ERROR(log.status());
     if (log->directory.empty()) continue;
+    RETURN_IF_ERROR(mark_as_voter(log->directory, log->summary.records()));
     if (freshest.directory.empty() ||
+        !continues_history(freshest.summary.records(), log->summary.records()) ||
         get_log_position(log->summary) >= get_log_position(freshest.summary)) {
       freshest = *std::move(log);
     }
   }
   if (!freshest.directory.empty()) {
-    RETURN_IF_ERROR(mark_as_voter(options.data_directory, freshest.directory));
+    RETURN_IF_ERROR(remove_replaced_directories(options.data_directory, freshest.directory,
+                                                freshest.summary.records()));
   }
   return freshest;
-}
-
-Result<std::vector<KeyValue>> export_stored_log(const MemberOptions& options, StoredLog& log,
-                                                const std::stop_token& stop_token) {
-  std::unique_ptr<TemporaryMember> copy = std::move(log.copy);
-  if (!copy) {
-    ASSIGN_OR_RETURN(
-        StoredLog restarted_log,
-        start_log_copy(options, log.directory, log.summary.has_legacy_log_end(), stop_token));
-    copy = std::move(restarted_log.copy);
-  }
-  ASSIGN_OR_RETURN(EtcdClient client, copy->wait_until_serving(stop_token));
-  return export_entries(client);
 }
 
 }  // namespace spotps::etcd

@@ -11,17 +11,14 @@ namespace spotps::etcd {
 struct StoredLog {
   std::string directory;  // Empty if there is no intact log.
   pb::LogSummary summary;
-  std::unique_ptr<TemporaryMember> copy;  // Serves the state of summary. Can be null.
+  std::vector<KeyValue> entries;  // Verified. Without the membership records.
   bool is_corrupt = false;
 };
 
-// Returns the freshest of this coordinator's member directories, and deletes the others. Requires
-// that all members are stopped, because the copies that it runs contact their peers while starting.
+// Returns the freshest of this coordinator's intact member directories, and removes the others.
+// Requires that all members are stopped, because the copies that it runs contact their peers while
+// starting.
 Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
                                       const std::stop_token& stop_token);
-
-// Returns the keys of log, except for the membership records, and stops its copy.
-Result<std::vector<KeyValue>> export_stored_log(const MemberOptions& options, StoredLog& log,
-                                                const std::stop_token& stop_token);
 
 }  // namespace spotps::etcd

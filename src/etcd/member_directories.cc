@@ -11,6 +11,8 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "etcd/cluster_identity.h"
+#include "etcd/value_checksum.h"
 
 namespace spotps::etcd {
 namespace {
@@ -44,6 +46,13 @@ Status copy_sparse_file(const std::string& source_path, const std::string& targe
   return make_errno_error("copy", source_path);
 }
 
+std::optional<pb::MembershipRecords> read_identity(const std::string& directory) {
+  const Result<std::string> value = base::get_posix_file_system().read_file(directory + kVoterFile);
+  pb::MembershipRecords identity;
+  if (!value.ok() || value->empty() || !parse_with_checksum(*value, identity)) return std::nullopt;
+  return identity;
+}
+
 }  // namespace
 
 Result<std::vector<MemberDirectory>> list_member_directories(const std::string& root) {
@@ -55,7 +64,7 @@ Result<std::vector<MemberDirectory>> list_member_directories(const std::string& 
     const std::string path = fmt::format("{}/{}", root, name);
     std::error_code error;
     directories.push_back({path, std::filesystem::exists(path + kVoterFile, error),
-                           !name.ends_with(kDirectorySuffix)});
+                           !name.ends_with(kDirectorySuffix), read_identity(path)});
     if (error) return make_errno_error("stat", path + kVoterFile);
   }
   return directories;
@@ -100,11 +109,26 @@ Status check_free_space(const std::string& root) {
                     space.free_bytes >> 20, kPreallocatedBytes >> 20);
 }
 
-Status mark_as_voter(const std::string& root, const std::string& directory) {
-  RETURN_IF_ERROR(base::get_posix_file_system().write_file_atomically(directory + kVoterFile, ""));
+Status mark_as_voter(const std::string& directory, const pb::MembershipRecords& identity) {
+  return base::get_posix_file_system().write_file_atomically(directory + kVoterFile,
+                                                             serialize_with_checksum(identity));
+}
+
+Status remove_replaced_directories(const std::string& root, const std::string& directory,
+                                   const pb::MembershipRecords& identity) {
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
-  for (const auto& [path, is_voter, is_legacy] : directories) {
-    if (path != directory) RETURN_IF_ERROR(base::get_posix_file_system().remove_path(path));
+  for (const MemberDirectory& other : directories) {
+    if (other.path == directory) continue;
+    if (!other.is_voter || (other.identity && continues_history(identity, *other.identity))) {
+      RETURN_IF_ERROR(base::get_posix_file_system().remove_path(other.path));
+      continue;
+    }
+    const std::string retained_path = fmt::format(
+        "{}/retained-{}-{:x}", root, other.path.substr(root.size() + 1), identity.seed_nonce());
+    spdlog::warn("keeping the etcd log of {} as {}, because this member now belongs to {}",
+                 other.identity ? describe_history(*other.identity) : "an unknown cluster",
+                 retained_path, describe_history(identity));
+    RETURN_IF_ERROR(base::get_posix_file_system().rename_path(other.path, retained_path));
   }
   return {};
 }

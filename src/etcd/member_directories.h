@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/errors.h"
+#include "etcd/membership.pb.h"
 
 namespace spotps::etcd {
 
@@ -14,6 +16,8 @@ struct MemberDirectory {
   std::string path;
   bool is_voter;   // If false, the member was interrupted while starting, and may have voted.
   bool is_legacy;  // Created by spotps 0.1.0 or 0.2.0, which named it member-N.
+  // Unset if the record is damaged, or a release up to 0.3.0 wrote it and it is not yet inspected.
+  std::optional<pb::MembershipRecords> identity;
 };
 
 // Returns the directories, oldest first.
@@ -32,8 +36,13 @@ Status copy_directory(const std::string& source, const std::string& target);
 // Returns kIoError if root's file system lacks the space that etcd preallocates when it starts.
 Status check_free_space(const std::string& root);
 
-// Records that the member of directory is a voter, and deletes the directories that it replaces.
-Status mark_as_voter(const std::string& root, const std::string& directory);
+// Records that the member of directory is a voter of the cluster with this identity.
+Status mark_as_voter(const std::string& directory, const pb::MembershipRecords& identity);
+
+// Deletes the other directories if the log in directory, which must be intact, continues their
+// history. Renames the rest to retained-member-*, which is never read or deleted.
+Status remove_replaced_directories(const std::string& root, const std::string& directory,
+                                   const pb::MembershipRecords& identity);
 
 // The seed term (see MemberReport) outlives the directories. It is 0 until it is first written.
 Result<uint64_t> read_seed_term(const std::string& root);

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/executor.h"
 #include "etcd/grpc_channel.h"
+#include "etcd/key_value_store.h"
 
 namespace spotps::etcd {
 
@@ -15,9 +17,14 @@ constexpr const char* kEtcdPidFile = "/etcd.pid";
 constexpr const char* kEtcdLogFile = "/etcd.log";
 constexpr const char* kEtcdCredentialsDirectory = "/etcd-credentials";
 
+// Takes all keys of a member in order. Returns kDataLoss if they are damaged, and otherwise a count
+// of the writes that they include, which never falls within one history.
+using LogVerifier = std::function<Result<uint64_t>(const std::vector<KeyValue>&)>;
+
 // The etcd member of one coordinator. The addresses are the coordinators' own (see MemberPort).
 struct MemberOptions {
   std::string executable;
+  uint32_t etcd_series = 0;  // See read_etcd_series.
   std::string address;
   std::string listen_address;
   std::vector<std::string> coordinator_addresses;
@@ -28,6 +35,7 @@ struct MemberOptions {
   std::chrono::milliseconds election_timeout{500};
   // After etcd exited while it was in service; unset for no restart.
   std::optional<base::Duration> restart_delay = base::Duration::zero();
+  LogVerifier verify_log = [](const std::vector<KeyValue>&) { return uint64_t{0}; };
 };
 
 }  // namespace spotps::etcd

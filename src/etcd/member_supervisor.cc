@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "etcd/cluster_identity.h"
 #include "etcd/first_election.h"
 #include "etcd/key_transfer.h"
 #include "etcd/member_addresses.h"
@@ -29,18 +30,45 @@ bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
 }
 
+uint64_t generate_nonce() {
+  std::random_device random;
+  return uint64_t{random()} << 32 | random();
+}
+
 // Only local faults count as failures to start; a peer's fault can last for any time.
 bool is_local_fault(const Status& status) {
   return status.code() == ErrorCode::kAborted || status.code() == ErrorCode::kIoError ||
          status.code() == ErrorCode::kDataLoss;
 }
 
-// Returns the seed term of a cluster with one voter, and nullopt if the cluster has more. Fails
-// unless the cluster has a quorum and is initialized.
-Result<std::optional<uint64_t>> fetch_single_voter_term(EtcdClient& client) {
-  ASSIGN_OR_RETURN(const auto records, read_records(client));
+// Returns the seed term of a cluster with one voter, and nullopt if the cluster has more. records
+// is a result of read_records.
+Result<std::optional<uint64_t>> fetch_single_voter_term(
+    EtcdClient& client, const Result<pb::MembershipRecords>& records) {
+  RETURN_IF_ERROR(records.status());
   ASSIGN_OR_RETURN(const auto list, client.list_members());
-  return count_voters(list) == 1 ? std::optional(records.seed_term()) : std::nullopt;
+  return count_voters(list) == 1 ? std::optional(records->seed_term()) : std::nullopt;
+}
+
+// source_report is that of the freshest log, or has no log at the first start.
+pb::MembershipRecords make_seed_identity(const MemberReports& reports,
+                                         const pb::MemberReport& source_report,
+                                         const MemberOptions& options) {
+  const std::vector<std::string>& addresses = options.coordinator_addresses;
+  pb::MembershipRecords identity;
+  identity.mutable_coordinator_addresses()->Assign(addresses.begin(), addresses.end());
+  identity.set_seed_nonce(generate_nonce());
+  identity.set_cluster_id(identity.seed_nonce());
+  if (!source_report.has_log()) return identity;
+  identity.set_cluster_id(source_report.log().records().cluster_id());
+  identity.set_seed_term(compute_seed_term(reports));
+  *identity.mutable_branches() = source_report.log().records().branches();
+  if (is_minority_recovery(reports, addresses.size())) {
+    pb::HistoryBranch& branch = *identity.add_branches();
+    branch.set_seed_term(identity.seed_term());
+    branch.set_nonce(identity.seed_nonce());
+  }
+  return identity;
 }
 
 }  // namespace
@@ -50,6 +78,10 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
     std::function<void(Status)> on_failure) {
   std::unique_ptr<MemberSupervisor> self(
       new MemberSupervisor(std::move(options), std::move(credentials_directory)));
+  ASSIGN_OR_RETURN(const auto directories, list_member_directories(self->options_.data_directory));
+  for (const MemberDirectory& directory : directories) {
+    if (directory.identity) self->set_identity(*directory.identity);
+  }
   ASSIGN_OR_RETURN(self->service_,
                    MembershipService::start(loop, self->credentials_directory_, self->options_,
                                             self->make_running_report()));
@@ -58,7 +90,6 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
         supervisor->stop_token_ = std::move(stop_token);
         const Status status = supervisor->run();
         supervisor->process_.reset();
-        supervisor->log_ = {};
         if (!status.ok() && !supervisor->stop_token_.stop_requested()) on_failure(status);
       });
   return self;
@@ -69,6 +100,23 @@ MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credential
       credentials_directory_(std::move(credentials_directory)),
       peer_addresses_(options_.coordinator_addresses) {
   std::erase(peer_addresses_, options_.address);
+}
+
+Status MemberSupervisor::check_identity(const std::string& endpoint,
+                                        const pb::MembershipRecords& records) const {
+  RETURN_IF_ERROR(check_coordinator_addresses(endpoint, records, options_.coordinator_addresses));
+  const std::lock_guard lock(identity_mutex_);
+  if (!identity_ || continues_history(records, *identity_)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the etcd of {} is {}, but {} has the log of {}. If that log is out of date, "
+                    "start this coordinator with an empty directory",
+                    endpoint, describe_history(records), options_.data_directory,
+                    describe_history(*identity_));
+}
+
+void MemberSupervisor::set_identity(const pb::MembershipRecords& identity) {
+  const std::lock_guard lock(identity_mutex_);
+  identity_ = identity;
 }
 
 Status MemberSupervisor::run() {
@@ -99,11 +147,10 @@ Status MemberSupervisor::run() {
 Status MemberSupervisor::start_member() {
   pb::MemberReport report = make_running_report();
   report.set_is_stopped(true);
-  std::random_device random;
-  report.set_stop_nonce(uint64_t{random()} << 32 | random());
+  report.set_stop_nonce(generate_nonce());
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
   report.set_is_inspected(directories.empty());
-  log_ = {};
+  log_entries_.reset();
   service_->publish_report(report);
   yield_deadline_.reset();
 
@@ -113,7 +160,7 @@ Status MemberSupervisor::start_member() {
     const uint64_t accepted_term = service_->get_seed_term();
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
       quorum->set_timeout(kMembershipChangeTimeout);
-      const auto addition = replace_member(*quorum);
+      const auto addition = replace_member(*quorum, report.stop_nonce());
       if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
       obstacle = addition.status();
     } else {
@@ -121,6 +168,7 @@ Status MemberSupervisor::start_member() {
       if (contents.ok()) return start_seed(*contents);
       obstacle = contents.status();
       if (is_local_fault(obstacle)) return obstacle;
+      if (quorum.status().code() == ErrorCode::kFailedPrecondition) obstacle = quorum.status();
     }
     if (steady_clock::now() >= warning_time) {
       warning_time = steady_clock::now() + rpc::kWarningInterval;
@@ -136,6 +184,7 @@ Status MemberSupervisor::start_member() {
 void MemberSupervisor::monitor_member() {
   Result<EtcdClient> client = connect_to_member(options_.address);
   base::TimePoint last_leader_time = steady_clock::now();
+  std::set<uint64_t> member_ids;
   do {
     if (!client.ok()) client = connect_to_member(options_.address);
     const auto status = client.ok() ? client->get_status() : client.status();
@@ -146,6 +195,11 @@ void MemberSupervisor::monitor_member() {
       last_leader_time = steady_clock::now();
       if (is_superseded_seed(*client)) {
         spdlog::warn("a later etcd seed was proposed: stopping this member");
+        return;
+      }
+      if (const Status error = verify_after_membership_change(*client, member_ids);
+          error.code() == ErrorCode::kDataLoss) {
+        spdlog::warn("the etcd log is corrupt: {}; stopping this member", error.message());
         return;
       }
     } else if ((steady_clock::now() - last_leader_time >
@@ -159,22 +213,45 @@ void MemberSupervisor::monitor_member() {
 }
 
 // A single voter is its own quorum, even if a later seed has acknowledged writes that it lacks.
+// Returns kFailedPrecondition if a peer's address leads to another cluster.
 Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) const {
+  Status error(ErrorCode::kUnavailable, "the other etcd members have no quorum");
+  std::optional<uint64_t> other_seed_nonce;
   for (const std::string& address : peer_addresses_) {
     Result<EtcdClient> client = connect_to_member(address);
     if (!client.ok()) continue;
-    const auto term = fetch_single_voter_term(*client);
-    if (term.ok() && term->value_or(min_seed_term) >= min_seed_term) return client;
+    const auto records = read_records(*client);
+    const auto term = fetch_single_voter_term(*client, records);
+    if (!term.ok() || term->value_or(min_seed_term) < min_seed_term) continue;
+    Status mismatch = check_identity(address, *records);
+    if (mismatch.ok()) return client;
+    error = std::move(mismatch);
+    // If both peers are members of one cluster, it is this coordinator's disk that is foreign.
+    if (check_coordinator_addresses(address, *records, options_.coordinator_addresses).ok() &&
+        std::exchange(other_seed_nonce, records->seed_nonce()) == records->seed_nonce()) {
+      return client;
+    }
   }
-  return Status(ErrorCode::kUnavailable, "the other etcd members have no quorum");
+  return error;
+}
+
+// The address of a machine that was replaced leads to its replacement, whose member must stay.
+Status MemberSupervisor::check_own_address(uint64_t stop_nonce) const {
+  ASSIGN_OR_RETURN(const pb::MemberReport report,
+                   fetch_member_report(options_.address, credentials_directory_));
+  if (report.stop_nonce() == stop_nonce) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "this coordinator's address {} leads to another coordinator", options_.address);
 }
 
 // Removes this coordinator's old identity and adds a new one as a learner, of which etcd allows
 // one.
-Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quorum) {
+Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& quorum,
+                                                                    uint64_t stop_nonce) {
   ASSIGN_OR_RETURN(const auto list, quorum.list_members());
   const std::string peer_url = make_peer_url(options_, options_.address);
   if (list.members_size() == 1) RETURN_IF_ERROR(yield_to_earlier_peer(list.members(0)));
+  RETURN_IF_ERROR(check_own_address(stop_nonce));
   for (const etcd_pb::Member& member : list.members()) {
     if (!has_peer_url(member, peer_url)) {
       if (!member.is_learner()) continue;
@@ -187,6 +264,16 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
                           "run `spotps recover`",
                           fmt::join(member.peer_urls(), ","));
       }
+    }
+    if (!member.is_learner()) {
+      if (count_voters(list) <= kMinVoterCount) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "the etcd member {:x} at {} is running, because the quorum needs its vote", member.id(),
+            peer_url);
+      }
+      // The stores count registered voters, so they must stop counting this one first.
+      RETURN_IF_ERROR(register_learner(quorum, peer_url, member.id()));
     }
     RETURN_IF_ERROR(quorum.remove_member(member.id()));
   }
@@ -214,7 +301,7 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum,
   if (service_->get_seed_term() != seed_term) {
     return {ErrorCode::kUnavailable, "a seed was accepted while this member was being added"};
   }
-  log_ = {};
+  log_entries_.reset();
   ASSIGN_OR_RETURN(const std::string directory, create_member_directory(options_.data_directory));
   std::vector<std::string> peer_urls;
   for (const etcd_pb::Member& member : addition.members()) {
@@ -224,18 +311,67 @@ Status MemberSupervisor::join_cluster(EtcdClient& quorum,
       options_, directory, {make_initial_cluster_flag(options_, peer_urls), kExistingClusterFlag});
   ASSIGN_OR_RETURN(process_, MemberProcess::start(options_, process_options));
   RETURN_IF_ERROR(register_learner(quorum, process_options.peer_url, addition.member().id()));
+  ASSIGN_OR_RETURN(const bool is_verified, verify_learner(quorum, addition.member().id()));
   RETURN_IF_ERROR(promote_learner(quorum, addition.member().id()));
-  RETURN_IF_ERROR(register_member(directory, /*is_seed=*/false));
+  RETURN_IF_ERROR(register_member(directory, /*is_seed=*/false, is_verified));
   spdlog::info("the etcd member has joined as {:x}", addition.member().id());
   return {};
 }
 
 // The member has then applied a write of its own, so its log covers the old directory's.
-Status MemberSupervisor::register_member(const std::string& directory, bool is_seed) {
-  RETURN_IF_ERROR(call_own_member(is_seed, [this](EtcdClient& client, uint64_t member_id) {
-    return register_voter(client, make_peer_url(options_, options_.address), member_id);
+Status MemberSupervisor::register_member(const std::string& directory, bool is_seed,
+                                         bool is_verified) {
+  pb::MembershipRecords identity;
+  RETURN_IF_ERROR(call_own_member(is_seed, [&](EtcdClient& client, uint64_t member_id) -> Status {
+    RETURN_IF_ERROR(register_voter(client, make_peer_url(options_, options_.address), member_id));
+    ASSIGN_OR_RETURN(identity, read_local_records(client));
+    return {};
   }));
-  return mark_as_voter(options_.data_directory, directory);
+  RETURN_IF_ERROR(mark_as_voter(directory, identity));
+  set_identity(identity);
+  if (!is_verified) return {};
+  return remove_replaced_directories(options_.data_directory, directory, identity);
+}
+
+// Returns kDataLoss if the member's own database is damaged.
+Status MemberSupervisor::verify_member(EtcdClient& client) const {
+  ASSIGN_OR_RETURN(const auto records, read_local_records(client));
+  if (records.is_damaged()) return {ErrorCode::kDataLoss, "its seed record is invalid"};
+  ASSIGN_OR_RETURN(const auto entries, export_entries(client));
+  return options_.verify_log(entries).status();
+}
+
+// A new member copies the leader's database, and cannot join while that is damaged. member_ids are
+// those of the previous call.
+Status MemberSupervisor::verify_after_membership_change(EtcdClient& client,
+                                                        std::set<uint64_t>& member_ids) const {
+  ASSIGN_OR_RETURN(const auto list, client.list_members());
+  const bool is_first_call = member_ids.empty();
+  bool has_new_member = false;
+  for (const auto& member : list.members()) has_new_member |= member_ids.insert(member.id()).second;
+  if (is_first_call || !has_new_member) return {};
+  ASSIGN_OR_RETURN(EtcdClient reader, connect_to_member(options_.address));
+  return verify_member(reader);
+}
+
+// A learner serves once it has caught up. Returns false if its log could not be read, as when a
+// compaction removes the revision, and kDataLoss if that log is damaged.
+Result<bool> MemberSupervisor::verify_learner(EtcdClient& quorum, uint64_t member_id) {
+  Status status;
+  RETURN_IF_ERROR(call_own_member(
+      /*is_seed=*/false,
+      [&](EtcdClient& client, uint64_t id) -> Status {
+        if (id != member_id) {
+          return make_error(ErrorCode::kAborted, "{} leads to the etcd member {:x}; expected {:x}",
+                            options_.address, id, member_id);
+        }
+        status = verify_member(client);
+        return {};
+      },
+      &quorum));
+  if (status.code() != ErrorCode::kDataLoss) return status.ok();
+  return make_error(ErrorCode::kDataLoss, "the log that etcd's leader has sent is corrupt: {}",
+                    status.message());
 }
 
 // An error leaves it unknown whether the member was promoted; inspect_stored_logs resolves that.
@@ -251,9 +387,6 @@ Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id)
     if (status.code() != ErrorCode::kFailedPrecondition || steady_clock::now() > deadline) {
       return status;
     }
-    // A linearizable read sends a heartbeat, and so starts the learner's catch-up before the next
-    // tick.
-    static_cast<void>(read_records(quorum));
     ASSIGN_OR_RETURN(const auto list, quorum.list_members());
     if (std::ranges::any_of(list.members(), is_promoted)) return {};
     RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));
@@ -268,11 +401,15 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
     return make_error(ErrorCode::kUnavailable, "the etcd member of {} is running", address);
   }
   if (!own_report.is_inspected()) {
-    ASSIGN_OR_RETURN(log_, inspect_stored_logs(options_, stop_token_));
+    ASSIGN_OR_RETURN(StoredLog log, inspect_stored_logs(options_, stop_token_));
     own_report.set_is_inspected(true);
-    own_report.set_has_corrupt_log(log_.is_corrupt);
-    if (!log_.directory.empty()) *own_report.mutable_log() = log_.summary;
-    service_->publish_report(own_report);
+    own_report.set_has_corrupt_log(log.is_corrupt);
+    if (!log.directory.empty()) {
+      *own_report.mutable_log() = log.summary;
+      log_entries_ = std::make_shared<std::vector<KeyValue>>(std::move(log.entries));
+      set_identity(log.summary.records());
+    }
+    service_->publish_report(own_report, log_entries_);
   }
   reports[options_.address] = own_report;
   reports[options_.address].set_seed_term(service_->get_seed_term());
@@ -284,22 +421,29 @@ Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
     pb::MemberReport& own_report) {
   ASSIGN_OR_RETURN(const MemberReports reports, collect_inspected_reports(own_report));
   const bool has_all_reports = reports.size() == options_.coordinator_addresses.size();
-  ASSIGN_OR_RETURN(const std::string seed, select_seed(reports, has_all_reports));
-  if (seed != options_.address) {
-    return make_error(ErrorCode::kUnavailable, "{} has the freshest log and starts first", seed);
+  ASSIGN_OR_RETURN(const std::string source, select_seed(reports, has_all_reports));
+  if (const std::string seed = select_first_member(reports, source); seed != options_.address) {
+    return make_error(ErrorCode::kUnavailable, "{} has the {} and starts first", seed,
+                      seed == source ? "freshest log" : "earliest etcd version");
   }
-  const uint64_t term = own_report.has_log() ? compute_seed_term(reports) : 0;
-  RETURN_IF_ERROR(propose_as_seed(reports, term));
-  if (term == 0) {
+  RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));
+  const pb::MemberReport& source_report = reports.at(source);
+  SeedContents contents{.identity = make_seed_identity(reports, source_report, options_),
+                        .entries = log_entries_};
+  if (source != options_.address && source_report.has_log()) {
+    ASSIGN_OR_RETURN(contents.entries,
+                     fetch_log_entries(source, credentials_directory_, source_report));
+  }
+  RETURN_IF_ERROR(propose_as_seed(reports, contents.identity.seed_term()));
+  if (!source_report.has_log()) {
     spdlog::info("no coordinator has an etcd log: creating the cluster");
-    return SeedContents();
+    return contents;
   }
-  ASSIGN_OR_RETURN(auto entries, export_stored_log(options_, log_, stop_token_));
   spdlog::info(
       "restarting etcd from the freshest of {} logs, with {} keys, in seed term {}",
       std::ranges::count_if(reports, [](const auto& entry) { return entry.second.has_log(); }),
-      entries.size(), term);
-  return SeedContents{log_.summary.records().cluster_id(), term, std::move(entries)};
+      contents.entries->size(), contents.identity.seed_term());
+  return contents;
 }
 
 Status MemberSupervisor::propose_as_seed(const MemberReports& reports, uint64_t term) const {
@@ -321,26 +465,29 @@ Status MemberSupervisor::propose_as_seed(const MemberReports& reports, uint64_t 
 // Stores and joining members ignore the cluster until the registration, which is its last write.
 Status MemberSupervisor::start_seed(const SeedContents& contents) {
   service_->publish_report(make_running_report());  // From here on, proposals are refused.
-  if (contents.term != 0) RETURN_IF_ERROR(service_->raise_seed_term(contents.term));
+  log_entries_.reset();
+  const pb::MembershipRecords& identity = contents.identity;
+  if (identity.seed_term() != 0) RETURN_IF_ERROR(service_->raise_seed_term(identity.seed_term()));
   ASSIGN_OR_RETURN(NewCluster cluster, start_new_cluster(options_, stop_token_));
   process_ = std::move(cluster.process);
-  if (contents.term != 0) {
-    RETURN_IF_ERROR(call_own_member(/*is_seed=*/true, [&contents](EtcdClient& client, uint64_t) {
-      const Status status = write_seed_record(client, contents.cluster_id, contents.term);
-      return status.ok() ? import_entries(client, contents.entries) : status;
-    }));
-  }
-  return register_member(cluster.directory, /*is_seed=*/true);
+  const auto conditions =
+      make_import_conditions(identity, make_peer_url(options_, options_.address));
+  RETURN_IF_ERROR(call_own_member(/*is_seed=*/true, [&](EtcdClient& client, uint64_t) -> Status {
+    RETURN_IF_ERROR(write_seed_record(client, identity));
+    return contents.entries ? import_entries(client, *contents.entries, conditions) : Status();
+  }));
+  return register_member(cluster.directory, /*is_seed=*/true, /*is_verified=*/true);
 }
 
 // Returns whether this member is the only voter and a peer will never join it.
 bool MemberSupervisor::is_superseded_seed(EtcdClient& client) const {
-  const auto term = fetch_single_voter_term(client);
+  const auto term = fetch_single_voter_term(client, read_records(client));
   if (!term.ok() || !term->has_value()) return false;
   return std::ranges::any_of(
       peer_addresses_, [&, own_term = term->value_or(0)](const std::string& address) {
         const auto report = fetch_member_report(address, credentials_directory_);
-        return report.ok() && report->seed_term() > own_term;
+        return report.ok() && report->seed_term() > own_term &&
+               std::ranges::equal(report->coordinator_addresses(), options_.coordinator_addresses);
       });
 }
 
@@ -394,7 +541,8 @@ Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
 // Repeats call, with a client and the ID of the starting member, until it succeeds. A joining
 // member gives up if the cluster loses its quorum, because the others then wait for it.
 Status MemberSupervisor::call_own_member(bool is_seed,
-                                         const std::function<Status(EtcdClient&, uint64_t)>& call) {
+                                         const std::function<Status(EtcdClient&, uint64_t)>& call,
+                                         EtcdClient* learner_quorum) {
   const auto try_call = [&]() -> Status {
     ASSIGN_OR_RETURN(EtcdClient client, connect_to_member(options_.address));
     ASSIGN_OR_RETURN(const auto status, client.get_status());
@@ -405,12 +553,15 @@ Status MemberSupervisor::call_own_member(bool is_seed,
   while (true) {
     RETURN_IF_ERROR(process_->check_running());
     Status status = try_call();
-    if (status.ok()) return {};
+    if (status.ok() || is_local_fault(status)) return status;
     const base::Duration waited_time = steady_clock::now() - start_time;
     if (waited_time > rpc::kRecoveryTimeout) return status;
     if (!is_seed && waited_time > rpc::kNodeTimeout && is_restart_pending()) {
       RETURN_IF_ERROR(connect_to_quorum(service_->get_seed_term()).status());
     }
+    // A linearizable read sends a heartbeat, and so starts a learner's catch-up before the next
+    // tick.
+    if (learner_quorum != nullptr) static_cast<void>(read_records(*learner_quorum));
     RETURN_IF_ERROR(sleep_for(kMinPollInterval, stop_token_));
   }
 }
@@ -426,6 +577,7 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
   report.mutable_coordinator_addresses()->Assign(options_.coordinator_addresses.begin(),
                                                  options_.coordinator_addresses.end());
   report.set_has_leader(has_leader);
+  report.set_etcd_series(options_.etcd_series);
   return report;
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <thread>
@@ -26,6 +27,8 @@ namespace spotps::etcd {
 //   for a second voter.
 // - A seed starts at a term above all earlier seeds', which its peers store first. So the log of an
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
+// - A log is verified before it is offered to a seed, and before its member is promoted. A member
+//   joins only its own cluster (see cluster_identity.h), unless both peers serve another.
 class MemberSupervisor {
  public:
   // on_failure is called on the supervisor's thread if etcd cannot be started. Stop loop before
@@ -35,11 +38,14 @@ class MemberSupervisor {
                                                          std::string credentials_directory,
                                                          std::function<void(Status)> on_failure);
 
+  // Thread-safe. Returns kFailedPrecondition unless the records, which endpoint has served, are of
+  // the cluster of this coordinator's log. Without a log, only the addresses are compared.
+  Status check_identity(const std::string& endpoint, const pb::MembershipRecords& records) const;
+
  private:
   struct SeedContents {
-    uint64_t cluster_id = 0;
-    uint64_t term = 0;  // 0 for the first start.
-    std::vector<KeyValue> entries;
+    pb::MembershipRecords identity;  // Its seed_term is 0 for the first start.
+    SharedEntries entries;           // Null for the first start.
   };
 
   MemberSupervisor(MemberOptions options, std::string credentials_directory);
@@ -49,10 +55,12 @@ class MemberSupervisor {
   void monitor_member();
 
   Result<EtcdClient> connect_to_quorum(uint64_t min_seed_term) const;
-  Result<etcd_pb::MemberAddResponse> replace_member(EtcdClient& quorum);
+  Status check_own_address(uint64_t stop_nonce) const;
+  Result<etcd_pb::MemberAddResponse> replace_member(EtcdClient& quorum, uint64_t stop_nonce);
   Status yield_to_earlier_peer(const etcd_pb::Member& seed);
   Status join_cluster(EtcdClient& quorum, const etcd_pb::MemberAddResponse& addition,
                       uint64_t seed_term);
+  Result<bool> verify_learner(EtcdClient& quorum, uint64_t member_id);
   Status promote_learner(EtcdClient& quorum, uint64_t member_id);
 
   Result<MemberReports> collect_inspected_reports(pb::MemberReport& own_report);
@@ -64,8 +72,12 @@ class MemberSupervisor {
   bool is_quorum_lost(EtcdClient& client) const;
 
   Result<MemberReports> collect_peer_reports() const;
-  Status register_member(const std::string& directory, bool is_seed);
-  Status call_own_member(bool is_seed, const std::function<Status(EtcdClient&, uint64_t)>& call);
+  Status register_member(const std::string& directory, bool is_seed, bool is_verified);
+  Status verify_member(EtcdClient& client) const;
+  Status verify_after_membership_change(EtcdClient& client, std::set<uint64_t>& member_ids) const;
+  void set_identity(const pb::MembershipRecords& identity);
+  Status call_own_member(bool is_seed, const std::function<Status(EtcdClient&, uint64_t)>& call,
+                         EtcdClient* learner_quorum = nullptr);
   Result<EtcdClient> connect_to_member(const std::string& coordinator_address) const;
   pb::MemberReport make_running_report(bool has_leader = false) const;
 
@@ -75,7 +87,9 @@ class MemberSupervisor {
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
   std::optional<base::TimePoint> yield_deadline_;
-  StoredLog log_;  // Valid while the published report is inspected.
+  SharedEntries log_entries_;  // Of the published report's log.
+  mutable std::mutex identity_mutex_;
+  std::optional<pb::MembershipRecords> identity_;  // Of this coordinator's newest log.
   std::stop_token stop_token_;
   std::jthread thread_;
 };

@@ -1,6 +1,11 @@
 #include "etcd/membership_records.h"
 
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
 #include <sstream>
+
+#include "etcd/value_checksum.h"
 
 namespace spotps::etcd {
 namespace {
@@ -14,18 +19,43 @@ std::string make_voter_key(std::string_view peer_url) {
   return fmt::format("{}voter/{}", kRecordPrefix, peer_url);
 }
 
-// The write is conditional on the value just read, so that a delayed copy of it cannot overwrite a
-// later value.
+std::string encode_seed_record(const pb::MembershipRecords& identity) {
+  return fmt::format("{} {} {}", identity.cluster_id(), identity.seed_term(),
+                     absl::BytesToHexString(serialize_with_checksum(identity)));
+}
+
+void decode_seed_record(const std::string& value, pb::MembershipRecords& records) {
+  uint64_t cluster_id = 0;
+  uint64_t seed_term = 0;
+  std::string identity_text;
+  std::istringstream(value) >> cluster_id >> seed_term >> identity_text;
+  records.set_cluster_id(cluster_id);
+  records.set_seed_term(seed_term);
+  if (value == fmt::format("{} {}", cluster_id, seed_term)) return;
+  pb::MembershipRecords identity;
+  if (parse_with_checksum(absl::HexStringToBytes(identity_text), identity) &&
+      value == encode_seed_record(identity)) {
+    records.MergeFrom(identity);
+  } else {
+    records.set_is_damaged(true);
+  }
+}
+
+// The write is conditional on the value and the seed record just read, so that a delayed copy of it
+// can neither overwrite a later value nor apply to a later cluster.
 Status replace_value(EtcdClient& client, const std::string& key, const std::string& value) {
-  etcd_pb::RangeRequest request;
-  request.set_key(key);
+  etcd_pb::RangeRequest request = make_records_request();
   request.set_is_serializable(true);
   ASSIGN_OR_RETURN(const auto current, client.read_range(request));
-  const Transaction transaction{
-      .condition = {key, current.entries().empty() ? "" : current.entries(0).value()},
-      .puts = {{key, value}}};
-  ASSIGN_OR_RETURN(const auto response,
-                   client.execute_transaction(encode_transaction(transaction)));
+  const auto make_condition = [&current](const std::string& condition_key) {
+    const auto entry =
+        std::ranges::find(current.entries(), condition_key, &etcd_pb::StoredValue::key);
+    return KeyValue{condition_key, entry == current.entries().end() ? "" : entry->value()};
+  };
+  etcd_pb::TransactionRequest transaction =
+      encode_transaction({.condition = make_condition(key), .puts = {{key, value}}});
+  add_condition(make_condition(make_seed_key()), transaction);
+  ASSIGN_OR_RETURN(const auto response, client.execute_transaction(transaction));
   if (response.succeeded()) return flush_commit_index(client, response.header());
   return make_error(ErrorCode::kUnavailable, "the etcd key {} was modified concurrently", key);
 }
@@ -41,40 +71,57 @@ etcd_pb::RangeRequest make_records_request() {
 
 pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response) {
   pb::MembershipRecords records;
-  uint64_t cluster_id = response.header().cluster_id();
-  uint64_t seed_term = 0;
+  records.set_cluster_id(response.header().cluster_id());
   const std::string voter_prefix = make_voter_key("");
   for (const etcd_pb::StoredValue& entry : response.entries()) {
     if (entry.key().starts_with(voter_prefix)) {
       records.set_is_initialized(true);
       const bool is_joining = entry.value().starts_with(kLearnerValuePrefix);
       if (is_joining) records.set_has_joining_member(true);
-      if (is_joining || entry.value().starts_with(kVoterValuePrefix)) {
-        records.set_are_writes_flushed(true);
-      }
+      const bool is_voter = entry.value().starts_with(kVoterValuePrefix);
+      if (is_voter) records.set_voter_count(records.voter_count() + 1);
+      if (is_joining || is_voter) records.set_are_writes_flushed(true);
     } else if (entry.key() == make_seed_key()) {
-      std::istringstream(entry.value()) >> cluster_id >> seed_term;
+      decode_seed_record(entry.value(), records);
     }
   }
-  records.set_cluster_id(cluster_id);
-  records.set_seed_term(seed_term);
   return records;
+}
+
+Result<pb::MembershipRecords> read_local_records(EtcdClient& client) {
+  etcd_pb::RangeRequest request = make_records_request();
+  request.set_is_serializable(true);
+  ASSIGN_OR_RETURN(const auto response, client.read_range(request));
+  return parse_records(response);
 }
 
 Result<pb::MembershipRecords> read_records(EtcdClient& client) {
   // A linearizable read during the removal of the first leader would block all reads for 500 ms.
-  etcd_pb::RangeRequest local_request = make_records_request();
-  local_request.set_is_serializable(true);
-  ASSIGN_OR_RETURN(const auto local_response, client.read_range(local_request));
-  if (!parse_records(local_response).is_initialized()) {
+  ASSIGN_OR_RETURN(const auto local_records, read_local_records(client));
+  if (!local_records.is_initialized()) {
     return Status(ErrorCode::kUnavailable, "no etcd member has registered yet");
   }
   ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
   return parse_records(response);
 }
 
-Status write_seed_record(EtcdClient& client, uint64_t cluster_id, uint64_t seed_term) {
-  return replace_value(client, make_seed_key(), fmt::format("{} {}", cluster_id, seed_term));
+Status write_seed_record(EtcdClient& client, const pb::MembershipRecords& identity) {
+  const KeyValue record{make_seed_key(), encode_seed_record(identity)};
+  ASSIGN_OR_RETURN(const auto response, client.execute_transaction(encode_transaction(
+                                            {.condition = {record.key, ""}, .puts = {record}})));
+  if (response.succeeded()) return {};
+  for (const auto& operation : response.responses()) {
+    for (const etcd_pb::StoredValue& entry : operation.range().entries()) {
+      if (entry.value() == record.value) return {};
+    }
+  }
+  return make_error(ErrorCode::kAborted, "the new etcd cluster has the key {} of another seed",
+                    record.key);
+}
+
+std::vector<KeyValue> make_import_conditions(const pb::MembershipRecords& identity,
+                                             const std::string& peer_url) {
+  return {{make_seed_key(), encode_seed_record(identity)}, {make_voter_key(peer_url), ""}};
 }
 
 Status register_learner(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {

@@ -8,20 +8,35 @@
 namespace spotps::etcd {
 
 // The supervisors' own keys, which tell a recovery how to interpret a stopped member's state:
-//   seed            "CLUSTER_ID SEED_TERM"; absent before the first recovery
-//   voter/PEER_URL  "joining MEMBER_ID" before the member's promotion, "voter MEMBER_ID" after it
+//   seed            "CLUSTER_ID SEED_TERM IDENTITY", the last being MembershipRecords with a
+//                   checksum, in hexadecimal; see cluster_identity.h
+//   voter/PEER_URL  "voter MEMBER_ID" after the member's promotion, and "joining MEMBER_ID" before
+//                   it and before its removal
+// Up to 0.3.0 the seed key had no IDENTITY, and was absent before the first recovery.
 // Version 0.2.0 wrote only the ID, and flushes every write while any voter key has another value.
 constexpr std::string_view kRecordPrefix = "_etcd/v1/";
 
+// With fewer voters, a write would be on one disk.
+constexpr int kMinVoterCount = 2;
+
 etcd_pb::RangeRequest make_records_request();
 pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response);
+
+// From the member's local state, which can be stale.
+Result<pb::MembershipRecords> read_local_records(EtcdClient& client);
 
 // Linearizable, so success also shows that the member is a voter in a quorum. Fails until the
 // cluster is initialized.
 Result<pb::MembershipRecords> read_records(EtcdClient& client);
 
+// The first write to a new cluster. Idempotent. Returns kAborted if it has another seed record.
+Status write_seed_record(EtcdClient& client, const pb::MembershipRecords& identity);
+
+// Returns conditions that hold only from write_seed_record to the registration of that seed.
+std::vector<KeyValue> make_import_conditions(const pb::MembershipRecords& identity,
+                                             const std::string& peer_url);
+
 // These are idempotent, and flush the commit index.
-Status write_seed_record(EtcdClient& client, uint64_t cluster_id, uint64_t seed_term);
 Status register_learner(EtcdClient& client, const std::string& peer_url, uint64_t member_id);
 Status register_voter(EtcdClient& client, const std::string& peer_url, uint64_t member_id);
 

@@ -4,10 +4,13 @@
 
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
+#include "net/credentials.h"
 #include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
+
+constexpr size_t kLogPageBytes = 1 << 20;
 
 struct ReplyHandler final : net::TransportHandler {
   explicit ReplyHandler(net::EventLoop& loop, Status timeout_error)
@@ -30,6 +33,32 @@ struct ReplyHandler final : net::TransportHandler {
   Result<pb::MemberReport> result;
 };
 
+// Without credentials, a peer has no role.
+Status check_role(net::PeerRole role, const pb::MembershipRequest& request) {
+  using enum net::PeerRole;
+  const bool is_recovery = !request.lost_addresses().empty();
+  const bool is_from_seed = request.has_seed_proposal() || request.has_log_page_request();
+  if (role != kWorker && role != kServer && !(is_recovery && role == kCoordinator) &&
+      !(is_from_seed && role == kOperator)) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied, "the credentials have role {}; expected {}",
+                    net::get_role_name(role),
+                    net::get_role_name(is_from_seed ? kCoordinator : kOperator));
+}
+
+pb::LogPage make_log_page(const std::vector<KeyValue>& entries, size_t first_index) {
+  pb::LogPage page;
+  size_t byte_count = 0;
+  for (size_t index = first_index; index < entries.size() && byte_count < kLogPageBytes; ++index) {
+    pb::LogPage::Entry& entry = *page.add_entries();
+    entry.set_key(entries[index].key);
+    entry.set_value(entries[index].value);
+    byte_count += entry.ByteSizeLong();
+  }
+  return page;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<MembershipService>> MembershipService::start(
@@ -46,9 +75,10 @@ Result<std::unique_ptr<MembershipService>> MembershipService::start(
   return service;
 }
 
-void MembershipService::publish_report(pb::MemberReport report) {
+void MembershipService::publish_report(pb::MemberReport report, SharedEntries log_entries) {
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
+  log_entries_ = std::move(log_entries);
   if (report_.has_leader()) lost_addresses_.clear();
 }
 
@@ -86,21 +116,35 @@ bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
   return status.ok();
 }
 
+pb::MemberReport MembershipService::answer_request(const pb::MembershipRequest& request) {
+  if (!request.lost_addresses().empty()) {
+    lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
+    // A declaration applies to one outage, and must not authorize the recovery of a later one.
+    lost_addresses_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
+  }
+  pb::MemberReport reply = report_;
+  reply.set_is_proposal_accepted(request.has_seed_proposal() &&
+                                 accept_proposal(request.seed_proposal()));
+  reply.set_seed_term(seed_term_);
+  if (log_entries_ && request.has_log_page_request() &&
+      request.log_page_request().stop_nonce() == report_.stop_nonce()) {
+    *reply.mutable_log_page() =
+        make_log_page(*log_entries_, request.log_page_request().first_index());
+  }
+  return reply;
+}
+
 void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole role,
                                      net::Frame frame) {
   pb::MembershipRequest request;
-  if (role != net::PeerRole::kWorker && role != net::PeerRole::kServer &&
-      request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
-    const std::lock_guard lock(mutex_);
-    if (!request.lost_addresses().empty()) {
-      lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
-      // A declaration applies to one outage, and must not authorize the recovery of a later one.
-      lost_addresses_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
+  if (request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
+    pb::MemberReport reply;
+    if (const Status error = check_role(role, request); !error.ok()) {
+      reply.set_refusal(error.message());
+    } else {
+      const std::lock_guard lock(mutex_);
+      reply = answer_request(request);
     }
-    pb::MemberReport reply = report_;
-    reply.set_is_proposal_accepted(request.has_seed_proposal() &&
-                                   accept_proposal(request.seed_proposal()));
-    reply.set_seed_term(seed_term_);
     transport_->send(connection, reply.SerializeAsString(), {});
   }
   transport_->close(connection);
@@ -120,7 +164,31 @@ Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_addr
   loop.post_after(net::kConnectTimeout, [&loop] { loop.stop(); });
   loop.run();
   loop.shut_down();
+  if (handler.result.ok() && !handler.result->refusal().empty()) {
+    return make_error(ErrorCode::kPermissionDenied, "{}: {}", address, handler.result->refusal());
+  }
   return handler.result;
+}
+
+Result<SharedEntries> fetch_log_entries(const std::string& coordinator_address,
+                                        const std::string& credentials_directory,
+                                        const pb::MemberReport& report) {
+  const auto entries = std::make_shared<std::vector<KeyValue>>();
+  pb::MembershipRequest request;
+  request.mutable_log_page_request()->set_stop_nonce(report.stop_nonce());
+  while (true) {
+    request.mutable_log_page_request()->set_first_index(entries->size());
+    ASSIGN_OR_RETURN(const pb::MemberReport reply,
+                     fetch_member_report(coordinator_address, credentials_directory, request));
+    if (!reply.has_log_page()) {
+      return make_error(ErrorCode::kUnavailable, "{} no longer offers its etcd log",
+                        coordinator_address);
+    }
+    if (reply.log_page().entries().empty()) return SharedEntries(entries);
+    for (const auto& entry : reply.log_page().entries()) {
+      entries->push_back({entry.key(), entry.value()});
+    }
+  }
 }
 
 }  // namespace spotps::etcd

@@ -11,6 +11,8 @@
 
 namespace spotps::etcd {
 
+using SharedEntries = std::shared_ptr<const std::vector<KeyValue>>;
+
 // Answers each MembershipRequest with the last published report, and keeps the seed term.
 class MembershipService final : private net::TransportHandler {
  public:
@@ -20,7 +22,8 @@ class MembershipService final : private net::TransportHandler {
                                                           pb::MemberReport initial_report);
 
   // Thread-safe. A report with a leader clears the declaration of `spotps recover`.
-  void publish_report(pb::MemberReport report);
+  // log_entries are the keys of report.log(), and are served until the next call.
+  void publish_report(pb::MemberReport report, SharedEntries log_entries = nullptr);
 
   // Thread-safe. Returns what `spotps recover` has declared.
   std::set<std::string> get_lost_addresses() const;
@@ -36,6 +39,7 @@ class MembershipService final : private net::TransportHandler {
   void handle_close(net::ConnectionId, const Status&) override {}
 
   // These require mutex_.
+  pb::MemberReport answer_request(const pb::MembershipRequest& request);
   bool accept_proposal(const pb::SeedProposal& proposal);
   Status store_seed_term(uint64_t term);
 
@@ -43,6 +47,7 @@ class MembershipService final : private net::TransportHandler {
   std::unique_ptr<net::TcpTransport> transport_;
   mutable std::mutex mutex_;
   pb::MemberReport report_;
+  SharedEntries log_entries_;
   uint64_t seed_term_ = 0;
   std::set<std::string> lost_addresses_;
   base::TimePoint lost_addresses_expiry_;
@@ -52,5 +57,10 @@ class MembershipService final : private net::TransportHandler {
 Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_address,
                                              const std::string& credentials_directory,
                                              const pb::MembershipRequest& request = {});
+
+// Returns the keys of the inspected log that a coordinator has announced in report. Blocks.
+Result<SharedEntries> fetch_log_entries(const std::string& coordinator_address,
+                                        const std::string& credentials_directory,
+                                        const pb::MemberReport& report);
 
 }  // namespace spotps::etcd

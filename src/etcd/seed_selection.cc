@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "etcd/cluster_identity.h"
+
 namespace spotps::etcd {
 
 // A legacy log can end in entries that were never committed, so Raft's order applies to it. A state
 // whose writes are flushed includes every write that was acknowledged without a flush.
-std::tuple<uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log) {
+// The write count precedes the revision, which has no checksum.
+std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log) {
   const uint64_t seed_term = log.records().seed_term();
-  if (!log.has_legacy_log_end()) return {seed_term, UINT64_MAX, log.revision()};
-  return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index()};
+  if (!log.has_legacy_log_end()) return {seed_term, UINT64_MAX, log.write_count(), log.revision()};
+  return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
 }
 
 Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap) {
@@ -38,7 +41,37 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
     return std::pair(entry.second.has_log() ? log_counts.at(log.records().cluster_id()) : 0,
                      get_log_position(log));
   };
-  return std::ranges::max_element(reports, {}, get_freshness)->first;
+  const auto& [seed, seed_report] = *std::ranges::max_element(reports, {}, get_freshness);
+  const pb::MembershipRecords& seed_records = seed_report.log().records();
+  for (const auto& [address, report] : reports) {
+    const pb::MembershipRecords& records = report.log().records();
+    if (!report.has_log() || records.cluster_id() != seed_records.cluster_id() ||
+        continues_history(seed_records, records)) {
+      continue;
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the etcd logs have diverged: {} has {}, and {} has {}. Start each "
+                      "coordinator that the last `spotps recover` declared lost, and that has not "
+                      "rejoined since, with an empty directory",
+                      seed, describe_history(seed_records), address, describe_history(records));
+  }
+  return seed;
+}
+
+std::string select_first_member(const MemberReports& reports, const std::string& freshest_address) {
+  return std::ranges::min_element(reports, {},
+                                  [&](const auto& entry) {
+                                    return std::pair(entry.second.etcd_series(),
+                                                     entry.first != freshest_address);
+                                  })
+      ->first;
+}
+
+bool is_minority_recovery(const MemberReports& reports, size_t coordinator_count) {
+  const size_t disk_count = std::ranges::count_if(reports, [](const auto& entry) {
+    return entry.second.has_log() || entry.second.has_corrupt_log();
+  });
+  return 2 * disk_count < coordinator_count;
 }
 
 uint64_t compute_seed_term(const MemberReports& reports) {

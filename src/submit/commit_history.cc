@@ -27,19 +27,47 @@ Result<uint64_t> visit_commit_history(
   return unit_count;
 }
 
-Result<std::string> fetch_commit_history(client::OperatorClient& client, uint64_t job_id,
-                                         uint64_t expected_unit_count, base::Duration timeout) {
+void HistoryChecker::add_unit(protocol::UnitId unit) {
+  if (!error_.ok()) return;
+  const uint64_t number = unit.clock * partition_count_ + unit.partition;
+  const bool is_known =
+      unit.clock >= 0 && unit.clock < clock_count_ && unit.partition < partition_count_;
+  if (!is_known || unit_numbers_.contains(number)) {
+    error_ = make_error(ErrorCode::kDataLoss, "the commit history has partition {} of clock {}{}",
+                        unit.partition, unit.clock, is_known ? " twice" : ", which the job lacks");
+    return;
+  }
+  unit_numbers_.insert(number, number + 1);
+  ++unit_count_;
+}
+
+Status HistoryChecker::check_units(bool must_be_complete) const {
+  RETURN_IF_ERROR(error_);
+  if (!must_be_complete || unit_count_ == partition_count_ * clock_count_) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the commit history has {} units; expected {} partitions of {} clocks",
+                    unit_count_, partition_count_, clock_count_);
+}
+
+Result<std::string> fetch_commit_history(client::OperatorClient& client, const pb::JobSpec& spec,
+                                         const pb::JobStatus& status, base::Duration timeout) {
+  const uint64_t expected_unit_count = status.committed_unit_count();
+  HistoryChecker checker(spec);
   std::string text;
   const auto append_line = [&](protocol::UnitId unit, protocol::AttemptId attempt_id) {
     fmt::format_to(std::back_inserter(text), "{}\t{}\t{}\n", unit.partition, unit.clock,
                    attempt_id);
+    checker.add_unit(unit);
   };
-  ASSIGN_OR_RETURN(const uint64_t unit_count,
-                   visit_commit_history(client, job_id, expected_unit_count, timeout, append_line));
+  ASSIGN_OR_RETURN(
+      const uint64_t unit_count,
+      visit_commit_history(client, spec.job_id(), expected_unit_count, timeout, append_line));
   if (unit_count != expected_unit_count) {
     return make_error(ErrorCode::kDataLoss, "the commit history has {} units; expected {}",
                       unit_count, expected_unit_count);
   }
+  // A job that was sealed early has a reason, and its model is never published.
+  RETURN_IF_ERROR(checker.check_units(/*must_be_complete=*/status.failure_reason().empty()));
   return text;
 }
 

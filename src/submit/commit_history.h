@@ -6,6 +6,7 @@
 
 #include "client/operator_client.h"
 #include "protocol/identifiers.h"
+#include "protocol/interval_set.h"
 
 namespace spotps::submit {
 
@@ -15,9 +16,29 @@ Result<uint64_t> visit_commit_history(
     client::OperatorClient& client, uint64_t job_id, uint64_t max_unit_count,
     base::Duration timeout, absl::FunctionRef<void(protocol::UnitId, protocol::AttemptId)> visit);
 
+// Checks that a history has every unit exactly once, from the job's specification alone.
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(const pb::JobSpec& spec)
+      : partition_count_(spec.partition_count()), clock_count_(spec.clock_count()) {}
+
+  void add_unit(protocol::UnitId unit);
+
+  // Returns kDataLoss if a unit was repeated or unknown, or is missing and must_be_complete is set.
+  Status check_units(bool must_be_complete) const;
+
+ private:
+  const uint64_t partition_count_;
+  const protocol::Clock clock_count_;
+  protocol::IntervalSet unit_numbers_;
+  uint64_t unit_count_ = 0;
+  Status error_;
+};
+
 // Returns one line "partition, clock, attempt ID" for each committed unit of
-// the sealed job, in log order. Returns kDataLoss unless there are expected_unit_count.
-Result<std::string> fetch_commit_history(client::OperatorClient& client, uint64_t job_id,
-                                         uint64_t expected_unit_count, base::Duration timeout);
+// the sealed job, in log order. Returns kDataLoss unless they agree with status, and pass
+// HistoryChecker.
+Result<std::string> fetch_commit_history(client::OperatorClient& client, const pb::JobSpec& spec,
+                                         const pb::JobStatus& status, base::Duration timeout);
 
 }  // namespace spotps::submit

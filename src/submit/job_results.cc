@@ -44,8 +44,7 @@ class ResultWriter {
         options_, [&](const RunOptions& options) -> Result<std::string> {
           ASSIGN_OR_RETURN(const auto client,
                            client::OperatorClient::create(options.cluster, options.stop_token));
-          return fetch_commit_history(*client, job_.spec().job_id(), status.committed_unit_count(),
-                                      options.outage_timeout);
+          return fetch_commit_history(*client, job_.spec(), status, options.outage_timeout);
         });
     BackgroundTask<Status> input_task(options_, [&](const RunOptions& options) {
       return check_input_before_publishing(options, job_.spec(), workload_);

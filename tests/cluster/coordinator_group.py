@@ -40,11 +40,12 @@ class CoordinatorGroup:
         self.acknowledged_count = 0
         self._start_spotps = start_spotps
 
-    def start(self, *indexes, arguments=()):
+    def start(self, *indexes, arguments=(), listen_address=None):
         for index in indexes:
             self.processes[index] = self._start_spotps(
-                "coordinator", "--listen", self.addresses[index], "--coordinators",
-                self.address_list, "--data-directory", self.data_directories[index], *arguments)
+                "coordinator", "--listen", listen_address or self.addresses[index], "--advertise",
+                self.addresses[index], "--coordinators", self.address_list, "--data-directory",
+                self.data_directories[index], *arguments)
 
     def get_etcd_pid(self, index):
         return int((self.data_directories[index] / "etcd.pid").read_text())

@@ -48,16 +48,19 @@ void SimulatedStore::Client::execute_transaction(
       store.write_delay, forced_delay, std::move(done));
 }
 
-void SimulatedStore::Client::read_range(
-    etcd::KeyRange range, size_t limit,
+void SimulatedStore::Client::read_ranges(
+    std::vector<etcd::KeyRange> ranges, size_t limit,
     absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) {
-  auto read = [this, range = std::move(range), limit] {
+  auto read = [this, ranges = std::move(ranges), limit] {
     store.resolve_provisional_transaction();
     std::vector<etcd::KeyValue> entries;
-    for (auto entry = store.values_.lower_bound(range.begin);
-         entry != store.values_.end() && entry->first < range.end && entries.size() < limit;
-         ++entry) {
-      entries.push_back({entry->first, entry->second});
+    for (const etcd::KeyRange& range : ranges) {
+      size_t entry_count = 0;
+      for (auto entry = store.values_.lower_bound(range.begin);
+           entry != store.values_.end() && entry->first < range.end && entry_count++ < limit;
+           ++entry) {
+        entries.push_back({entry->first, entry->second});
+      }
     }
     return entries;
   };

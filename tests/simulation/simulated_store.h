@@ -52,8 +52,8 @@ class SimulatedStore {
     void execute_transaction(
         etcd::Transaction transaction,
         absl::AnyInvocable<void(Result<etcd::TransactionResult>)> done) override;
-    void read_range(etcd::KeyRange range, size_t limit,
-                    absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) override;
+    void read_ranges(std::vector<etcd::KeyRange> ranges, size_t limit,
+                     absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) override;
     void compact() override {}
 
     template <typename Value>

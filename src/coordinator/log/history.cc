@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "etcd/value_checksum.h"
+
 namespace spotps::coordinator {
 
 protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count) {
@@ -43,6 +45,7 @@ pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_in
 }
 
 std::string encode_history_page(const pb::HistoryReply& units) {
+  if (units.partitions().empty()) return "";
   pb::HistoryPage page;
   protocol::UnitId previous_unit;
   protocol::AttemptId previous_attempt_id = 0;
@@ -54,7 +57,7 @@ std::string encode_history_page(const pb::HistoryReply& units) {
     previous_unit = {.clock = units.clocks(index), .partition = units.partitions(index)};
     previous_attempt_id = units.attempt_ids(index);
   }
-  return page.SerializeAsString();
+  return etcd::serialize_with_checksum(page);
 }
 
 Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
@@ -63,7 +66,7 @@ Result<pb::HistoryReply> decode_history_page(const StoreKeys& keys,
   pb::HistoryPage page;
   uint64_t end_unit_index = 0;
   const bool is_parsed =
-      !entries.empty() && page.ParseFromString(entries[0].value) &&
+      !entries.empty() && etcd::parse_with_checksum(entries[0].value, page) &&
       absl::SimpleAtoi(entries[0].key.substr(entries[0].key.rfind('/') + 1), &end_unit_index);
   const int unit_count = page.partition_deltas_size();
   uint64_t unit_index = end_unit_index - unit_count;

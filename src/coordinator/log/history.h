@@ -18,6 +18,7 @@ protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit
 pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_index,
                                    protocol::LogIndex last_index);
 
+// Returns "" if there are no units.
 std::string encode_history_page(const pb::HistoryReply& units);
 
 // Returns the units from first_unit_index of the page in entries, which is the result of reading

@@ -1,5 +1,9 @@
 #include "coordinator/log/log_follower.h"
 
+#include <spdlog/spdlog.h>
+
+#include "coordinator/log/stored_values.h"
+
 namespace spotps::coordinator {
 namespace {
 
@@ -20,10 +24,11 @@ void LogFollower::tick() {
 }
 
 void LogFollower::read_suffix() {
-  read_range(keys_.get_suffix_range(cache_.get_tail_index() + 1), &LogFollower::apply_suffix);
+  read_ranges(keys_.get_suffix_ranges(cache_.get_tail_index() + 1, kMaxReadEntryCount),
+              &LogFollower::apply_suffix);
 }
 
-void LogFollower::read_range(etcd::KeyRange range, ApplyFunction apply) {
+void LogFollower::read_ranges(std::vector<etcd::KeyRange> ranges, ApplyFunction apply) {
   const base::TimePoint read_time = context_.get_running_time();
   next_read_time_ = read_time + kStoreRepeatInterval;
   auto handle_entries = [this, apply, read_time, tail_index = cache_.get_tail_index()](
@@ -32,7 +37,7 @@ void LogFollower::read_range(etcd::KeyRange range, ApplyFunction apply) {
     next_read_time_ = context_.get_running_time() + rpc::kHeartbeatInterval / 2;
     if (entries.ok()) continue_after((this->*apply)(*entries), read_time);
   };
-  context_.store.read_range(std::move(range), kMaxReadEntryCount, guard_.wrap(handle_entries));
+  context_.store.read_ranges(std::move(ranges), kMaxReadEntryCount, guard_.wrap(handle_entries));
 }
 
 void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoint read_time) {
@@ -40,33 +45,51 @@ void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoi
   if (!progress.ok()) {
     callbacks.on_corruption(progress.status());
   } else if (*progress == Progress::kCaughtUp) {
+    damage_time_.reset();
     callbacks.on_caught_up(read_time);
   } else if (*progress == Progress::kMoreBatches) {
     read_suffix();
   } else if (*progress == Progress::kNeedsBase) {
-    read_range(keys_.get_base_range(), &LogFollower::apply_base);
+    read_ranges({keys_.get_base_range()}, &LogFollower::apply_base);
   }
+}
+
+// Only one member's database may be damaged, and its supervisor then replaces that member.
+Result<LogFollower::Progress> LogFollower::retry_damaged_read(const Status& error) {
+  if (!damage_time_) {
+    spdlog::warn("{}; reading it again", error.message());
+    damage_time_ = context_.get_running_time();
+  }
+  if (context_.get_time_since(*damage_time_) < rpc::kRecoveryTimeout)
+    return Progress::kOutdatedRead;
+  return error;
 }
 
 Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyValue>& entries) {
-  for (etcd::KeyValue& entry : entries) {
-    if (entry.key == keys_.get_tail_key()) return apply_tail(std::move(entry.value));
-    if (entry.key != keys_.get_batch_key(cache_.get_tail_index() + 1)) return Progress::kNeedsBase;
-    RETURN_IF_ERROR(cache_.append_batch(std::move(entry.value)));
+  if (entries.empty() && cache_.get_tail_index() == 0) return Progress::kCaughtUp;
+  if (entries.empty() || entries.back().key != keys_.get_tail_key()) {
+    return make_error(ErrorCode::kDataLoss, "etcd has lost key {} of a log of {} batches",
+                      keys_.get_tail_key(), cache_.get_tail_index() + entries.size());
   }
-  if (!entries.empty()) return Progress::kMoreBatches;
-  if (cache_.get_tail_index() == 0) return Progress::kCaughtUp;
-  return make_error(ErrorCode::kDataLoss, "etcd has lost key {} of a log of {} batches",
-                    keys_.get_tail_key(), cache_.get_tail_index());
+  Result<pb::LogTail> tail = decode_tail(keys_, entries.back().value);
+  if (!tail.ok()) return retry_damaged_read(tail.status());
+  std::span batches = std::span(entries).first(entries.size() - 1);
+  if (batches.empty()) return apply_tail(*std::move(tail), std::move(entries.back().value));
+  const protocol::LogIndex first_index = cache_.get_tail_index() + 1;
+  if (batches.front().key != keys_.get_batch_key(first_index)) return Progress::kNeedsBase;
+  // A batch is applied only once its successor or the tail has confirmed its hash.
+  const bool has_more =
+      batches.size() == kMaxReadEntryCount && first_index + batches.size() <= tail->log_index();
+  const Status error = verify_hash_chain(keys_, batches, first_index, has_more ? nullptr : &*tail);
+  if (!error.ok()) return retry_damaged_read(error);
+  for (etcd::KeyValue& batch : batches.first(batches.size() - (has_more ? 1 : 0))) {
+    RETURN_IF_ERROR(cache_.append_batch(std::move(batch.value)));
+  }
+  if (has_more) return Progress::kMoreBatches;
+  return apply_tail(*std::move(tail), std::move(entries.back().value));
 }
 
-Result<LogFollower::Progress> LogFollower::apply_tail(std::string tail_value) {
-  pb::LogTail tail;
-  if (!tail.ParseFromString(tail_value) || tail.format_version() < 1 ||
-      tail.format_version() > kStoreFormatVersion) {
-    return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected 1 to {}",
-                      keys_.get_tail_key(), tail.format_version(), kStoreFormatVersion);
-  }
+Result<LogFollower::Progress> LogFollower::apply_tail(pb::LogTail tail, std::string tail_value) {
   const protocol::JobState& state = cache_.get_state();
   if (tail.log_index() > state.get_log_index()) return Progress::kNeedsBase;
   if (tail.log_index() < state.get_log_index() || tail.log_hash() != state.get_log_hash()) {
@@ -85,14 +108,14 @@ Result<LogFollower::Progress> LogFollower::apply_tail(std::string tail_value) {
 }
 
 Result<LogFollower::Progress> LogFollower::apply_base(std::vector<etcd::KeyValue>& entries) {
-  pb::JobSnapshot snapshot;
-  if (entries.empty() || !snapshot.ParseFromString(entries.front().value) ||
-      snapshot.log_index() <= cache_.get_tail_index()) {
+  const auto snapshot = decode_snapshot(keys_, entries.empty() ? "" : entries.front().value);
+  if (!snapshot.ok()) return retry_damaged_read(snapshot.status());
+  if (snapshot->log_index() <= cache_.get_tail_index()) {
     return make_error(ErrorCode::kDataLoss,
                       "etcd has neither log batch {} nor a snapshot that includes it",
                       cache_.get_tail_index() + 1);
   }
-  ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(snapshot));
+  ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(*snapshot));
   cache_.set_base_state(std::move(base_state));
   return Progress::kMoreBatches;
 }

@@ -27,10 +27,11 @@ class LogFollower {
   using ApplyFunction = Result<Progress> (LogFollower::*)(std::vector<etcd::KeyValue>&);
 
   void read_suffix();
-  void read_range(etcd::KeyRange range, ApplyFunction apply);
+  void read_ranges(std::vector<etcd::KeyRange> ranges, ApplyFunction apply);
   void continue_after(const Result<Progress>& progress, base::TimePoint read_time);
+  Result<Progress> retry_damaged_read(const Status& error);
   Result<Progress> apply_suffix(std::vector<etcd::KeyValue>& entries);
-  Result<Progress> apply_tail(std::string tail_value);
+  Result<Progress> apply_tail(pb::LogTail tail, std::string tail_value);
   Result<Progress> apply_base(std::vector<etcd::KeyValue>& entries);
 
   CoordinatorContext& context_;
@@ -38,6 +39,7 @@ class LogFollower {
   const StoreKeys keys_;
   const Callbacks callbacks_;
   base::TimePoint next_read_time_;
+  std::optional<base::TimePoint> damage_time_;  // Of the first damaged read since catching up.
   CallbackGuard guard_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "coordinator/log/history.h"
+#include "etcd/value_checksum.h"
 #include "protocol/messaging.h"
 
 namespace spotps::coordinator {
@@ -180,7 +181,7 @@ void LogWriter::build_transaction(Write& write) {
       provisional_write_ ? provisional_write_->tail : cache_.get_tail();
   if (write.replaces_log) {
     transaction.puts.push_back(
-        {keys_.get_base_key(), write.base_state->make_snapshot().SerializeAsString()});
+        {keys_.get_base_key(), etcd::serialize_with_checksum(write.base_state->make_snapshot())});
     transaction.deletions.push_back(keys_.get_history_range(0));
   } else {
     if (previous_tail.base_index() <= cache_.get_base_index()) plan_truncation(write);
@@ -196,7 +197,7 @@ void LogWriter::build_transaction(Write& write) {
   write.tail.set_format_version(kStoreFormatVersion);
   write.tail.set_base_index(base_index);
   write.tail.set_write_count(previous_tail.write_count() + 1);
-  transaction.puts.push_back({keys_.get_tail_key(), write.tail.SerializeAsString()});
+  transaction.puts.push_back({keys_.get_tail_key(), etcd::serialize_with_checksum(write.tail)});
 }
 
 void LogWriter::plan_truncation(Write& write) {
@@ -209,7 +210,7 @@ void LogWriter::plan_truncation(Write& write) {
   const protocol::LogIndex index = std::min(
       limit, find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count));
   protocol::JobState base_state = cache_.compute_state(index);
-  std::string snapshot = base_state.make_snapshot().SerializeAsString();
+  std::string snapshot = etcd::serialize_with_checksum(base_state.make_snapshot());
   std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
   if (snapshot.size() + page.size() + write.batch.size() > kMaxTransactionValueBytes) {
     spdlog::warn("the log is not truncated at batch {}: its snapshot has {} bytes", index,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <string>
+#include <vector>
 
 #include "etcd/key_value_store.h"
 #include "protocol/identifiers.h"
@@ -10,13 +11,15 @@
 namespace spotps::coordinator {
 
 // LogTail.format_version, which covers all keys and values below. Earlier ones are subsets.
-constexpr uint32_t kStoreFormatVersion = 3;
+constexpr uint32_t kStoreFormatVersion = 4;
 
 // The layout of the store, in key order:
 //   base        the JobSnapshot at the truncation point
 //   history/N   the HistoryPage that ends with the job's Nth committed unit
 //   log/N       the LogBatch of index N
 //   tail        the LogTail
+// The hash chain covers the batches, and every other value has a checksum; see value_checksum.h.
+// Keys of other clusters can sort between these, so no range spans two kinds of key.
 class StoreKeys {
  public:
   explicit StoreKeys(std::string prefix) : prefix_(std::move(prefix)) {}
@@ -32,9 +35,12 @@ class StoreKeys {
 
   etcd::KeyRange get_base_range() const { return {get_base_key(), get_base_key() + '\0'}; }
 
-  // The batches from first_index and then the tail, so that one read sees both consistently.
-  etcd::KeyRange get_suffix_range(protocol::LogIndex first_index) const {
-    return {get_batch_key(first_index), get_tail_key() + '\0'};
+  // batch_count batches from first_index and then the tail, so that one read sees both
+  // consistently.
+  std::vector<etcd::KeyRange> get_suffix_ranges(protocol::LogIndex first_index,
+                                                size_t batch_count) const {
+    return {{get_batch_key(first_index), get_batch_key(first_index + batch_count)},
+            {get_tail_key(), get_tail_key() + '\0'}};
   }
 
   // Starts with the page that holds the unit of index unit_index.

@@ -58,7 +58,7 @@ class EtcdTest : public testing::Test {
     ASSERT_TRUE(cluster.ok()) << cluster.status().message();
     process_ = std::move(cluster->process);
     member_directory_ = cluster->directory;
-    ASSERT_TRUE(mark_as_voter(member_.data_directory, member_directory_).ok());
+    ASSERT_TRUE(mark_as_voter(member_directory_, {}).ok());
     call_until_ok([this](EtcdClient& client) -> Status {
       ASSIGN_OR_RETURN(const auto list, client.list_members());
       EXPECT_EQ(list.members_size(), 1);
@@ -167,6 +167,15 @@ TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   EXPECT_TRUE(read_range({"x", "y"}, 1).empty());
 }
 
+TEST_F(EtcdTest, OpenConnectionAcknowledgesNothingAfterAVoterHasLeft) {
+  store_ = make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 1}, loop_);
+  read_range({"x", "y"}, 1);
+  call_until_ok([this](EtcdClient& client) {
+    return register_learner(client, make_peer_url(member_, member_.address), 1);
+  });
+  EXPECT_FALSE(try_transaction({{"absent", ""}, {{"x", "1"}}}).ok());
+}
+
 TEST_F(EtcdTest, SuddenlySlowWriteReturnsItsResult) {
   read_range({"x", "y"}, 1);
   signal_member(SIGSTOP);
@@ -234,9 +243,7 @@ TEST_P(EtcdFlushTest, WriteIsBelowTheStoredCommitIndexOfAFollower) {
   process_.reset();
   Result<StoredLog> log = inspect_stored_logs(follower, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  const auto entries = export_stored_log(follower, *log, {});
-  ASSERT_TRUE(entries.ok()) << entries.status().message();
-  EXPECT_EQ(std::ranges::count(*entries, "x", &KeyValue::key), 1);
+  EXPECT_EQ(std::ranges::count(log->entries, "x", &KeyValue::key), 1);
 }
 
 TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
@@ -262,12 +269,10 @@ TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
   process_.reset();
   Result<StoredLog> log = inspect_stored_logs(member_, {});
   ASSERT_TRUE(log.ok()) << log.status().message();
-  const auto entries = export_stored_log(member_, *log, {});
-  ASSERT_TRUE(entries.ok()) << entries.status().message();
-  EXPECT_EQ(entries->size(), 300);
+  EXPECT_EQ(log->entries.size(), 300);
 
   start_cluster();
-  call_until_ok([&](EtcdClient& client) { return import_entries(client, *entries); });
+  call_until_ok([&](EtcdClient& client) { return import_entries(client, log->entries, {}); });
   const std::vector<KeyValue> copies = read_range({"x", "y"}, 1000);
   ASSERT_EQ(copies.size(), 300);
   for (int index = 0; index < 300; ++index) EXPECT_TRUE(copies[index].value == make_value(index));

@@ -26,6 +26,14 @@ pb::MemberReport make_legacy_report(uint64_t raft_term, uint64_t last_index) {
   return report;
 }
 
+pb::MemberReport make_branch_report(uint64_t seed_term, uint64_t branch_term, uint64_t nonce) {
+  pb::MemberReport report = make_log_report(seed_term, 5);
+  pb::HistoryBranch& branch = *report.mutable_log()->mutable_records()->add_branches();
+  branch.set_seed_term(branch_term);
+  branch.set_nonce(nonce);
+  return report;
+}
+
 TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
   const pb::MemberReport empty = make_empty_report();
   pb::MemberReport corrupt = empty;
@@ -51,6 +59,12 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
       {"one foreign disk", make_log_report(9, 9, 8), make_log_report(2, 8), make_log_report(2, 9),
        "c"},
       {"no majority of one cluster", make_log_report(9, 9, 8), make_log_report(2, 9), empty, ""},
+      {"disks from before a branch", make_log_report(2, 99), make_log_report(2, 99),
+       make_branch_report(3, 3, 1), "c"},
+      {"one branch", make_branch_report(3, 3, 1), make_branch_report(4, 3, 1), empty, "b"},
+      {"a branch missed a seed", make_log_report(3, 99), empty, make_branch_report(3, 3, 1), ""},
+      {"a seed missed a branch", make_log_report(4, 9), empty, make_branch_report(3, 3, 1), ""},
+      {"two branches", make_branch_report(4, 3, 2), empty, make_branch_report(3, 3, 1), ""},
   };
   for (const auto& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);

@@ -1,0 +1,21 @@
+# A restarted coordinator joins another cluster's etcd, and deletes its own log
+
+- **Status:** fixed
+- **Severity:** 1
+- **Area:** Commit log
+- **Found by:** the tester of the protocol
+- **Test:** `tests/cluster/test_coordinator_recovery.py::test_other_cluster_at_a_peer_address_is_not_joined`, `tests/cluster/test_coordinator_recovery.py::test_foreign_disk_joins_both_peers_and_keeps_its_log`
+
+After a power loss, one coordinator's address belonged to a second cluster for a few seconds. The other two joined that
+cluster's etcd and deleted their logs, and later outvoted the third. Any initialized etcd with a quorum was accepted.
+
+Every seed now writes an identity as its first key: `--coordinators`, the cluster ID and its branches. A member
+directory stores that identity too. A join, and each connection of the store, require the same addresses and a history
+that continues the coordinator's own. A disk of another cluster may still join, as any disk may, but only if both peers
+serve one cluster; its log is then renamed to `retained-member-*`. The check for a superseded seed had the same mistake.
+
+Two clusters with identical `--coordinators` cannot be told apart by a coordinator with an empty disk. Servers and
+workers do not compare this identity; they compare the job ID and the log's hash, as before.
+
+**Cost:** format: a third field in the seed key, and contents in the file `voter`. Each etcd response carries about 150
+more bytes, which is on the path of `benchmarks/main_job`.

@@ -1,0 +1,101 @@
+#include "coordinator/log/stored_values.h"
+
+#include <algorithm>
+
+#include "coordinator/log/history.h"
+#include "etcd/value_checksum.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using EntrySpan = std::span<const etcd::KeyValue>;
+
+EntrySpan find_range(EntrySpan entries, const etcd::KeyRange& range) {
+  return {std::ranges::lower_bound(entries, range.begin, {}, &etcd::KeyValue::key),
+          std::ranges::lower_bound(entries, range.end, {}, &etcd::KeyValue::key)};
+}
+
+// Returns "" if key is absent.
+std::string_view find_value(EntrySpan entries, const std::string& key) {
+  const EntrySpan matches = find_range(entries, {key, key + '\0'});
+  return matches.empty() ? std::string_view() : matches.front().value;
+}
+
+Status make_damage_error(const std::string& key) {
+  return make_error(ErrorCode::kDataLoss, "the value of etcd key {} is damaged", key);
+}
+
+Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::JobSnapshot& base) {
+  if (!protocol::is_unfinished(base.phase())) return {};
+  uint64_t unit_count = 0;
+  for (const etcd::KeyValue& page : find_range(entries, keys.get_history_range(0))) {
+    ASSIGN_OR_RETURN(const auto units, decode_history_page(keys, {page}, unit_count));
+    unit_count += units.partitions_size();
+  }
+  if (unit_count == base.committed_unit_count()) return {};
+  return make_error(ErrorCode::kDataLoss, "the history pages in etcd have {} units; expected {}",
+                    unit_count, base.committed_unit_count());
+}
+
+Status check_log_end(protocol::LogIndex index, uint64_t hash, const pb::LogTail& tail) {
+  if (index == tail.log_index() && hash == tail.log_hash()) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the log in etcd ends at batch {} with hash {:x}; expected batch {} with hash "
+                    "{:x}",
+                    index, hash, tail.log_index(), tail.log_hash());
+}
+
+}  // namespace
+
+Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
+  pb::LogTail tail;
+  if (!etcd::parse_with_checksum(value, tail)) return make_damage_error(keys.get_tail_key());
+  if (tail.format_version() >= 1 && tail.format_version() <= kStoreFormatVersion) return tail;
+  return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected 1 to {}",
+                    keys.get_tail_key(), tail.format_version(), kStoreFormatVersion);
+}
+
+Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value) {
+  pb::JobSnapshot snapshot;
+  if (etcd::parse_with_checksum(value, snapshot)) return snapshot;
+  return make_damage_error(keys.get_base_key());
+}
+
+Status verify_hash_chain(const StoreKeys& keys, EntrySpan batches, protocol::LogIndex first_index,
+                         const pb::LogTail* tail) {
+  protocol::LogIndex index = first_index - 1;
+  uint64_t hash = 0;
+  pb::LogBatch batch;
+  for (const auto& [key, value] : batches) {
+    if (key != keys.get_batch_key(++index) || !batch.ParseFromString(value) ||
+        (index > first_index && batch.previous_hash() != hash)) {
+      return make_error(ErrorCode::kDataLoss, "the hash chain in etcd is broken at batch {}",
+                        index);
+    }
+    hash = base::hash_bytes(value);
+  }
+  return tail == nullptr ? Status() : check_log_end(index, hash, *tail);
+}
+
+Result<uint64_t> verify_stored_log(const StoreKeys& keys,
+                                   const std::vector<etcd::KeyValue>& entries) {
+  pb::LogTail tail;
+  if (const std::string_view value = find_value(entries, keys.get_tail_key()); !value.empty()) {
+    ASSIGN_OR_RETURN(tail, decode_tail(keys, value));
+  }
+  ASSIGN_OR_RETURN(const pb::JobSnapshot base,
+                   decode_snapshot(keys, find_value(entries, keys.get_base_key())));
+  if (base.log_index() != tail.base_index()) {
+    return make_error(ErrorCode::kDataLoss, "the snapshot in etcd is at batch {}; expected {}",
+                      base.log_index(), tail.base_index());
+  }
+  RETURN_IF_ERROR(verify_history(keys, entries, base));
+  const protocol::LogIndex first_index = base.log_index() + 1;
+  const EntrySpan batches =
+      find_range(entries, {keys.get_batch_key(first_index), keys.get_batch_key(UINT64_MAX)});
+  RETURN_IF_ERROR(batches.empty() ? check_log_end(base.log_index(), base.log_hash(), tail)
+                                  : verify_hash_chain(keys, batches, first_index, &tail));
+  return tail.write_count();
+}
+
+}  // namespace spotps::coordinator

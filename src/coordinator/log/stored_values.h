@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/log/store_keys.h"
+#include "coordinator/log/stored_log.pb.h"
+#include "protocol/log.pb.h"
+
+// Each function returns kDataLoss for a damaged value.
+
+namespace spotps::coordinator {
+
+Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value);
+Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value);
+
+// Checks that batches, which are not empty, are consecutive from first_index, and that each has the
+// hash that its successor names. The last one is checked against tail, unless that is null.
+Status verify_hash_chain(const StoreKeys& keys, std::span<const etcd::KeyValue> batches,
+                         protocol::LogIndex first_index, const pb::LogTail* tail);
+
+// Checks the checksums, the hash chain and that no value is missing, without applying any record.
+// entries are all keys of the store, in order. Returns LogTail.write_count; see etcd::LogVerifier.
+Result<uint64_t> verify_stored_log(const StoreKeys& keys,
+                                   const std::vector<etcd::KeyValue>& entries);
+
+}  // namespace spotps::coordinator

@@ -1,0 +1,43 @@
+#include "etcd/cluster_identity.h"
+
+#include <algorithm>
+
+namespace spotps::etcd {
+
+bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier) {
+  const int shared_count = earlier.branches_size();
+  if (later.cluster_id() != earlier.cluster_id() || later.branches_size() < shared_count) {
+    return false;
+  }
+  for (int index = 0; index < shared_count; ++index) {
+    if (later.branches(index).nonce() != earlier.branches(index).nonce()) return false;
+  }
+  return later.branches_size() == shared_count ||
+         earlier.seed_term() < later.branches(shared_count).seed_term();
+}
+
+std::string describe_history(const pb::MembershipRecords& records) {
+  std::string text =
+      fmt::format("cluster {:x} in seed term {}", records.cluster_id(), records.seed_term());
+  if (records.branches().empty()) return text;
+  return fmt::format("{}, recovered from a single disk in seed term {}", text,
+                     records.branches().rbegin()->seed_term());
+}
+
+Status check_coordinator_addresses(const std::string& endpoint,
+                                   const pb::MembershipRecords& records,
+                                   const std::vector<std::string>& coordinator_addresses) {
+  if (std::ranges::equal(records.coordinator_addresses(), coordinator_addresses)) return {};
+  if (records.coordinator_addresses().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the etcd of {} has no valid seed record: it is damaged, or an earlier "
+                      "release runs it",
+                      endpoint);
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the etcd of {} belongs to a cluster that has --coordinators {}; expected {}",
+                    endpoint, fmt::join(records.coordinator_addresses(), ","),
+                    fmt::join(coordinator_addresses, ","));
+}
+
+}  // namespace spotps::etcd

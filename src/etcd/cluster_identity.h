@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "etcd/membership.pb.h"
+
+// A cluster's identity is its seed record: the coordinators' addresses, a cluster ID, and the
+// branches at which a minority has restarted its history. These functions perform no I/O.
+
+namespace spotps::etcd {
+
+// Returns whether the history of `later` continues that of `earlier`, or a recovery that knew its
+// seed term has superseded it. Otherwise their log positions are not comparable.
+bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier);
+
+// For messages.
+std::string describe_history(const pb::MembershipRecords& records);
+
+// Returns kFailedPrecondition unless the etcd at endpoint was created by these coordinators.
+Status check_coordinator_addresses(const std::string& endpoint,
+                                   const pb::MembershipRecords& records,
+                                   const std::vector<std::string>& coordinator_addresses);
+
+}  // namespace spotps::etcd
