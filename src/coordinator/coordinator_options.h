@@ -26,6 +26,8 @@ struct LogOptions {
   size_t min_truncated_batch_count = 256;
   // A truncation ends at the first batch that takes its history page past this many units.
   size_t history_page_unit_count = 32768;
+  // A job pauses when its history and batches exceed this: 3/4 of etcd's default quota.
+  uint64_t max_stored_bytes = uint64_t{3} << 29;
   // The store is compacted after this many transactions.
   size_t compaction_write_count = 2000;
 };

@@ -17,6 +17,7 @@ namespace spotps::etcd {
 namespace {
 
 constexpr int kHeartbeatsPerElectionTimeout = 10;
+constexpr uint64_t kQuotaBytes = uint64_t{5} << 29;
 constexpr uint64_t kWalSegmentBytes = 64'000'000;
 
 // etcd matches other members by peer URL, so their names need only be distinct.
@@ -62,8 +63,9 @@ Result<std::vector<std::string>> make_common_arguments(const MemberOptions& opti
       // only changes that keep the quorum.
       "--strict-reconfig-check=false",
       "--snapshot-count=10000",  // Bounds the Raft entries in memory and in the WAL.
-      "--max-wals=2", "--max-snapshots=2", "--enable-grpc-gateway=false", "--logger=zap",
-      "--log-level=warn"};
+      // Above the default, so that a log with which an earlier release filled that can be imported.
+      fmt::format("--quota-backend-bytes={}", kQuotaBytes), "--max-wals=2", "--max-snapshots=2",
+      "--enable-grpc-gateway=false", "--logger=zap", "--log-level=warn"};
   if (options.security.credentials_directory.empty()) return arguments;
   const net::CredentialPaths paths(options.security.credentials_directory);
   for (const char* prefix : {"--", "--peer-"}) {

@@ -6,7 +6,7 @@
 #include "protocol/messages.pb.h"
 
 // The history is the job's committed units of clocks >= 0 in log order. A unit index counts them
-// from 0. Truncation moves them from batches into pages of about four bytes for each unit.
+// from 0. Truncation moves them from batches into pages of about four bytes for each attempt.
 
 namespace spotps::coordinator {
 
@@ -20,6 +20,11 @@ pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_in
 
 // Returns "" if there are no units.
 std::string encode_history_page(const pb::HistoryReply& units);
+
+// Returns the unit index after the page in entry, or kDataLoss unless it starts at
+// first_unit_index.
+Result<uint64_t> verify_history_page(const StoreKeys& keys, const etcd::KeyValue& entry,
+                                     uint64_t first_unit_index);
 
 // Returns the units from first_unit_index of the page in entries, which is the result of reading
 // StoreKeys::get_history_range(first_unit_index).

@@ -17,6 +17,7 @@ protocol::JobState LogCache::compute_state(protocol::LogIndex index) const {
 
 Status LogCache::append_batch(std::string batch) {
   RETURN_IF_ERROR(state_.apply_batch(batch).status());
+  batch_bytes_ += batch.size();
   entries_.push_back({.batch = std::move(batch),
                       .hash = state_.get_log_hash(),
                       .committed_unit_count = state_.get_committed_unit_count()});
@@ -26,12 +27,11 @@ Status LogCache::append_batch(std::string batch) {
 void LogCache::set_base_state(protocol::JobState base_state) {
   const protocol::LogIndex base_index = base_state.get_log_index();
   SPOTPS_CHECK(base_index >= get_base_index());
-  if (base_index > get_tail_index()) {
-    state_ = base_state;
-    entries_.clear();
-  } else {
-    entries_.erase(entries_.begin(), entries_.begin() + (base_index - get_base_index()));
+  for (auto index = get_base_index(); index < base_index && !entries_.empty(); ++index) {
+    batch_bytes_ -= entries_.front().batch.size();
+    entries_.pop_front();
   }
+  if (base_index > get_tail_index()) state_ = base_state;
   base_state_ = std::move(base_state);
 }
 

@@ -26,6 +26,9 @@ class LogCache {
     return get_entry(index).committed_unit_count;
   }
 
+  // Returns the total size of the batches.
+  uint64_t get_batch_bytes() const { return batch_bytes_; }
+
   // Returns the log hash after batch index, unless it is truncated or beyond the tail.
   std::optional<uint64_t> find_hash(protocol::LogIndex index) const;
 
@@ -57,6 +60,7 @@ class LogCache {
   protocol::JobState base_state_;
   protocol::JobState state_;
   std::deque<Entry> entries_;
+  uint64_t batch_bytes_ = 0;
   pb::LogTail tail_;
   std::string tail_value_;
 };

@@ -6,6 +6,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "coordinator/log/history.h"
+#include "coordinator/log/stored_values.h"
 #include "etcd/value_checksum.h"
 #include "protocol/messaging.h"
 
@@ -14,6 +15,15 @@ namespace {
 
 // etcd refuses a request above 1.5 MiB.
 constexpr size_t kMaxTransactionValueBytes = size_t{1400} << 10;
+
+// The size of a batch's key, and of etcd's own data for it.
+constexpr uint64_t kBatchOverheadBytes = 128;
+constexpr uint64_t kBytesPerUnitUpToFormat3 = 3;
+
+uint64_t estimate_history_bytes(const pb::LogTail& tail, const protocol::JobState& base_state) {
+  if (tail.format_version() > 3 || !has_unfinished_job(base_state)) return tail.history_bytes();
+  return kBytesPerUnitUpToFormat3 * base_state.get_committed_unit_count();
+}
 
 }  // namespace
 
@@ -104,7 +114,21 @@ Status LogWriter::check_progress(base::Duration timeout) const {
                     last_error_.message());
 }
 
+// Beyond its quota, etcd would refuse the pause and the cancellation too.
+void LogWriter::pause_job_if_store_is_full() {
+  const uint64_t byte_count =
+      cache_.get_tail().history_bytes() + cache_.get_batch_bytes() +
+      kBatchOverheadBytes * (cache_.get_tail_index() - cache_.get_base_index());
+  if (byte_count <= context_.options.log.max_stored_bytes || !is_job_running()) return;
+  pause_job(fmt::format(
+      "its commit log has {} bytes, {} of them for the history of {} units, and at most {} fit "
+      "etcd's quota. Restore any under-replicated shard, or cancel the job and use larger units",
+      byte_count, cache_.get_tail().history_bytes(), get_durable_state().get_committed_unit_count(),
+      context_.options.log.max_stored_bytes));
+}
+
 void LogWriter::tick() {
+  pause_job_if_store_is_full();
   if (is_writing_) {
     if (context_.get_running_time() >= repeat_time_) send_transaction();
   } else if (context_.get_time_since(write_start_time_) >= rpc::kPollInterval) {
@@ -180,10 +204,10 @@ void LogWriter::build_transaction(Write& write) {
   const pb::LogTail& previous_tail =
       provisional_write_ ? provisional_write_->tail : cache_.get_tail();
   if (write.replaces_log) {
-    transaction.puts.push_back(
-        {keys_.get_base_key(), etcd::serialize_with_checksum(write.base_state->make_snapshot())});
+    transaction.puts.push_back({keys_.get_base_key(), encode_snapshot(*write.base_state)});
     transaction.deletions.push_back(keys_.get_history_range(0));
   } else {
+    write.tail.set_history_bytes(estimate_history_bytes(previous_tail, cache_.get_base_state()));
     if (previous_tail.base_index() <= cache_.get_base_index()) plan_truncation(write);
     if (!write.batch.empty()) {
       transaction.puts.push_back({keys_.get_batch_key(write.tail.log_index()), write.batch});
@@ -207,19 +231,22 @@ void LogWriter::plan_truncation(Write& write) {
   if (limit < cache_.get_base_index() + std::max<size_t>(options.min_truncated_batch_count, 1)) {
     return;
   }
-  const protocol::LogIndex index = std::min(
-      limit, find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count));
+  const protocol::LogIndex page_end_index =
+      find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count);
+  const protocol::LogIndex index = std::min(limit, std::max(page_end_index, retry_index_));
   protocol::JobState base_state = cache_.compute_state(index);
-  std::string snapshot = etcd::serialize_with_checksum(base_state.make_snapshot());
+  std::string snapshot = encode_snapshot(base_state);
   std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
   if (snapshot.size() + page.size() + write.batch.size() > kMaxTransactionValueBytes) {
     spdlog::warn("the log is not truncated at batch {}: its snapshot has {} bytes", index,
                  snapshot.size());
     truncation_limit_ = 0;
+    retry_index_ = 2 * index - cache_.get_base_index();  // A later snapshot may be smaller.
     return;
   }
   write.transaction.puts.push_back({keys_.get_base_key(), std::move(snapshot)});
   if (!page.empty()) {
+    write.tail.set_history_bytes(write.tail.history_bytes() + page.size());
     write.transaction.puts.push_back(
         {keys_.get_history_key(base_state.get_committed_unit_count()), std::move(page)});
   }

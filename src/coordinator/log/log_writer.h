@@ -78,6 +78,7 @@ class LogWriter {
   };
 
   void start_term();
+  void pause_job_if_store_is_full();
   void append_and_replace_log(pb::LogRecord record);
   void close_write();
   void schedule_write();
@@ -111,6 +112,7 @@ class LogWriter {
   base::TimePoint repeat_time_;
   Status last_error_;
   protocol::LogIndex truncation_limit_ = 0;
+  protocol::LogIndex retry_index_ = 0;  // The next to try after a snapshot was too large.
   CallbackGuard guard_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/log/history.h"
 #include "etcd/value_checksum.h"
+#include "protocol/unit_range.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -29,8 +30,7 @@ Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::JobSna
   if (!protocol::is_unfinished(base.phase())) return {};
   uint64_t unit_count = 0;
   for (const etcd::KeyValue& page : find_range(entries, keys.get_history_range(0))) {
-    ASSIGN_OR_RETURN(const auto units, decode_history_page(keys, {page}, unit_count));
-    unit_count += units.partitions_size();
+    ASSIGN_OR_RETURN(unit_count, verify_history_page(keys, page, unit_count));
   }
   if (unit_count == base.committed_unit_count()) return {};
   return make_error(ErrorCode::kDataLoss, "the history pages in etcd have {} units; expected {}",
@@ -55,10 +55,43 @@ Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
                     keys.get_tail_key(), tail.format_version(), kStoreFormatVersion);
 }
 
+std::string encode_snapshot(const protocol::JobState& state) {
+  pb::JobSnapshot snapshot = state.make_snapshot();
+  // Nothing reads the open clocks of an ended job, whose last transaction must always fit.
+  if (protocol::is_unfinished(snapshot.phase())) {
+    const protocol::UnitNumbering numbering(snapshot.spec());
+    const protocol::UnitIndex origin = numbering.get_clock_begin(snapshot.min_clock());
+    protocol::IntervalSet offsets;
+    for (const auto& open_clock : snapshot.open_clocks()) {
+      for (const uint32_t partition : open_clock.partitions()) {
+        const uint64_t offset = numbering.get_index({open_clock.clock(), partition}) - origin;
+        offsets.insert(offset, offset + 1);
+      }
+    }
+    for (const uint64_t length : offsets.encode()) snapshot.add_open_unit_runs(length);
+  }
+  snapshot.clear_open_clocks();
+  return etcd::serialize_with_checksum(snapshot);
+}
+
 Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value) {
   pb::JobSnapshot snapshot;
-  if (etcd::parse_with_checksum(value, snapshot)) return snapshot;
-  return make_damage_error(keys.get_base_key());
+  if (!etcd::parse_with_checksum(value, snapshot)) return make_damage_error(keys.get_base_key());
+  const protocol::UnitNumbering numbering(snapshot.spec());
+  protocol::UnitIndex unit_index = numbering.get_clock_begin(snapshot.min_clock());
+  auto& clocks = *snapshot.mutable_open_clocks();
+  for (int index = 0; index + 1 < snapshot.open_unit_runs_size(); index += 2) {
+    unit_index += static_cast<int64_t>(snapshot.open_unit_runs(index));
+    for (uint64_t offset = 0; offset < snapshot.open_unit_runs(index + 1); ++offset) {
+      const protocol::UnitId unit = numbering.get_unit(unit_index++);
+      if (clocks.empty() || clocks.rbegin()->clock() != unit.clock) {
+        clocks.Add()->set_clock(unit.clock);
+      }
+      clocks.rbegin()->add_partitions(unit.partition);
+    }
+  }
+  snapshot.clear_open_unit_runs();
+  return snapshot;
 }
 
 Status verify_hash_chain(const StoreKeys& keys, EntrySpan batches, protocol::LogIndex first_index,

@@ -4,11 +4,13 @@
 
 #include "coordinator/log/store_keys.h"
 #include "coordinator/log/stored_log.pb.h"
-#include "protocol/log.pb.h"
+#include "protocol/job_state.h"
 
-// Each function returns kDataLoss for a damaged value.
+// A damaged value yields kDataLoss.
 
 namespace spotps::coordinator {
+
+std::string encode_snapshot(const protocol::JobState& state);
 
 Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value);
 Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value);
