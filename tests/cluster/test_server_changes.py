@@ -104,7 +104,6 @@ def cluster(start_process, start_spotps, tmp_path):
     return Cluster(start_process, start_spotps, tmp_path)
 
 
-@mark_open_bug("pushes are committed while a shard has no intact copy")
 def test_job_continues_when_servers_return_from_empty_disks_to_their_own(cluster):
     servers = [cluster.start_server(name) for name in "ab"]
     cluster.start_job(2)
@@ -122,7 +121,7 @@ def test_job_continues_when_servers_return_from_empty_disks_to_their_own(cluster
         server.kill()
     for name in "ab":
         cluster.start_server(name)
-    cluster.wait_for_recovery()
+    cluster.wait_for_status(is_redundant)
 
 
 @mark_open_bug("the replaced process takes its name back, and then both processes exit")
