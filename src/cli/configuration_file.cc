@@ -30,12 +30,42 @@ std::string parse_value(const std::string& text) {
                                        asio::ip::host_name());
 }
 
-Result<std::vector<Entry>> parse_file(const std::string& path) {
+// Returns the commands that are called name, or all of them if name is empty.
+std::vector<const CLI::App*> find_commands(const CLI::App& app, const std::string& name) {
+  return app.get_subcommands(
+      [&name](const CLI::App* command) { return name.empty() || command->get_name() == name; });
+}
+
+Status validate_section(const CLI::App& app, const std::string& section,
+                        const std::string& location) {
+  if (!find_commands(app, section).empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}: [{}] is not a command", location, section);
+}
+
+Status validate_entry(const CLI::App& app, const Entry& entry) {
+  if (entry.value.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: {} is empty; give it a value, or omit the line for its default",
+                      entry.location, entry.option);
+  }
+  RETURN_IF_ERROR(validate_section(app, entry.section, entry.location));
+  const auto commands = find_commands(app, entry.section);
+  if (std::ranges::any_of(commands, [&entry](const CLI::App* command) {
+        return command->get_option_no_throw(entry.option) != nullptr;
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}: {} is not an option of {}", entry.location,
+                    entry.option, entry.section.empty() ? "any command" : entry.section);
+}
+
+Result<std::vector<Entry>> parse_file(const CLI::App& app, const std::string& path) {
   ASSIGN_OR_RETURN(std::string text, base::get_posix_file_system().read_file(path));
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   std::istringstream lines(text);
   std::vector<Entry> entries;
   std::string section;
+  Status section_status;  // For a section without entries.
   int line_number = 0;
   for (std::string line; std::getline(lines, line);) {
     const std::string location = fmt::format("{}:{}", path, ++line_number);
@@ -44,38 +74,20 @@ Result<std::vector<Entry>> parse_file(const std::string& path) {
     if (line.empty() || line.front() == '#') continue;
     if (line.front() == '[' && line.back() == ']') {
       section = line.substr(1, line.size() - 2);
+      if (section_status.ok()) section_status = validate_section(app, section, location);
     } else if (separator != std::string::npos && separator + 1 < line.size()) {
       entries.push_back({location, section,
                          "--" + CLI::detail::trim_copy(line.substr(0, separator)),
                          parse_value(line.substr(separator + 1))});
+      RETURN_IF_ERROR(validate_entry(app, entries.back()));
     } else {
       return make_error(ErrorCode::kInvalidArgument,
                         "{}: the line is \"{}\"; expected \"option = value\" or \"[command]\"",
                         location, line);
     }
   }
+  RETURN_IF_ERROR(section_status);
   return entries;
-}
-
-// Returns the commands that are called name, or all of them if name is empty.
-std::vector<const CLI::App*> find_commands(const CLI::App& app, const std::string& name) {
-  return app.get_subcommands(
-      [&name](const CLI::App* command) { return name.empty() || command->get_name() == name; });
-}
-
-Status validate_entry(const CLI::App& app, const Entry& entry) {
-  const auto commands = find_commands(app, entry.section);
-  if (commands.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: [{}] is not a command", entry.location,
-                      entry.section);
-  }
-  if (std::ranges::any_of(commands, [&entry](const CLI::App* command) {
-        return command->get_option_no_throw(entry.option) != nullptr;
-      })) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument, "{}: {} is not an option of {}", entry.location,
-                    entry.option, entry.section.empty() ? "any command" : entry.section);
 }
 
 auto find_argument(const std::vector<std::string>& arguments, const std::string& option) {
@@ -100,10 +112,9 @@ Result<std::vector<Entry>> select_entries(const CLI::App& app,
   const std::string& name = arguments.front();
   const auto commands = find_commands(app, name);
   if (commands.size() != 1) return std::vector<Entry>();
-  ASSIGN_OR_RETURN(const std::vector<Entry> entries, parse_file(path));
+  ASSIGN_OR_RETURN(const std::vector<Entry> entries, parse_file(app, path));
   std::vector<Entry> selected_entries;
   for (const Entry& entry : entries) {
-    RETURN_IF_ERROR(validate_entry(app, entry));
     const CLI::Option* option = commands.front()->get_option_no_throw(entry.option);
     if (option == nullptr ||
         !base::get_environment_value({option->get_envname().c_str()}).empty() ||
@@ -129,16 +140,39 @@ void refuse_urls_in_path_options(CLI::App& command) {
   }
 }
 
+// CLI11 reads and validates the variables of every command, also of those that do not run.
+void ignore_variables(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) option->envname("");
+}
+
+// CLI11 takes the argument that follows "--option=" for its value.
+void separate_empty_values(const CLI::App& command, std::vector<std::string>& arguments) {
+  for (size_t index = 0; index < arguments.size() && arguments[index] != "--"; ++index) {
+    std::string& argument = arguments[index];
+    if (!argument.starts_with("--") || !argument.ends_with('=')) continue;
+    const CLI::Option* option =
+        command.get_option_no_throw(argument.substr(0, argument.size() - 1));
+    if (option == nullptr || option->get_items_expected_max() == 0) continue;
+    argument.pop_back();
+    arguments.emplace(arguments.begin() + static_cast<ptrdiff_t>(index) + 1);
+  }
+}
+
 }  // namespace
 
 int run_command_line(CLI::App& app, int argc, char** argv) {
+  std::vector<std::string> arguments(argv + 1, argv + argc);
   for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) {
     command->add_option(kConfigOption, "File of \"option = value\" defaults")
         ->type_name("FILE")
         ->envname(kConfigVariable);
     refuse_urls_in_path_options(*command);
+    if (!arguments.empty() && arguments.front() == command->get_name()) {
+      separate_empty_values(*command, arguments);
+    } else {
+      ignore_variables(*command);
+    }
   }
-  std::vector<std::string> arguments(argv + 1, argv + argc);
   const Result<std::vector<Entry>> entries = select_entries(app, arguments);
   if (!entries.ok()) {
     fmt::print(stderr, "spotps: error: {}\n", entries.status().message());

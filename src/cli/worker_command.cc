@@ -59,8 +59,10 @@ void add_worker_command(CLI::App& app) {
       "worker", "Join a running job and train its built-in model. SIGTERM drains the worker.");
   const auto arguments = std::make_shared<WorkerArguments>();
   add_connection_options(command, arguments->connection);
-  command.add_option("--name", arguments->worker.name,
-                     "Name shown in status (default: <host name>:<pid>)");
+  command
+      .add_option("--name", arguments->worker.name,
+                  "Name shown in status (default: <host name>:<pid>)")
+      ->envname("SPOTPS_WORKER_NAME");
   command
       .add_option("--threads", arguments->thread_count,
                   "Threads that read and compute (default: the cores that the process may use)")
@@ -76,10 +78,14 @@ void add_worker_command(CLI::App& app) {
       .add_option("--coordinator-timeout-ms", arguments->coordinator_timeout_ms,
                   "Exit with an error after this long without an active coordinator")
       ->capture_default_str();
-  command.add_option("--spot-notice", arguments->worker.spot_notice,
-                     "Drain on the revocation notice of this cloud: aws, gcp or azure");
-  command.add_option("--spot-notice-address", arguments->worker.spot_notice_address,
-                     "Base URL of the metadata service (default: the provider's own)");
+  command
+      .add_option("--spot-notice", arguments->worker.spot_notice,
+                  "Drain on the revocation notice of this cloud: aws, gcp or azure")
+      ->envname("SPOTPS_SPOT_NOTICE");
+  command
+      .add_option("--spot-notice-address", arguments->worker.spot_notice_address,
+                  "Base URL of the metadata service (default: the provider's own)")
+      ->envname("SPOTPS_SPOT_NOTICE_ADDRESS");
   command
       .add_option("--spot-notice-exit-status", arguments->spot_notice_exit_status,
                   "Exit status after a notice, so that a service manager does not restart it")
