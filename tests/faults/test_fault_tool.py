@@ -161,3 +161,14 @@ wait
     exit_status, run = runner.run_scenario()
     assert (exit_status, run.faults) == (0, [])
     assert disk.exists()
+
+
+def test_remote_output_is_refused():
+    with pytest.raises(FaultToolError, match="expected a local directory"):
+        TrainCommand(["spotps", "train", "--output", "s3://bucket/out"])
+
+
+def test_default_of_keeps_targets_may_be_stated(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text("[[fault]]\nkind = 'kill'\nkeeps_targets = false\n")
+    assert not read_scenario(path).faults[0].keeps_targets

@@ -130,6 +130,8 @@ class Injector:
                 self._cluster.make_command("worker", "--name", name, "--threads=1"),
                 env=self._environment, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file,
                 preexec_fn=request_kill_on_parent_exit))
+        self.applied_faults.append(
+            AppliedFault("join", name, self._joined_workers[-1].pid, time.monotonic()))
         return name
 
     def _write_speed(self, name: str) -> float:

@@ -37,6 +37,9 @@ class TrainCommand:
         if words[1:2] != ["train"] or options.output is None:
             raise FaultToolError(f"the command is {' '.join(words)!r}; expected "
                                  "'spotps train ... --output DIRECTORY'")
+        if options.output.parts[:1] == ("s3:",):
+            raise FaultToolError("--output is an s3:// URL; expected a local directory, from which "
+                                 "the tool reads cluster.json and commits.tsv")
         if options.restart_delay_ms is not None:
             raise FaultToolError("set restart_delay_seconds in the scenario file instead of "
                                  "--restart-delay-ms in the command")

@@ -118,7 +118,7 @@ FAULT_RULES: dict[str, Rule] = {
     "speed": FRACTION,
     "loss": FRACTION,
     "megabytes_per_second": POSITIVE,
-    "keeps_targets": ("true", lambda value: value is True),
+    "keeps_targets": ("true or false", lambda value: isinstance(value, bool)),
     "direction": make_choice_rule(DIRECTIONS),
     "peers": make_list_rule(make_choice_rule(ROLES)),
 }
