@@ -54,7 +54,8 @@ Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files
 
 class LocalMarkerLookup final : public MarkerLookup {
  public:
-  Result<bool> has_directory(const std::string& directory) override {
+  Result<bool> has_directory(const std::string& directory,
+                             const std::vector<std::string>& /*usual_names*/) override {
     return is_accessible(directory, F_OK);
   }
 

@@ -135,9 +135,20 @@ class S3MarkerLookup final : public MarkerLookup {
   S3MarkerLookup(std::string listed_prefix, std::span<const FileInfo> objects, RetryPolicy retry)
       : listed_prefix_(std::move(listed_prefix)), objects_(objects), retry_(std::move(retry)) {}
 
-  Result<bool> has_directory(const std::string& directory) override {
-    ASSIGN_OR_RETURN(const auto names, list_names(directory, ""));
-    return !names.empty();
+  Result<bool> has_directory(const std::string& directory,
+                             const std::vector<std::string>& usual_names) override {
+    if (directory.starts_with(listed_prefix_)) {
+      return !select_names(objects_, directory, directory.size()).empty();
+    }
+    const auto objects = list_first_page(directory);
+    if (objects.ok()) return !objects->empty();
+    if (objects.status().code() != ErrorCode::kPermissionDenied) return objects.status();
+    for (const std::string& name : usual_names) {
+      const Result<FileInfo> file = describe_remote_file(directory + name, retry_);
+      if (file.ok()) return true;
+      if (file.status().code() == ErrorCode::kUnavailable) return file.status();
+    }
+    return false;
   }
 
   Result<std::vector<std::string>> list_names(const std::string& directory,

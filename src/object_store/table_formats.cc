@@ -28,12 +28,15 @@ bool is_iceberg_metadata(const std::string& name) {
 }
 
 Status check_is_not_table_root(const std::string& directory, MarkerLookup& markers) {
-  ASSIGN_OR_RETURN(const bool is_delta, markers.has_directory(directory + "_delta_log/"));
+  ASSIGN_OR_RETURN(const bool is_delta,
+                   markers.has_directory(directory + "_delta_log/",
+                                         {"00000000000000000000.json", "_last_checkpoint"}));
   if (is_delta) {
     return make_table_error(directory, "a Delta Lake", "_delta_log/",
                             "DeltaTable(path).file_uris(), if it has no deletion vectors");
   }
-  ASSIGN_OR_RETURN(const bool is_hudi, markers.has_directory(directory + ".hoodie/"));
+  ASSIGN_OR_RETURN(const bool is_hudi,
+                   markers.has_directory(directory + ".hoodie/", {"hoodie.properties"}));
   if (!is_hudi) return {};
   return make_table_error(directory, "a Hudi", ".hoodie/",
                           "the distinct values of _hoodie_file_name, if it is copy-on-write");

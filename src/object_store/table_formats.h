@@ -13,7 +13,9 @@ class MarkerLookup {
  public:
   virtual ~MarkerLookup() = default;
 
-  virtual Result<bool> has_directory(const std::string& directory) = 0;
+  // If directory may not be listed, it is recognized by any of usual_names that may be read.
+  virtual Result<bool> has_directory(const std::string& directory,
+                                     const std::vector<std::string>& usual_names) = 0;
 
   // Returns the names in directory that start with prefix; for an empty prefix, possibly only the
   // first page of a listing.

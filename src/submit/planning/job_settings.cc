@@ -63,6 +63,15 @@ Status require(bool condition, std::string_view message) {
   return condition ? Status() : Status(ErrorCode::kInvalidArgument, std::string(message));
 }
 
+// Unlike the workload, the settings are not compressed to fit the job's specification.
+std::string describe_schema(const pb::InputSchema& schema) {
+  constexpr size_t kMaxTextBytes = 64 << 10;
+  std::string text = schema.ShortDebugString();
+  if (text.size() <= kMaxTextBytes) return text;
+  return fmt::format("{} feature columns, fingerprint {:016x}", schema.feature_columns_size(),
+                     base::hash_bytes(text));
+}
+
 Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   const bool has_input = !options.input.locations.empty();
   const bool is_custom = kind == pb::MODEL_CUSTOM;
@@ -148,7 +157,7 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
     schema.clear_profiles();
     schema.clear_filled_fractions();
     schema.clear_partly_empty_columns();
-    settings["format"] = schema.ShortDebugString();
+    settings["format"] = describe_schema(schema);
   }
   return settings;
 }

@@ -1,0 +1,60 @@
+"""Input whose width, permissions or size make it hard to describe or to verify."""
+
+import os
+
+import pytest
+
+from harness import run_spotps
+from job_commands import JobCluster, make_rows, read_key_counts, use_storage
+from storage_server import StorageServer
+
+
+@pytest.fixture
+def storage(monkeypatch, tmp_path):
+    with StorageServer() as server:
+        use_storage(server, monkeypatch, tmp_path)
+        yield server
+
+
+def test_file_with_ten_thousand_columns_is_trained_on(tmp_path):
+    names = [f"feature_{index}" for index in range(10_000)]
+    rows = [[row % 2, *(f"0.{(row + index) % 97 + 1:02}" for index in range(len(names)))]
+            for row in range(20)]
+    (tmp_path / "rows.csv").write_text(
+        "".join(",".join(map(str, cells)) + "\n" for cells in [["label", *names], *rows]))
+    run_spotps("train", "--model", "integer", "--data", tmp_path / "rows.csv", "--workers", 1,
+               "--servers", 2, "--coordinator-count", 1, "--output", tmp_path / "out")
+    assert sum(read_key_counts(tmp_path / "out").values()) == 20 * len(names)
+
+
+@pytest.mark.parametrize("may_read_log", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no permitted request reveals the table"))])
+def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, tmp_path,
+                                                                       may_read_log):
+    storage.put_object("/bucket/table/_delta_log/00000000000000000000.json", b"{}")
+    storage.put_object("/bucket/table/day=1/part", make_rows(1))
+    storage.select_request_fault = lambda request: None if "day" in request.path or \
+        (may_read_log and "list-type" not in request.path) else "deny"
+    result = run_spotps("convert", "--data", "s3://bucket/table/day=1/", "--output",
+                        tmp_path / "out", check=False)
+    assert "is a Delta Lake table" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a large file is verified by its size, modification time and samples")
+def test_copy_that_differs_outside_the_samples_is_not_trained_on(start_spotps, tmp_path):
+    """Among 500 files, one of 1.2 MB exceeds its share of the bytes that are hashed."""
+    (tmp_path / "input").mkdir()
+    for index in range(500):
+        (tmp_path / "input" / f"small-{index}").write_text("0 1:1\n")
+    path = tmp_path / "input" / "large"
+    path.write_text("1 1:1\n" * 200_000)
+    os.utime(path, (0, 1_700_000_000.5))
+    cluster = JobCluster(start_spotps, tmp_path)
+    submitter = cluster.start_submitter("--model", "integer", "--data", path.parent, "--output",
+                                        tmp_path / "out")
+    cluster.wait_for_phase("running")
+    path.write_text("1 1:1\n" * 5000 + "1 2:1\n" + "1 1:1\n" * 194_999)
+    os.utime(path, (0, 1_700_000_000))  # As an archive keeps it.
+    cluster.start_worker()
+    assert submitter.wait_for_exit() != 0
