@@ -146,7 +146,11 @@ void SnapshotService::handle_close(net::ConnectionId connection) {
 }
 
 void SnapshotService::release_idle_sessions() {
-  const base::TimePoint oldest_time = context_.now() - rpc::kReassignmentDeadline;
+  // The submitter waits up to kRecoveryTimeout for a chunk to cross its link. A sealed job has no
+  // updates that an idle snapshot would retain memory for.
+  const bool is_sealed = replicas_.get_log().get_state().get_sealed_index() != 0;
+  const base::TimePoint oldest_time =
+      context_.now() - (is_sealed ? 2 * rpc::kRecoveryTimeout : rpc::kReassignmentDeadline);
   std::erase_if(sessions_,
                 [&](const auto& entry) { return entry.second.last_request_time < oldest_time; });
 }
