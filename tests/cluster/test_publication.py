@@ -1,5 +1,6 @@
 """A published model is complete and has its own reports, and an error never discards a job."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -109,10 +110,12 @@ def test_store_that_answers_412_to_every_write_is_refused_before_training(storag
     assert cluster.get_status()["phase"] == "no_job"
 
 
-@pytest.mark.parametrize("delayed_name", ["model.json", "commits.tsv"])
-@pytest.mark.parametrize("has_earlier_reports", [False, True])
+@pytest.mark.parametrize("delayed_name, has_earlier_reports, kills_loser", [
+    *itertools.product(["model.json", "commits.tsv"], [False, True], [False]),
+    pytest.param("report.json", True, True, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the loser can undo its late write"))])
 def test_reports_belong_to_the_published_job(storage, start_spotps, tmp_path, delayed_name,
-                                             has_earlier_reports):
+                                             has_earlier_reports, kills_loser):
     """The winner's model.json is delayed until the loser has begun to write delayed_name."""
     def start_train(day):
         return start_spotps("train", *SMALL_CLUSTER, "--model", "integer", "--data",
@@ -133,8 +136,14 @@ def test_reports_belong_to_the_published_job(storage, start_spotps, tmp_path, de
     storage.select_request_fault = lambda request: None
     winner_barrier.release_requests()
     winner.wait_for_success()
-    loser_barrier.release_requests()
-    assert loser.wait_for_exit() == 1
+    if kills_loser:
+        loser.kill()
+        report_entry = storage.objects["/bucket/out/report.json"]
+        loser_barrier.release_requests()
+        wait_until(lambda: storage.objects["/bucket/out/report.json"] is not report_entry)
+    else:
+        loser_barrier.release_requests()
+        assert loser.wait_for_exit() == 1
     report = read_json_object(storage, "/bucket/out/report.json")
     assert report["job_id"] == read_json_object(storage, "/bucket/out/model/model.json")["job_id"]
     assert storage.objects["/bucket/out/commits.tsv"][0].count(b"\n") == report["unit_count"]

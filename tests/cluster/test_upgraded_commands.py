@@ -75,6 +75,14 @@ def test_submit_names_a_new_file_that_may_be_a_later_night(extract_job, start_no
     job.check_model()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="release 0.1.0 has not recorded the job's --output")
+def test_submit_ignores_a_new_file(extract_job, start_nodes, tmp_path):
+    command = start_nodes(extract_job("0.1.0", "text"))
+    (tmp_path / "input" / "late").write_text("1 99999:1\n")
+    run_spotps(*command, "--output", "out")
+
+
 def test_sealed_job_finishes_without_its_input(extract_job, start_nodes, tmp_path):
     job = extract_job("0.1.0", "sealed")
     shutil.rmtree(tmp_path / "input")
