@@ -105,6 +105,7 @@ def pad_model(directory: Path, row_count: int) -> int:
         list(pool.map(lambda part: pad_part(directory, part, metadata["shard_count"],
                                             part_row_count), table["parts"]))
     table["row_count"] = sum(part["row_count"] for part in table["parts"])
+    del metadata["checksum"]
     (directory / "model.json").write_text(json.dumps(metadata))
     return int(table["row_count"])
 

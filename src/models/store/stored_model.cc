@@ -1,5 +1,7 @@
 #include "models/store/stored_model.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <google/protobuf/util/json_util.h>
 
 #include "base/hash.h"
@@ -17,12 +19,19 @@ constexpr std::string_view kFormatName = "spotps-model";
 // ModelIndex stores a row's index in 32 bits.
 constexpr uint64_t kMaxPartRowCount = (uint64_t{1} << 31) - 1;
 
+// Far below the 65,530 mappings that Linux allows a process by default.
+constexpr uint64_t kMaxMappedPartCount = 8192;
+
 // One connection to S3 delivers a small fraction of what a machine can receive.
 constexpr int kDownloadThreadCount = 64;
 
 // Runs before the strict parse, so that a newer model is not reported as corrupt.
 Status check_format(const std::string& text) {
-  const protocol::Json json = protocol::Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  // Copying or printing a value recurses as deep as it is nested, so deep values are dropped.
+  const auto is_shallow = [](int depth, protocol::Json::parse_event_t, protocol::Json&) {
+    return depth <= 1;
+  };
+  const protocol::Json json = protocol::Json::parse(text, is_shallow, /*allow_exceptions=*/false);
   if (!json.is_object()) return make_error(ErrorCode::kDataLoss, "expected a JSON object");
   if (json.value("format", protocol::Json()) != kFormatName) {
     return make_error(ErrorCode::kDataLoss, "expected \"format\": \"{}\"", kFormatName);
@@ -57,6 +66,14 @@ Status validate_table(const pb::ModelTable& table, const pb::ModelMetadata& meta
                     table.spec().name(), row_count, table.row_count());
 }
 
+// White space is left out, so that indentation and line ends may change.
+std::string compute_manifest_checksum(std::string text, const std::string& stored_checksum) {
+  std::erase_if(text, absl::ascii_isspace);
+  absl::StrReplaceAll({{fmt::format(R"("checksum":"{}")", stored_checksum), R"("checksum":"")"}},
+                      &text);
+  return fmt::to_string(base::hash_bytes(text));
+}
+
 Status parse_metadata(const std::string& text, pb::ModelMetadata& metadata) {
   RETURN_IF_ERROR(check_format(text));
   const auto status = google::protobuf::util::JsonStringToMessage(text, &metadata);
@@ -68,7 +85,13 @@ Status parse_metadata(const std::string& text, pb::ModelMetadata& metadata) {
   for (const pb::ModelTable& table : metadata.tables()) {
     RETURN_IF_ERROR(validate_table(table, metadata));
   }
-  return {};
+  if (metadata.checksum().empty()) return {};
+  const std::string checksum = compute_manifest_checksum(text, metadata.checksum());
+  if (checksum == metadata.checksum()) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the file is corrupt: its checksum is {}; expected {}; after an intended edit, "
+                    "remove its top-level \"checksum\"",
+                    checksum, metadata.checksum());
 }
 
 Result<ModelFiles> read_manifest(const std::string& directory_location, const std::string& name,
@@ -104,6 +127,39 @@ Status verify_checksum(const std::string& path, uint64_t offset, std::span<const
                     offset, offset + records.size(), checksum, expected_checksum);
 }
 
+// Finds a wrong shard or shard_count in a manifest without a checksum.
+Status verify_shard(const std::string& path, std::span<const std::byte> records,
+                    const pb::ModelPart& part, uint32_t shard_count) {
+  constexpr size_t kCheckedKeyCount = 256;
+  for (size_t row = 0; row < std::min<size_t>(part.row_count(), kCheckedKeyCount); ++row) {
+    const auto key =
+        table::load_unaligned<uint64_t>(&records[row * (records.size() / part.row_count())]);
+    if (protocol::get_shard(key, shard_count) == part.shard()) continue;
+    return make_error(ErrorCode::kDataLoss,
+                      "{} has key {}, which is not in shard {} of {}; {} is corrupt", path, key,
+                      part.shard(), shard_count, kManifestName);
+  }
+  return {};
+}
+
+// Returns the size below which a part is copied, so that at most kMaxMappedPartCount are mapped.
+uint64_t choose_min_mapped_size(const pb::ModelMetadata& metadata) {
+  uint64_t byte_count = 0;
+  for (const pb::ModelTable& table : metadata.tables()) {
+    for (const pb::ModelPart& part : table.parts()) {
+      byte_count += get_part_file_size(table.spec(), part);
+    }
+  }
+  return byte_count / kMaxMappedPartCount + 1;
+}
+
+MappedPart copy_part(const MappedPart& part) {
+  const std::byte* const begin = part.mapping.get();
+  const auto bytes =
+      std::make_shared<std::vector<std::byte>>(begin, part.records.data() + part.records.size());
+  return {{bytes, bytes->data()}, std::span(*bytes).last(part.records.size())};
+}
+
 // Calls visit(table_index, part_index) for every part, in parallel.
 Status visit_parts(const std::string& location, const pb::ModelMetadata& metadata,
                    absl::FunctionRef<Status(int, int)> visit) {
@@ -124,7 +180,10 @@ Status visit_parts(const std::string& location, const pb::ModelMetadata& metadat
 std::string format_model_metadata(pb::ModelMetadata metadata) {
   metadata.set_format(std::string(kFormatName));
   metadata.set_format_version(kModelFormatVersion);
-  return protocol::format_json(protocol::convert_to_json(metadata));
+  metadata.clear_checksum();
+  protocol::Json json = protocol::convert_to_json(metadata);
+  json["checksum"] = compute_manifest_checksum(protocol::format_json(json), "");
+  return protocol::format_json(json);
 }
 
 Result<ModelFiles> find_model_files(const std::string& location,
@@ -154,10 +213,15 @@ Result<StoredModel> StoredModel::open(const std::string& location,
   for (const pb::ModelTable& table : files.metadata.tables()) {
     model.parts_.emplace_back(table.parts_size());
   }
+  const uint64_t min_mapped_size = choose_min_mapped_size(files.metadata);
   RETURN_IF_ERROR(visit_parts(location, files.metadata, [&](int table_index, int part_index) {
     const pb::ModelTable& table = files.metadata.tables(table_index);
-    ASSIGN_OR_RETURN(model.parts_[table_index][part_index],
-                     map_part(*files.directory, table.spec(), table.parts(part_index)));
+    const pb::ModelPart& part = table.parts(part_index);
+    ASSIGN_OR_RETURN(const MappedPart mapped, map_part(*files.directory, table.spec(), part));
+    RETURN_IF_ERROR(verify_shard(files.directory->locate_file(part.file()), mapped.records, part,
+                                 files.metadata.shard_count()));
+    model.parts_[table_index][part_index] =
+        get_part_file_size(table.spec(), part) < min_mapped_size ? copy_part(mapped) : mapped;
     return Status();
   }));
   return model;

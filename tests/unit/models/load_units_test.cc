@@ -34,6 +34,7 @@ class LoadUnitsTest : public ModelTest {
   void convert_to_format_1() {
     pb::ModelMetadata metadata = *read_model_metadata(directory_);
     metadata.set_format_version(1);
+    metadata.clear_checksum();
     for (auto& part : *metadata.mutable_tables(0)->mutable_parts()) part.clear_block_checksums();
     std::ofstream(directory_ + "/model.json") << protocol::convert_to_json(metadata);
     plan_job();
