@@ -37,10 +37,21 @@ void LossAccumulator::add_example(float prediction, float label, float weight,
   const double terms[kTermCount] = {weight, weight * shifted_label, weight * (loss - loss_offset),
                                     weight * (initial_loss - loss_offset)};
   for (int row = 0; row < kTermCount; ++row) {
+    cluster_terms_[row] += terms[row];
     for (int column = 0; column < kTermCount; ++column) {
       moments_[row][column] += terms[row] * terms[column];
     }
   }
+}
+
+void LossAccumulator::end_cluster(double unsampled_share) {
+  for (int row = 0; row < kTermCount; ++row) {
+    for (int column = 0; column < kTermCount; ++column) {
+      cluster_moments_[row][column] +=
+          unsampled_share * cluster_terms_[row] * cluster_terms_[column];
+    }
+  }
+  std::ranges::fill(cluster_terms_, 0);
 }
 
 // Returns the variance of the weighted clicks over the variance that unweighted rows of the same
@@ -76,12 +87,17 @@ LossComparison LossAccumulator::compare_with_initial_model(double lost_share) co
 
   const double coefficients[kTermCount] = {baseline_loss - loss - lost_share * intercept,
                                            -lost_share * slope, 1, lost_share - 1};
-  double squared_deviation_sum = 0;
-  for (int row = 0; row < term_count; ++row) {
-    for (int column = 0; column < term_count; ++column) {
-      squared_deviation_sum += coefficients[row] * coefficients[column] * moments_[row][column];
+  const auto sum_squared_deviations = [&](const auto& moments) {
+    double sum = 0;
+    for (int row = 0; row < term_count; ++row) {
+      for (int column = 0; column < term_count; ++column) {
+        sum += coefficients[row] * coefficients[column] * moments[row][column];
+      }
     }
-  }
+    return sum;
+  };
+  const double squared_deviation_sum =
+      std::max(sum_squared_deviations(moments_), sum_squared_deviations(cluster_moments_));
   const double squared_weight_sum = moments_[0][0];
   const double effective_row_count = weight_sum_ * weight_sum_ / squared_weight_sum;
   double stddev = std::sqrt(std::max(squared_deviation_sum, 0.0) / squared_weight_sum);

@@ -27,6 +27,10 @@ class LossAccumulator {
   void add_example(float prediction, float label, float weight,
                    std::optional<float> initial_prediction = std::nullopt);
 
+  // Marks the examples since the last call as consecutive rows of a sample, which may be
+  // correlated. unsampled_share is the part of the input that the sample lacks.
+  void end_cluster(double unsampled_share);
+
   // The baseline is the best constant prediction. All losses are 0 if no example has a weight.
   LossComparison compare_with_constant() const { return compare_with_initial_model(1); }
 
@@ -48,6 +52,9 @@ class LossAccumulator {
   // the baseline, a row's difference of the two losses is a linear function of that vector.
   static constexpr int kTermCount = 4;
   double moments_[kTermCount][kTermCount] = {};
+  // The same for the sums of that vector over each cluster.
+  double cluster_moments_[kTermCount][kTermCount] = {};
+  double cluster_terms_[kTermCount] = {};
 };
 
 // Compares log-losses that are known only as means, with a conservative margin.

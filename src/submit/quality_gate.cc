@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "data/stored_batch.h"
 #include "models/input_sample.h"
@@ -28,6 +29,28 @@ constexpr SampleSize kLargeSample = {1024, 256};
 
 // At a click rate of 1e-4, this many rows lack a click once in 20,000 inputs.
 constexpr uint64_t kMinConstantLabelRowCount = 100'000;
+
+// Unweighted.
+struct SampleTotals {
+  double row_count = 0;
+  double label_sum = 0;
+  bool has_weights = false;
+
+  void add_batch(const data::ExampleBatch& batch) {
+    row_count += static_cast<double>(batch.get_row_count());
+    label_sum = std::accumulate(batch.labels.begin(), batch.labels.end(), label_sum);
+    has_weights |= !batch.weights.empty();
+  }
+
+  bool has_both_labels() const { return label_sum > 0 && label_sum < row_count; }
+
+  // Returns the factor of a row's weight that gives the sample the input's click_share.
+  double get_label_weight(double label, double click_share) const {
+    if (!has_both_labels()) return 1;
+    const double sampled_share = label_sum / row_count;
+    return std::lerp((1 - click_share) / (1 - sampled_share), click_share / sampled_share, label);
+  }
+};
 
 // Returns "" unless the model is significantly worse.
 std::string describe_excess_loss(const LossComparison& comparison, std::string_view row_source,
@@ -205,7 +228,9 @@ class QualityGate {
         size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
     std::vector<data::StoredBatch> batches;
     KeyCollector collector(job_.spec().shard_count());
+    SampleTotals totals;
     const auto store_batch = [&](const data::ExampleBatch& batch) {
+      totals.add_batch(batch);
       batches.emplace_back(batch);
       collector.add_keys(batch.keys);
     };
@@ -213,6 +238,9 @@ class QualityGate {
     const KeySet keys = std::move(collector).build_set();
     ASSIGN_OR_RETURN(const ModelSubset model,
                      fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
+    const double unsampled_share = std::max(1 - totals.row_count / get_input_row_count(), 0.0);
+    const bool has_clicks = !models::get_model(workload_.model().kind()).has_real_labels();
+    const double click_share = status_.totals().label_sum() / status_.totals().example_count();
     LossAccumulator losses(workload_.model().kind());
     std::vector<float> predictions;
     for (const data::StoredBatch& stored_batch : batches) {
@@ -222,10 +250,23 @@ class QualityGate {
       predictions.clear();
       model.predict_batch(workload_.model(), batch, predictions);
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
-        losses.add_example(predictions[row], batch.labels[row], batch.get_weight(row));
+        const float label = batch.labels[row];
+        const double factor = has_clicks ? totals.get_label_weight(label, click_share) : 1;
+        losses.add_example(predictions[row], label, batch.get_weight(row) * factor);
       }
+      losses.end_cluster(unsampled_share);
     }
-    return losses.compare_with_constant();
+    LossComparison comparison = losses.compare_with_constant();
+    // On a sample with one label, the best constant has no loss. The model may have as much as the
+    // input's constant, which the job's totals give only without weights.
+    if (has_clicks && !totals.has_both_labels() && click_share > 0 && click_share < 1) {
+      comparison.margin += totals.has_weights ? INFINITY : compute_entropy(click_share);
+    }
+    return comparison;
+  }
+
+  double get_input_row_count() const {
+    return static_cast<double>(status_.totals().example_count()) / workload_.layout().epoch_count();
   }
 
   LossComparison compare_reported_loss() const {

@@ -26,6 +26,9 @@ struct ScoredChunk {
   std::vector<float> initial_predictions;
   std::vector<float> labels;
   std::vector<float> weights;
+  // In the chunk. These two count its malformed rows too.
+  std::vector<uint32_t> row_indexes;
+  uint32_t row_count = 0;
 };
 
 }  // namespace
@@ -92,21 +95,25 @@ protocol::Json QualityMetrics::compute_auc() const {
   return pair_weight > 0 ? protocol::Json(ordered_pair_weight / pair_weight) : protocol::Json();
 }
 
+// A bin is never divided, so ties give fewer groups. Each has at least half of a decile's weight.
 protocol::Json QualityMetrics::make_calibration_table() const {
-  protocol::Json table = protocol::Json::array();
-  Bin group;
+  const double decile_weight = total_.weight / kCalibrationGroupCount;
+  std::vector<Bin> groups(1);
   double cumulative_weight = 0;
+  double end_weight = decile_weight;
   for (const Bin& bin : bins_) {
-    group.add_bin(bin);
+    groups.back().add_bin(bin);
     cumulative_weight += bin.weight;
-    if (group.weight == 0 ||
-        cumulative_weight * kCalibrationGroupCount < total_.weight * (table.size() + 1)) {
-      continue;
-    }
+    const double remaining_weight = total_.weight - cumulative_weight;
+    if (cumulative_weight < end_weight || remaining_weight < decile_weight / 2) continue;
+    groups.emplace_back();
+    end_weight = (std::round(cumulative_weight / decile_weight) + 1) * decile_weight;
+  }
+  protocol::Json table = protocol::Json::array();
+  for (const Bin& group : groups) {
     table.push_back({{"example_count", group.row_count},
                      {"mean_prediction", group.prediction_sum / group.weight},
                      {"mean_label", group.label_sum / group.weight}});
-    group = {};
   }
   return table;
 }
@@ -123,15 +130,24 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       chunk.weights.push_back(batch.get_weight(row));
+      chunk.row_indexes.push_back(chunk.row_count++);
     }
+    chunk.row_count += batch.bad_row_count;
   };
+  uint64_t first_row_index = 0;
   const auto add_chunk = [&](ScoredChunk& chunk) {
     for (size_t index = 0; index < chunk.labels.size(); ++index) {
       std::optional<float> initial_prediction;
       if (input.initial_model) initial_prediction = chunk.initial_predictions[index];
+      if (const uint64_t row_index = first_row_index + chunk.row_indexes[index];
+          row_index < input.initial_predictions.size() &&
+          !std::isnan(input.initial_predictions[row_index])) {
+        initial_prediction = input.initial_predictions[row_index];
+      }
       metrics.add_example(chunk.predictions[index], chunk.labels[index], chunk.weights[index],
                           initial_prediction);
     }
+    first_row_index += chunk.row_count;
     return options.check_interrupt();
   };
   const auto index_and_score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {

@@ -3,9 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/free_memory.h"
+#include "data/features/columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
+#include "models/store/model_input.h"
+#include "models/store/stored_model.h"
 #include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/prepare_job.h"
@@ -24,16 +29,64 @@ bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& s
   return has_warm_start(spec) && !std::isinf(options.quality_limits.max_regression);
 }
 
-Status collect_keys(const RunOptions& options, const pb::JobSpec& spec, ValidationInput& input) {
-  ASSIGN_OR_RETURN(input.manifest, make_validation_manifest(options, spec));
-  KeyCollector collector(spec.shard_count());
+Status collect_keys(const RunOptions& options, const pb::Manifest& manifest,
+                    KeyCollector& collector) {
   const auto add_batch = [&](const data::ExampleBatch& batch, bool&) {
     collector.add_keys(batch.keys);
   };
   const auto check_interrupt = [&](bool&) { return options.check_interrupt(); };
-  RETURN_IF_ERROR(data::scan_rows<bool>(input.manifest, add_batch, check_interrupt).status());
-  input.keys = std::move(collector).build_set();
-  return {};
+  return data::scan_rows<bool>(manifest, add_batch, check_interrupt).status();
+}
+
+std::set<std::string> list_features(const pb::InputSchema& schema) {
+  std::set<std::string> names;
+  for (const data::Column& column : data::make_feature_columns(schema)) names.insert(column.name);
+  for (const pb::ColumnCross& cross : schema.crosses()) names.insert(data::describe_cross(cross));
+  return names;
+}
+
+// Returns --validation as `predict` reads it for --init-model, and collects its keys. Returns
+// nothing if the job has all of that model's features, or --validation lacks one of them.
+Result<std::optional<pb::Manifest>> read_dropped_features(const RunOptions& options,
+                                                          const ValidationInput& input,
+                                                          KeyCollector& collector) {
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
+                   models::read_model_metadata(input.initial_model_location));
+  const pb::InputSchema& schema = metadata.input_schema();
+  if (schema.format() == pb::FORMAT_DETECT || input.manifest.has_synthetic() ||
+      std::ranges::includes(list_features(input.manifest.schema()), list_features(schema))) {
+    return std::optional<pb::Manifest>();
+  }
+  Result<pb::Manifest> manifest =
+      models::make_model_manifest(schema,
+                                  {.locations = options.validation_paths,
+                                   .label_type = pb::LABEL_IGNORED,
+                                   .max_bad_row_count = input.manifest.max_bad_row_count()},
+                                  get_validation_scratch_directory(options) + "/init-model");
+  const Status status =
+      manifest.ok() ? collect_keys(options, *manifest, collector) : manifest.status();
+  if (status.ok()) return std::optional(*std::move(manifest));
+  if (status.code() != ErrorCode::kInvalidArgument) return status;
+  spdlog::warn("--init-model is scored without the features that this job drops: {}",
+               status.message());
+  return std::optional<pb::Manifest>();
+}
+
+Status add_initial_predictions(const RunOptions& options, const pb::ModelSettings& settings,
+                               const pb::Manifest& manifest, const ModelSubset& model,
+                               ValidationInput& input) {
+  using Chunk = std::vector<float>;
+  const auto score_batch = [&](data::ExampleBatch batch, Chunk& chunk) {
+    const std::vector<uint64_t> indexes = input.keys.find_indexes(batch.keys);
+    batch.keys = indexes;
+    model.predict_batch(settings, batch, chunk);
+    chunk.insert(chunk.end(), batch.bad_row_count, NAN);
+  };
+  const auto add_chunk = [&](Chunk& chunk) {
+    input.initial_predictions.insert(input.initial_predictions.end(), chunk.begin(), chunk.end());
+    return options.check_interrupt();
+  };
+  return data::scan_rows<Chunk>(manifest, score_batch, add_chunk).status();
 }
 
 // Reading and indexing the rows take most of a validation's time, and need no trained value.
@@ -58,19 +111,36 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
   return data::scan_rows<Chunk>(manifest, add_batch, add_chunk).status();
 }
 
+// Also sets input.keys.
 Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
-                         SubsetSource get_initial_values, ValidationInput& input) {
+                         SubsetSource get_initial_values, KeyCollector collector,
+                         ValidationInput& input) {
   ASSIGN_OR_RETURN(input.initial_model_location, locate_planned_init_model(options, spec));
-  ASSIGN_OR_RETURN(input.initial_model, get_initial_values(input));
+  ASSIGN_OR_RETURN(const std::optional<pb::Manifest> manifest,
+                   read_dropped_features(options, input, collector));
+  input.keys = std::move(collector).build_set();
+  ASSIGN_OR_RETURN(ModelSubset model, get_initial_values(input));
+  if (manifest) {
+    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+    RETURN_IF_ERROR(add_initial_predictions(options, workload.model(), *manifest, model, input));
+  }
+  input.initial_model = std::move(model);
   return {};
 }
 
 Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
-  ValidationInput input;
-  RETURN_IF_ERROR(name_option("--validation", collect_keys(options, spec, input)));
-  if (!compares_with_initial_model(options, spec)) return input;
-  const Status status = add_initial_model(options, spec, get_initial_values, input);
+  Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
+  RETURN_IF_ERROR(name_option("--validation", manifest.status()));
+  ValidationInput input = {.manifest = *std::move(manifest)};
+  KeyCollector collector(spec.shard_count());
+  RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));
+  if (!compares_with_initial_model(options, spec)) {
+    input.keys = std::move(collector).build_set();
+    return input;
+  }
+  const Status status =
+      add_initial_model(options, spec, get_initial_values, std::move(collector), input);
   if (status.ok()) return input;
   return make_error(status.code(),
                     "cannot compare the model with --init-model: {}; repeat the command once it is "

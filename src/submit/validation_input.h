@@ -23,6 +23,9 @@ struct ValidationInput {
   // Both are set if the model is compared with --init-model.
   std::string initial_model_location;
   std::optional<ModelSubset> initial_model;
+  // If the job drops features of --init-model, these are its predictions with them. One for each
+  // row, malformed ones included; NaN for a row that it cannot read.
+  std::vector<float> initial_predictions;
 };
 
 // Reads --validation, and the files of the warm-start model. Requires options.validation_paths.

@@ -126,6 +126,24 @@ TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
   }
 }
 
+TEST(QualityMetricsTest, DecilesHaveEveryRowUnderFractionalWeights) {
+  constexpr int kRowCount = 5000;
+  for (int seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 generator(seed);
+    QualityMetrics metrics(pb::MODEL_LR);
+    for (int row = 0; row < kRowCount; ++row) {
+      const float prediction = std::uniform_real_distribution(0.0F, 1.0F)(generator);
+      const float weight = std::pow(std::uniform_real_distribution(0.0F, 1.0F)(generator), 8.0F);
+      metrics.add_example(prediction, row % 3 == 0, weight);
+    }
+    const protocol::Json deciles = metrics.convert_to_json()["validation_calibration_deciles"];
+    int row_count = 0;
+    for (const protocol::Json& decile : deciles) row_count += decile["example_count"].get<int>();
+    EXPECT_EQ(deciles.size(), 10U) << seed;
+    EXPECT_EQ(row_count, kRowCount) << seed;
+  }
+}
+
 TEST(DivergenceTest, JudgesTheRecentLossAgainstTheInitialOne) {
   const struct {
     const char* name;
