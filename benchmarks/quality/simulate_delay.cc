@@ -66,6 +66,7 @@ class Simulation {
       job.worker_count = 1;  // Large units are faster.
       job.validation_locations.clear();
     }
+    if (progress_ > 0) job.initial_model = {spec_.tables(0), progress_, spec_.shard_count()};
     worker_count_ = std::max(job.worker_count, 1U);
     const base::TimePoint start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(spec_, submit::plan_job(job, "simulate-delay-input"));

@@ -35,8 +35,8 @@ Log-losses from `simulate_delay` on 1.5M to 5M rows. Only the threshold of 0.2% 
 | 1M users, 9 fields | 0.5161 | 0.5098 | 0.5101 |
 | Weak users (below the threshold, so unchanged) | 0.4351 | 0.4351 | 0.4338 |
 
-In the cold cases of the suites `synthetic`, `delay`, `large` and `stress`, the predicted gain is at most 0.1%, so
-their plans do not change.
+In the cold cases of the generated suites (all but `fm` on 10M rows of `drift` were planned), the predicted gain
+is at most 0.1%, so their plans do not change.
 
 The weights of `fm` get the same correction. Its factors' rate and `--optimizer sgd` do not, and `mf` already
 samples whole users.

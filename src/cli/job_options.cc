@@ -81,7 +81,8 @@ void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
                   "Units per clock [from the input, or 8]");
   group.add_count("--clocks", options.clock_count, "Clocks of a job without --data [100]");
   group.add_count("--unit-size", options.unit_size, "Rows per unit [from the input]");
-  group.add_count("--shards", options.shard_count, "Virtual shards [6 per server, at least 24]");
+  group.add_count("--shards", options.shard_count,
+                  "Virtual shards [6 per server, at least 24; 24 in a sequential job]");
   group.add_count("--compute-time-ms", options.compute_time_ms,
                   "Idle time added to each unit, to emulate a heavy model");
   static const std::map<std::string, pb::SchedulingPolicy> kPolicies = {

@@ -27,6 +27,7 @@ Result<JobOptions> add_model_input_options(JobOptions options,
   if (metadata->model() == options.model) {
     options.input.model_schema = metadata->input_schema();
     RETURN_IF_ERROR(inherit_model_settings(*metadata, options));
+    if (options.initial_model) options.initial_model->location = init_model_directory;
   }
   return options;
 }

@@ -12,6 +12,7 @@
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
+#include "submit/planning/model_settings.h"
 #include "submit/prepare_job.h"
 #include "submit/quality_gate.h"
 #include "submit/shard_export.h"
@@ -98,6 +99,9 @@ class ResultWriter {
     *metadata.mutable_model_settings() = workload_.model();
     *metadata.mutable_input_schema() = models::get_model_schema(workload_);
     *metadata.mutable_job_settings() = spec.settings();
+    // The conversion of the job has replaced them, so a warm start must not inherit them.
+    if (!spec.legacy_tables().empty())
+      remove_legacy_rate_settings(*metadata.mutable_job_settings());
     store_command_identity(options_.command_identity, metadata);
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());

@@ -1,10 +1,12 @@
 """Row weights and sampling rates count the same in every unit, file and figure."""
 
+import math
+
 import numpy as np
 import pytest
 
 from harness import run_spotps
-from planted_clicks import FinishedJob, draw_clicks, write_csv
+from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, draw_clicks, write_csv
 
 
 def test_scaling_all_weights_does_not_change_the_model(tmp_path):
@@ -61,3 +63,37 @@ def test_gate_rejects_a_ruined_model_at_a_low_sampling_rate(tmp_path, rate):
     unrelated_path = write_csv(tmp_path / "unrelated.csv", draw_clicks(50_000, 3, weight_seed=5))
     job = FinishedJob(tmp_path / "ruined", *arguments, "--data", unrelated_path, expected_status=3)
     assert "worse than a constant prediction: on 10000 validation rows" in job.log
+
+
+def list_keys(rows):
+    """The last key of each row is the intercept."""
+    return np.column_stack([*(rows[f"c{index}"] + 1000 * index for index in range(4)),
+                            np.full(len(rows["label"]), 4000)])
+
+
+def train_adagrad(rows, learning_rate):
+    """Returns the weights of sequential AdaGrad with an initial accumulator of 1."""
+    values, accumulators = [0.0] * 4001, [1.0] * 4001
+    for keys, label, weight in zip(list_keys(rows).tolist(), rows["label"].tolist(),
+                                   rows["w"].tolist()):
+        gradient = weight * (1 / (1 + math.exp(-sum(values[key] for key in keys))) - label)
+        for key in keys:
+            accumulators[key] += gradient * gradient
+            values[key] -= learning_rate * gradient / math.sqrt(accumulators[key])
+    return np.array(values)
+
+
+@pytest.mark.parametrize("draw_weights", [
+    lambda generator, count: 1 / np.maximum(generator.random(count), 1e-4),
+    lambda generator, count: 1 + generator.pareto(1.1, count),
+], ids=["inverse propensities", "Pareto"])
+def test_a_few_heavy_rows_do_not_slow_the_others(tmp_path, draw_weights):
+    rows, held_out_rows = draw_clicks(200_000, 1), draw_clicks(30_000, 2)
+    rows["w"] = draw_weights(np.random.default_rng(3), 200_000)
+    path = write_csv(tmp_path / "train.csv", rows)
+    held_out = write_csv(tmp_path / "held-out.csv", held_out_rows)
+    job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w")
+    expected = compute_sigmoid(train_adagrad(rows, 0.2)[list_keys(held_out_rows)].sum(axis=1))
+    labels = held_out_rows["label"]
+    assert compute_log_loss(job.predict_rows(held_out), labels) < \
+        1.01 * compute_log_loss(expected, labels)

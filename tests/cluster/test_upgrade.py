@@ -70,7 +70,7 @@ class UnfinishedJob:
             expected_records = load_records(expected_directory, table_index)
             np.testing.assert_array_equal(records["key"], expected_records["key"])
             is_compared = np.full(len(records), True)
-            if self.name in ("lr", "fm"):
+            if self.name in ("lr", "fm", "explicit-rate"):
                 offsets = records["key"] - np.uint64(upgrade_jobs.LOCAL_KEY_OFFSET)
                 is_compared = offsets < 0.4 * upgrade_jobs.TEXT_ROW_COUNT
                 assert is_compared.sum() > 1000
@@ -131,6 +131,14 @@ def test_job_finishes_with_the_rows_of_its_release(extract_job, start_process, r
         counts = collections.Counter(key for index in range(upgrade_jobs.TEXT_ROW_COUNT)
                                      for key in upgrade_jobs.list_text_keys(index))
         assert {key: row[0] for key, row in train.read_export()["sums"].items()} == counts + counts
+
+
+def test_rate_of_the_earlier_update_rule_is_neither_used_nor_passed_on(extract_job):
+    job = extract_job("0.1.0", "explicit-rate")
+    job.start_train().wait_for_success()
+    manifest = json.loads((job.directory / "out" / "model" / "model.json").read_text())
+    assert manifest["tables"][0]["spec"]["column_groups"][0]["learning_rate"] != 2
+    assert "learning-rate" not in manifest["job_settings"]
 
 
 @pytest.mark.parametrize("job_name", ["text", "parquet-shuffle"])

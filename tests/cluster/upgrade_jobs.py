@@ -60,6 +60,7 @@ def describe_jobs(release):
     jobs["gzip"] = jobs["text"]
     if release == "0.1.0":
         jobs["sealed"] = ["--model", "lr", *one_pass]
+        jobs["explicit-rate"] = ["--model", "lr", *one_pass, "--learning-rate", 2]
     else:
         for order in ("time", "shuffle"):
             jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]

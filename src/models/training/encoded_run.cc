@@ -11,9 +11,11 @@
 namespace spotps::models {
 namespace {
 
-// The server's step for a singleton is damped by the key's accumulator.
-bool can_step_singletons(const pb::TableSpec& table) {
-  return table.blends_updates() && protocol::make_row_layout(table).state_count > 0;
+// The server's step for a singleton is damped by the key's accumulator, and always counts as an
+// occurrence.
+bool can_step_singletons(const pb::TableSpec& table, const pb::TrainingSettings& training) {
+  return table.blends_updates() && protocol::make_row_layout(table).state_count > 0 &&
+         training.admission_unit_count() == 0;
 }
 
 client::BlockFormat make_read_format(const pb::TableSpec& table, protocol::Operation operation) {
@@ -47,7 +49,7 @@ RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload
       is_predictive_(get_model(workload.model().kind()).is_predictive()),
       read_formats_{make_read_format(spec.tables(kModelTable), protocol::Operation::kReadState),
                     make_read_format(spec.tables(kModelTable), protocol::Operation::kReadValues)},
-      indexer_(spec.shard_count(), can_step_singletons(spec.tables(kModelTable))) {}
+      indexer_(spec.shard_count(), can_step_singletons(spec.tables(kModelTable), training_)) {}
 
 void RunCollector::start_examples(EncodedRun& run, size_t expected_feature_count) {
   run.clear_rows();
@@ -76,6 +78,8 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   indexer_.finish_run(run);
   run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
   run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
+  run.counts_towards_admission = training_.admission_unit_count() == 0 ||
+                                 run.first_unit_index < training_.admission_unit_count();
   if (!has_intercept) return {};
   uint32_t& intercept_index =
       run.list_key_indexes[indexer_.get_last_pinned_index() - run.dictionary_size];

@@ -16,6 +16,7 @@ struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
   std::vector<float> key_scales;  // As normalize_examples returns them.
   double label_sum = 0;           // Before normalization.
+  bool counts_towards_admission = true;
 
   // Returns the memory that the arrays use.
   size_t get_byte_count() const;

@@ -6,11 +6,20 @@
 namespace spotps::models {
 namespace {
 
-// Smaller differences in magnitude often carry information, as in TF-IDF.
-constexpr double kMaxScaleRatio = 3;
+// The square of a weighted gradient must stay finite, even when many are added.
+constexpr float kMaxRowWeight = 1e12F;
+
+// A few small values say little about the others, so their count limits how far they are scaled up,
+// unless the job's sample has only small values of the key too.
+double get_min_key_scale(const pb::TrainingSettings& training, uint64_t key, double count) {
+  const auto& keys = training.small_value_keys();
+  const auto entry = std::lower_bound(keys.begin(), keys.end(), key);
+  const double scale = training.value_scale() / count;
+  if (entry == keys.end() || *entry != key || count == 1) return scale;
+  return std::min<double>(scale, training.small_value_scales(entry - keys.begin()));
+}
 
 // A key's scale is the input's, unless the root mean square of its nonzero values is far from that.
-// A few small values say little about the others, so their count limits how far they are scaled up.
 void compute_key_scales(const pb::TrainingSettings& training, const UnitExamples& examples,
                         std::vector<float>& key_scales) {
   struct Moments {
@@ -24,12 +33,12 @@ void compute_key_scales(const pb::TrainingSettings& training, const UnitExamples
     key_moments.square_sum += value * value;
     key_moments.count += value != 0;
   });
-  for (const Moments& key_moments : moments) {
-    const double count = std::max(key_moments.count, 1.0);
-    const double magnitude = std::sqrt(key_moments.square_sum / count);
-    key_scales.push_back(
-        std::clamp<double>(training.value_scale(), magnitude / kMaxScaleRatio,
-                           std::max(magnitude * kMaxScaleRatio, training.value_scale() / count)));
+  for (size_t index = 0; index < moments.size(); ++index) {
+    const double count = std::max(moments[index].count, 1.0);
+    const double magnitude = std::sqrt(moments[index].square_sum / count);
+    const double min_scale = get_min_key_scale(training, examples.keys[index], count);
+    key_scales.push_back(std::clamp<double>(training.value_scale(), magnitude / kMaxScaleRatio,
+                                            std::max(magnitude * kMaxScaleRatio, min_scale)));
   }
   key_scales.back() = 1;  // The intercept.
 }
@@ -46,7 +55,9 @@ void normalize_examples(const pb::TrainingSettings& training, UnitExamples& exam
   if (examples.weights.empty() && training.weight_scale() != 1) {
     examples.weights.assign(examples.get_row_count(), 1);
   }
-  for (float& weight : examples.weights) weight /= training.weight_scale();
+  for (float& weight : examples.weights) {
+    weight = std::min(weight / training.weight_scale(), kMaxRowWeight);
+  }
   key_scales.clear();
   if (examples.values.empty()) return;
   compute_key_scales(training, examples, key_scales);

@@ -6,6 +6,9 @@
 
 namespace spotps::models {
 
+// Smaller differences in magnitude often carry information, as in TF-IDF.
+inline constexpr double kMaxScaleRatio = 3;
+
 // Divides the labels, the row weights and each key's values by their scales, so that one set of
 // rates suits any units of measurement. Replaces key_scales with the divisor of each key, or clears
 // it if every value is 1.

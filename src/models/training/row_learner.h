@@ -110,6 +110,10 @@ class RowLearner {
       LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
       // The prefetches overlap a long dependency chain.
       prefetch_rows(rows.subspan(index), later_row);
+      const bool is_long = kHasFactors && get_length_weight(row) < 1;
+      if (is_long && !settings_.has_squared_loss) {
+        terms.linear_loss = std::min(terms.linear_loss, kMaxLongRowLoss);
+      }
       losses_.add_loss(weight, terms.linear_loss, terms.odds);
       if (schedule == nullptr) {
         for (const size_t key : std::span(later_row.key_offsets, later_row.length))
@@ -123,6 +127,7 @@ class RowLearner {
           std::clamp(terms.curvature * score.displacement, -max_correction, max_correction);
       const StepTerms step = make_step_terms(
           row, terms, weight, schedule->later_row_count + static_cast<double>(rows.size() - index));
+      if (is_long) damp_repeated_keys(row, step);
       compute_steps(row, step, decay);
       update_keys(row, step, factor_sums, later_row.key_offsets);
       if (model_.row_scalars == nullptr) continue;
@@ -162,6 +167,9 @@ class RowLearner {
   static constexpr size_t kVectorCount = Shape::kVectorCount;
   static constexpr bool kHasFactors = kVectorCount > 0;
   static constexpr float kFullWeightLengthRatio = 2;
+  // The score of a long row grows with the square of its length. A reported log-loss is limited to
+  // about this too.
+  static constexpr float kMaxLongRowLoss = 16;
   static constexpr size_t kBlockRowCount = 32;
   // Parameters are prefetched this many rows ahead.
   static constexpr size_t kParameterDistance = kHasFactors ? 2 : 4;
@@ -432,6 +440,28 @@ class RowLearner {
            static_cast<float>(squared_residual_sum_ / weight_sum_);
   }
 
+  // A key that occurs n times takes n steps from the same state. This sizes them by the square of
+  // their summed gradient, so that together they stay within AdaGrad's bound on one step.
+  [[gnu::noinline]] void damp_repeated_keys(Row row, StepTerms step) {
+    sorted_features_.clear();
+    for (uint32_t index = 0; index < row.length; ++index) {
+      sorted_features_.emplace_back(row.key_offsets[index], index);
+    }
+    std::ranges::sort(sorted_features_);
+    for (size_t begin = 0, end = 0; begin < row.length; begin = end) {
+      const uint32_t key = sorted_features_[begin].first;
+      while (end < row.length && sorted_features_[end].first == key) ++end;
+      if (end - begin == 1) continue;
+      const auto extra_count = static_cast<float>((end - begin) * (end - begin) - 1);
+      for (const auto& [_, index] : std::span(sorted_features_).subspan(begin, end - begin)) {
+        weight_steps_.accumulators[index] +=
+            extra_count * step.square * weight_steps_.squared_slopes[index];
+        factor_steps_.accumulators[index] +=
+            extra_count * step.factor_square * factor_steps_.squared_slopes[index];
+      }
+    }
+  }
+
   void compute_steps(Row row, StepTerms step, float decay) {
     for (size_t index = 0; index <= row.length; index += kLaneCount) {
       weight_steps_.template compute_step_sizes<kHasValues>(index, settings_.learning_rate,
@@ -494,6 +524,7 @@ class RowLearner {
   RowSteps weight_steps_;
   RowSteps factor_steps_;          // compute_steps multiplies their step_sizes by the residual.
   std::vector<float> own_scales_;  // The multiple of a key's factors that its step adds to them.
+  std::vector<std::pair<uint32_t, uint32_t>> sorted_features_;  // Key offsets and indexes.
   LossSum losses_;
   double squared_residual_sum_ = 0;
   double weight_sum_ = 0;

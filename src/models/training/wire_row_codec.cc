@@ -37,6 +37,14 @@ constexpr size_t kPrefetchDistance = 40;
 // Unlike magnitudes, their bits order NaN above infinity.
 uint32_t get_magnitude_bits(float value) { return std::bit_cast<uint32_t>(value) & INT32_MAX; }
 
+// Accumulators are stored in the units of the raw values, whose squares may be near the limit of
+// float32. Returns the part of square_sum that keeps the stored accumulator finite.
+float limit_square_sum(float square_sum, float pulled_accumulator) {
+  constexpr float kMaxSquareSum = kMaxUpdate / 16;
+  constexpr float kMaxAccumulator = 16 * kMaxUpdate;
+  return std::min(square_sum, pulled_accumulator < kMaxAccumulator ? kMaxSquareSum : 0);
+}
+
 // Converts the blocks of one run. Count is the type of the factor count. Its functions take it by
 // value, so that the compiler knows that their output does not alias it.
 template <typename Formats, typename Count>
@@ -178,16 +186,17 @@ struct BlockCodec {
       const float change = states[0].weight_change * settings.weights.label_scale;
       const float update = (scale == 1 ? change : change / scale) +
                            Contraction::decode(contraction_code) * pulled_weight;
-      const float square_sum = states[0].squared_gradient_sum * scale * scale;
+      const float square_sum = limit_square_sum(states[0].squared_gradient_sum * scale * scale,
+                                                reader.read_number<Value>());
       writer.write_number<Value>(update);
       writer.write_number<typename Formats::SquareSum>(square_sum, get_random(index));
       writer.write_code(contraction_code);
       max_bits =
           std::max(max_bits, get_magnitude_bits(std::abs(update) + square_sum + contraction));
       if (factor_count > 0) {
-        reader.read_number<Value>();
         reader.skip_vector<Level>(factor_count);
-        const bool is_unscaled = has_unscaled_factors(scale, reader.read_number<Bfloat16>());
+        const float accumulator = reader.read_number<Bfloat16>();
+        const bool is_unscaled = has_unscaled_factors(scale, accumulator);
         const Bfloat16::Code factor_contraction = Bfloat16::encode(
             is_unscaled ? 1 : compute_group_contraction(settings.factors, states[1]));
         const float multiplier =
@@ -199,17 +208,18 @@ struct BlockCodec {
         }
         // The next pass must not scale them again, even if every gradient was 0.
         const float factor_square_sum =
-            states[1].squared_gradient_sum * scale * scale + (is_unscaled ? 1e-30F : 0);
+            limit_square_sum(states[1].squared_gradient_sum * scale * scale, accumulator) +
+            (is_unscaled ? 1e-30F : 0);
         max_bits = std::max(max_bits, get_magnitude_bits(factor_square_sum));
         writer.skip_vector<Level>(factor_count);
         writer.write_number<Bfloat16>(factor_square_sum);
         writer.write_code(factor_contraction);
       }
       if (!settings.has_admission) return;
+      const uint32_t count = occurrence_counts == nullptr ? 0 : occurrence_counts[key];
       // The intercept is always admitted.
-      writer.write_code<uint16_t>(key == intercept_index
-                                      ? UINT16_MAX
-                                      : std::min<uint32_t>(occurrence_counts[key], UINT16_MAX));
+      writer.write_code<uint16_t>(key == intercept_index ? UINT16_MAX
+                                                         : std::min<uint32_t>(count, UINT16_MAX));
     };
     const uint32_t max_vector_bits =
         convert_rows<Operation::kReadState>(range, output, write_blend);
@@ -265,7 +275,7 @@ struct BlockCodec {
   Count factor_count;
   ModelArrays model;
   const float* key_scales;
-  const uint32_t* occurrence_counts;
+  const uint32_t* occurrence_counts;  // nullptr if the run does not count towards admission.
   std::span<const uint32_t> list_key_indexes;
   size_t dictionary_size;
   size_t intercept_index;
@@ -284,7 +294,7 @@ BlockCodec<Formats, Count> make_block_codec(Formats /*formats*/, Count factor_co
           factor_count,
           model,
           run.key_scales.empty() ? nullptr : run.key_scales.data(),
-          run.occurrence_counts.data(),
+          run.counts_towards_admission ? run.occurrence_counts.data() : nullptr,
           run.list_key_indexes,
           run.dictionary_size,
           run.keys.size() - 1,

@@ -28,7 +28,9 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   const Scope predictive = {models::get_model(kind).is_predictive(), "--model lr, fm or mf"};
   const Scope trained = {kind != pb::MODEL_INTEGER, "--model lr, fm, mf or custom"};
   const Scope factorized = {models::get_model(kind).has_factors(), "--model fm or mf"};
-  const Scope ftrl = {options.optimizer == "ftrl", "--optimizer ftrl"};
+  // An unset optimizer may be inherited from --init-model. plan_job checks that it is.
+  const Scope ftrl = {predictive.is_active && options.optimizer.value_or("ftrl") == "ftrl",
+                      "--optimizer ftrl"};
   const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
   visit("seed", std::optional(options.seed), any, 0, UINT64_MAX);
   visit("staleness", std::optional(options.staleness_bound), any, 0, 1'000'000);

@@ -41,12 +41,24 @@ bool parse_setting(const std::string& text, std::string& value) {
 
 }  // namespace
 
+void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings) {
+  for (const char* name : {"learning-rate", "factor-learning-rate", "damping"})
+    settings.erase(name);
+}
+
 Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options) {
+  auto settings = model.job_settings();
+  if (model.tables().empty() || !model.tables(0).spec().blends_updates()) {
+    remove_legacy_rate_settings(settings);
+  }
+  if (!model.tables().empty()) {
+    options.initial_model = {model.tables(0).spec(), model.example_count(), model.shard_count()};
+  }
   Status status;
   std::string description;
   visit_model_options(options, [&](const char* name, auto& value) {
-    const auto entry = model.job_settings().find(name);
-    if (value || entry == model.job_settings().end()) return;
+    const auto entry = settings.find(name);
+    if (value || entry == settings.end()) return;
     description += fmt::format(" --{} {}", name, entry->second);
     if (parse_setting(entry->second, value.emplace())) return;
     status = make_error(ErrorCode::kDataLoss, "the model's job_settings has the invalid {} \"{}\"",

@@ -6,8 +6,12 @@
 // On a warm start, the model's settings hold unless an option changes them.
 namespace spotps::submit {
 
+// Removes the options that had another meaning under the update rule of release 0.1.0.
+void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);
+
 // Sets each model option that options leaves unset to the value that the model was trained with.
-// The options of one run, such as --epochs and --order, are not inherited.
+// The options of one run, such as --epochs and --order, are not inherited, and neither are the
+// legacy rates of a model without a table that blends updates. Also sets options.initial_model.
 Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options);
 
 // Records which of spec's settings given_options left to the model.

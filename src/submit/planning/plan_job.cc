@@ -61,15 +61,28 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   input.label_type = model.get_label_type();
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
-  if (model.is_predictive()) return plan_predictive_job(options, scratch_directory, workload, spec);
-  return plan_units(options, options.epoch_count.value_or(1),
-                    options.order.value_or(RowOrder::kTime), workload, spec);
+  if (!model.is_predictive()) {
+    return plan_units(options, options.epoch_count.value_or(1),
+                      options.order.value_or(RowOrder::kTime), workload, spec);
+  }
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
+  // Shards set the order of a push's keys, and so its rounding. A sequential job must give the same
+  // model on any fleet, and needs more shards only to hold a large --init-model.
+  if (spec.partition_count() == 1 && !options.shard_count) {
+    spec.set_shard_count(
+        std::max(kMinShardCount, options.initial_model ? options.initial_model->shard_count : 0));
+  }
+  return {};
 }
 
 }  // namespace
 
 Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scratch_directory) {
   ASSIGN_OR_RETURN(const pb::ModelKind kind, validate_job_options(options));
+  if (!options.optimizer && (options.l1 || options.l2)) {
+    return make_error(ErrorCode::kInvalidArgument, "--{} requires --optimizer ftrl",
+                      options.l1 ? "l1" : "l2");
+  }
   pb::JobSpec spec = make_base_spec(options);
   pb::Workload workload;
   workload.mutable_model()->set_kind(kind);

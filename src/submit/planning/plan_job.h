@@ -12,6 +12,14 @@ namespace spotps::submit {
 
 enum class RowOrder { kTime, kShuffle };
 
+// What the plan of a predictive job needs to know of --init-model.
+struct InitialModel {
+  pb::TableSpec table;
+  uint64_t example_count = 0;
+  uint32_t shard_count = 0;
+  std::string location;
+};
+
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.
 struct JobOptions {
   std::string model = "lr";
@@ -34,6 +42,7 @@ struct JobOptions {
 
   // lr, fm and mf.
   std::vector<std::string> validation_locations;  // Scores the search's candidates.
+  std::optional<InitialModel> initial_model;
   std::optional<std::string> optimizer;
   std::optional<float> learning_rate;
   std::optional<float> damping;

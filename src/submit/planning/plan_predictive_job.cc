@@ -1,5 +1,7 @@
 #include "submit/planning/plan_predictive_job.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <future>
 #include <set>
@@ -10,6 +12,7 @@
 #include "models/training/normalization.h"
 #include "submit/job_errors.h"
 #include "submit/planning/feature_coupling.h"
+#include "submit/planning/initial_rows.h"
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_table.h"
 #include "submit/planning/plan_units.h"
@@ -57,6 +60,19 @@ Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::
                                      scratch_directory + "/validation");
 }
 
+// Epochs that suit an empty model would overfit a trained one to the job's rows. The job's load
+// reports an unreadable model.
+void add_initial_rows(const InitialModel& model, const pb::Workload& workload,
+                      std::span<const float> key_scales, SampledRows& sample) {
+  Result<InitialRows> rows =
+      read_initial_rows(model.location, workload, sample.examples.keys, key_scales);
+  if (rows.ok()) {
+    sample.initial_rows = *std::move(rows);
+  } else {
+    spdlog::warn("the search starts without --init-model: {}", rows.status().message());
+  }
+}
+
 }  // namespace
 
 Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
@@ -84,7 +100,11 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   const bool has_one_epoch = options.epoch_count
                                  ? options.epoch_count == 1
                                  : workload.manifest().label_type() != pb::LABEL_REAL;
-  if (has_one_epoch) merge_singleton_keys(sample);
+  if (options.initial_model && workload.manifest().label_type() == pb::LABEL_REAL) {
+    add_initial_rows(*options.initial_model, workload, key_scales, sample);
+  } else if (has_one_epoch) {
+    merge_singleton_keys(sample);
+  }
   std::future<double> coupling =
       std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
   const Hyperparameters parameters = search_hyperparameters(options, workload, sample);

@@ -117,10 +117,16 @@ void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
   // plan_stripes has rounded the number of splits up.
   if (layout.shuffled_split_count() > 1) min_length = 1;
 
+  // These units must cover exactly the first epoch. A single section divides the work evenly.
+  const uint64_t admission_unit_count = workload.training().admission_unit_count();
   uint64_t first_unit = 0;
   for (uint64_t begin = 0, end = 0; begin < work_length;) {
     end = find_split_end(workload, epoch_length, std::min(end + min_length, work_length));
-    const uint64_t end_unit = (models::get_part_offset(2 * unit_count, end, work_length) + 1) / 2;
+    uint64_t end_unit = (models::get_part_offset(2 * unit_count, end, work_length) + 1) / 2;
+    if (first_unit < admission_unit_count && end_unit >= admission_unit_count && !has_free_seeks) {
+      end_unit = admission_unit_count;
+      end = epoch_length;
+    }
     if (end_unit == first_unit) continue;
     if (end_unit == unit_count) end = work_length;
     layout.add_section_unit_counts(end_unit - std::exchange(first_unit, end_unit));

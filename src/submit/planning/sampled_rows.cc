@@ -1,6 +1,7 @@
 #include "submit/planning/sampled_rows.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 
@@ -8,6 +9,7 @@
 #include "base/heap_prefault.h"
 #include "data/input_segments.h"
 #include "models/input_sample.h"
+#include "models/training/normalization.h"
 
 namespace spotps::submit {
 namespace {
@@ -66,6 +68,76 @@ float measure_value_scale(const SampledRows& sample) {
   }
   const auto scale = static_cast<float>(std::sqrt(square_sum / std::max(count, 1.0)));
   return std::isnormal(scale * scale) ? scale : 1;
+}
+
+// Lists the most frequent keys whose values are too small for a run to scale up by itself.
+void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& training) {
+  constexpr size_t kMaxKeyCount = 1024;  // Bounds the size of the JobSpec.
+  constexpr uint32_t kMinCount = 32;
+  constexpr double kMaxScaleFraction = 1.0 / 64;
+  constexpr double kMinScale = 1e-15;  // Accumulators hold its square in float32.
+  struct KeyValues {
+    uint64_t key = 0;
+    uint32_t count = 0;
+    double square_sum = 0;
+
+    double get_scale() const { return models::kMaxScaleRatio * std::sqrt(square_sum / count); }
+  };
+  const models::UnitExamples& examples = sample.examples;
+  if (examples.values.empty()) return;
+  std::vector<KeyValues> keys(examples.keys.size());
+  for (size_t offset = 0; offset < examples.row_offsets[sample.input_row_count]; ++offset) {
+    const double value = examples.values[offset];
+    KeyValues& key = keys[examples.key_indexes[offset]];
+    key.count += value != 0;
+    key.square_sum += value * value;
+  }
+  for (size_t index = 0; index < keys.size(); ++index) keys[index].key = examples.keys[index];
+  std::erase_if(keys, [&](const KeyValues& key) {
+    return key.count < kMinCount || key.get_scale() > kMaxScaleFraction * training.value_scale();
+  });
+  std::ranges::stable_sort(keys, std::greater(), &KeyValues::count);
+  keys.resize(std::min(keys.size(), kMaxKeyCount));
+  std::ranges::sort(keys, {}, &KeyValues::key);
+  for (const KeyValues& key : keys) {
+    training.add_small_value_keys(key.key);
+    training.add_small_value_scales(std::max(key.get_scale(), kMinScale));
+  }
+}
+
+// Returns the divisor with which squared gradients add up to the curvature, as they do without
+// weights. A few rows must not set it, so the highest tenth of the weights is capped, separately
+// for the labels on each side of their mean.
+double measure_weight_scale(const SampledRows& sample, double mean_label) {
+  constexpr size_t kCappedDivisor = 10;
+  const models::UnitExamples& examples = sample.examples;
+  if (examples.weights.empty()) return 1;
+  std::array<std::vector<float>, 2> side_weights;
+  for (size_t row = 0; row < sample.input_row_count; ++row) {
+    const float weight = examples.weights[row];
+    if (weight > 0) side_weights[examples.labels[row] > mean_label].push_back(weight);
+  }
+  std::array<float, 2> max_weights = {};
+  for (size_t side = 0; side < side_weights.size(); ++side) {
+    std::vector<float>& weights = side_weights[side];
+    if (weights.empty()) continue;
+    const auto quantile = weights.end() - 1 - std::ssize(weights) / kCappedDivisor;
+    std::nth_element(weights.begin(), quantile, weights.end());
+    max_weights[side] = *quantile;
+  }
+  const auto sum_rows = [&](auto get_term) {
+    double sum = 0;
+    for (size_t row = 0; row < sample.input_row_count; ++row) {
+      const double label = examples.labels[row];
+      const double weight = std::min(examples.weights[row], max_weights[label > mean_label]);
+      sum += weight * get_term(weight, label);
+    }
+    return sum;
+  };
+  const double mean = sum_rows([](double, double label) { return label; }) /
+                      sum_rows([](double, double) { return 1; });
+  return sum_rows([&](double weight, double label) { return weight * std::pow(label - mean, 2); }) /
+         sum_rows([&](double, double label) { return std::pow(label - mean, 2); });
 }
 
 }  // namespace
@@ -169,11 +241,9 @@ pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType lab
     training.set_label_mean(mean);
     training.set_label_stddev(make_scale(std::sqrt(divide(square_sum, weight_sum))));
   }
-  // With this divisor, squared gradients add up to the curvature, as they do without weights.
-  training.set_weight_scale(make_scale(
-      divide(sum_rows([&](size_t row) { return examples.get_weight(row) * get_square(row); }),
-             square_sum)));
+  training.set_weight_scale(make_scale(measure_weight_scale(sample, mean)));
   training.set_value_scale(measure_value_scale(sample));
+  add_small_value_keys(sample, training);
   return training;
 }
 

@@ -7,6 +7,13 @@
 
 namespace spotps::submit {
 
+// The normalized rows that --init-model has for a sample's keys.
+struct InitialRows {
+  std::vector<uint32_t> key_indexes;
+  std::vector<float> values;        // For each key: the weight, then the factors.
+  std::vector<float> accumulators;  // For each key: the weight's, then the factors'.
+};
+
 // Runs of consecutive rows from across the input, in input order, followed by such runs of the
 // validation input. A small input is included completely.
 struct SampledRows {
@@ -14,6 +21,7 @@ struct SampledRows {
   size_t input_row_count = 0;
   // This many first keys stand for keys that occur once, and must not be trained.
   size_t merged_key_count = 0;
+  InitialRows initial_rows;  // Where the search's trials start. Only for ratings.
 };
 
 struct SampleOptions {

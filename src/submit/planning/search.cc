@@ -51,6 +51,40 @@ struct Trial {
   double forecast_loss = 0;     // Each block of the second half before its first step.
 };
 
+// Returns the table of --init-model if its rates hold for this job. They do not if they are for the
+// update rule of release 0.1.0, or if the job's input outweighs the model's.
+const pb::TableSpec* find_continued_rates(const JobOptions& options, const pb::Workload& workload) {
+  constexpr uint64_t kMaxSizeRatio = 2;
+  const std::optional<InitialModel>& model = options.initial_model;
+  const bool is_continued =
+      model && model->table.blends_updates() &&
+      model->table.column_groups_size() == (workload.model().factor_count() > 0 ? 2 : 1) &&
+      workload.manifest().estimated_row_count() <= kMaxSizeRatio * model->example_count;
+  return is_continued ? &model->table : nullptr;
+}
+
+// Replaces each rate that options leaves unset, and its initial accumulator, with those of table,
+// unless it is over max_rate_ratio times as high.
+Hyperparameters keep_rates(const pb::TableSpec& table, const JobOptions& options,
+                           const pb::Workload& workload, float max_rate_ratio,
+                           Hyperparameters parameters) {
+  const auto keep_group = [&](int index, float& rate, float& initial_accumulator) {
+    const pb::ColumnGroup& group = table.column_groups(index);
+    const float kept_rate =
+        group.learning_rate() / models::get_label_scale(workload.training(), index);
+    if (rate > max_rate_ratio * kept_rate) return;
+    rate = kept_rate;
+    initial_accumulator = group.initial_accumulator();
+  };
+  if (!options.learning_rate) {
+    keep_group(0, parameters.learning_rate, parameters.initial_accumulator);
+  }
+  if (!options.factor_learning_rate && table.column_groups_size() > 1) {
+    keep_group(1, parameters.factor_learning_rate, parameters.factor_initial_accumulator);
+  }
+  return parameters;
+}
+
 // Returns where the search starts.
 Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& workload,
                               const SampledRows& sample) {
@@ -74,13 +108,14 @@ enum class Purpose { kWholePeriod, kFuture, kUnknown };
 
 class Search {
  public:
-  Search(const JobOptions& options, const pb::Workload& workload, const SampledRows& sample)
+  Search(const JobOptions& options, const pb::Workload& workload, const SampledRows& sample,
+         const Hyperparameters& defaults)
       : options_(options),
         workload_(workload),
         model_(models::get_model(workload.model().kind())),
         sample_(sample),
         examples_(sample.examples),
-        defaults_(make_defaults(options, workload, sample)) {
+        defaults_(defaults) {
     split_rows(defaults_.order == RowOrder::kTime ? Purpose::kUnknown : Purpose::kWholePeriod);
   }
 
@@ -365,7 +400,21 @@ class Search {
     const pb::TrainingSettings& training = workload_.training();
     model.get_states(key_count - 1)->initial_weight =
         model_.compute_score(training.label_mean()) / training.label_stddev();
+    load_initial_rows(factor_count, model);
     return model;
+  }
+
+  void load_initial_rows(uint32_t factor_count, models::LocalModel& model) const {
+    const InitialRows& rows = sample_.initial_rows;
+    for (size_t index = 0; index < rows.key_indexes.size(); ++index) {
+      const size_t key = rows.key_indexes[index];
+      const float* const values = &rows.values[index * (1 + workload_.model().factor_count())];
+      model.get_states(key)[0].initial_weight = values[0];
+      model.get_states(key)[0].accumulator += rows.accumulators[2 * index];
+      if (factor_count == 0) continue;
+      model.get_states(key)[1].accumulator += rows.accumulators[2 * index + 1];
+      std::copy_n(values + 1, factor_count, model.get_factors(key));
+    }
   }
 
   const JobOptions& options_;
@@ -398,16 +447,39 @@ bool extrapolates_rate(const JobOptions& options, const pb::Workload& workload,
          workload.manifest().estimated_row_count() > kMinSizeRatio * sample.input_row_count;
 }
 
+Hyperparameters search_rates(const JobOptions& options, const pb::Workload& workload,
+                             const SampledRows& sample) {
+  const Hyperparameters defaults = make_defaults(options, workload, sample);
+  Search search(options, workload, sample, defaults);
+  if (!extrapolates_rate(options, workload, sample)) return search.run();
+  std::future<KeyClasses> key_classes = std::async(
+      std::launch::async, [&] { return measure_key_classes(sample, workload, defaults); });
+  const Hyperparameters parameters = search.run();
+  return raise_rate_for_rare_keys(key_classes.get(), parameters);
+}
+
 }  // namespace
 
+// A warm start keeps its model's rates. With binary labels the trials start from an empty model,
+// and override those only if the input drifts, which makes the model's history obsolete, or if they
+// are clearly too low.
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample) {
-  if (!extrapolates_rate(options, workload, sample)) return Search(options, workload, sample).run();
-  std::future<KeyClasses> key_classes = std::async(std::launch::async, [&] {
-    return measure_key_classes(sample, workload, make_defaults(options, workload, sample));
-  });
-  const Hyperparameters parameters = Search(options, workload, sample).run();
-  return raise_rate_for_rare_keys(key_classes.get(), parameters);
+  constexpr float kMaxNoiseRateRatio = 2;
+  const pb::TableSpec* const table = find_continued_rates(options, workload);
+  if (table == nullptr) return search_rates(options, workload, sample);
+  if (!models::get_model(workload.model().kind()).has_real_labels()) {
+    const Hyperparameters parameters = search_rates(options, workload, sample);
+    const bool is_drifting = parameters.cooldown_row_count == 0;
+    return is_drifting ? parameters
+                       : keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
+  }
+  const Hyperparameters defaults =
+      keep_rates(*table, options, workload, HUGE_VALF, make_defaults(options, workload, sample));
+  JobOptions fixed_options = options;
+  fixed_options.learning_rate = defaults.learning_rate;
+  fixed_options.factor_learning_rate = defaults.factor_learning_rate;
+  return Search(fixed_options, workload, sample, defaults).run();
 }
 
 }  // namespace spotps::submit

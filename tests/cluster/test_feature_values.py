@@ -1,0 +1,61 @@
+"""No legal value, and no single row, keeps a model from learning."""
+
+import numpy as np
+import pytest
+
+from planted_clicks import FinishedJob, draw_clicks, write_csv
+
+
+def write_real_column(path, row_count, seed, scale):
+    values = np.random.default_rng(seed + 100).normal(size=row_count)
+    columns = draw_clicks(row_count, seed, (50, 20), bias=1.5 * values - 1.5)
+    return write_csv(path, columns | {"x": values * scale})
+
+
+@pytest.mark.parametrize("model", ["lr", "fm"])
+def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model):
+    def compute_loss(scale):
+        return FinishedJob(
+            tmp_path / f"out-{scale}", "--model", model, "--real-columns", "x",
+            "--data", write_real_column(tmp_path / f"train-{scale}.csv", 50_000, 1, scale),
+            "--validation", write_real_column(tmp_path / f"held-out-{scale}.csv", 10_000, 2, scale)
+        ).read_report()["validation_log_loss"]
+
+    expected = compute_loss(1)
+    for scale in (1e-12, 1e-6, 1e6, 1e18):
+        assert compute_loss(scale) == pytest.approx(expected, rel=0.005), scale
+
+
+@pytest.mark.parametrize("model", ["lr", "fm"])
+def test_one_value_at_the_limit_is_trained_on(tmp_path, model):
+    columns = draw_clicks(50_000, 1)
+    values = np.random.default_rng(2).integers(100, size=50_000)
+    values[30_000 + np.argmin(columns["label"][30_000:])] = 2**63 - 1
+    job = FinishedJob(tmp_path / "out", "--model", model, "--real-columns", "x",
+                      "--data", write_csv(tmp_path / "train.csv", columns | {"x": values}))
+    assert job.read_report()["example_count"] == 50_000
+
+
+def draw_interacting_lines(row_count, seed):
+    generator = np.random.default_rng(seed)
+    values = generator.integers(50, size=(row_count, 5))
+    labels = generator.random(row_count) < np.where((values[:, 0] + values[:, 1]) % 2, 0.7, 0.1)
+    return [f"{int(label)} {' '.join(f'{key}:1' for key in keys)}\n"
+            for label, keys in zip(labels, (values + 200 * np.arange(5)).tolist())]
+
+
+@pytest.mark.parametrize("repeat_count, long_row_count", [(300, 1), (3000, 1), (300, 10)])
+def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_count, long_row_count):
+    held_out = tmp_path / "held-out.svm"
+    held_out.write_text("".join(draw_interacting_lines(10_000, 2)))
+
+    def compute_loss(name, lines):
+        (tmp_path / f"{name}.svm").write_text("".join(lines))
+        return FinishedJob(tmp_path / name, "--model", "fm", "--data", tmp_path / f"{name}.svm",
+                           "--validation", held_out).read_report()["validation_log_loss"]
+
+    lines = draw_interacting_lines(100_000, 1)
+    expected = compute_loss("plain", lines)
+    for index in range(long_row_count):
+        lines[50_000 + 4000 * index] = f"0 {'7:1 ' * repeat_count}210:1\n"
+    assert compute_loss("repeated", lines) < 1.01 * expected
