@@ -19,7 +19,9 @@ Result<JobOptions> add_model_input_options(JobOptions options,
                       "--negative-sampling-rate requires click labels, and --model is mf");
   }
   schema.set_reserves_intercept_key(models::get_model(kind).is_predictive());
-  if (init_model_directory.empty() || options.input.locations.empty()) return options;
+  // A custom job's workers may read their own input.
+  const bool has_input = !options.input.locations.empty() || kind == pb::MODEL_CUSTOM;
+  if (init_model_directory.empty() || !has_input) return options;
   const Result<pb::ModelMetadata> metadata = models::read_model_metadata(init_model_directory);
   RETURN_IF_ERROR(name_option("--init-model " + object_store::redact_location(init_model_directory),
                               metadata.status()));

@@ -53,3 +53,14 @@ def test_validation_units_read_the_exported_model(tmp_path):
                               ["--expiry-runs=1", "--admission-count=2", "--unit-size=50"])
     assert model["weights"].keys.tolist() == [admitted_key]
     assert pulled_rows and (np.array(pulled_rows) == model["weights"].lookup(keys)).all()
+
+
+def test_warm_start_without_data_keeps_admission_and_expiry(tmp_path):
+    def run_night(name, keys, arguments, init_model=None):
+        job = spotps.Job([spotps.Table("weights")], 1, 1, init_model=init_model)
+        return run_custom_job(job, tmp_path / name,
+                              lambda unit: unit.update("weights", keys, np.ones(len(keys))),
+                              arguments)[0]
+
+    model = run_night("first", [1, 1], ["--expiry-runs=1", "--admission-count=2"])
+    assert run_night("second", [2, 2, 3], [], model.directory)["weights"].keys.tolist() == [2]
