@@ -52,9 +52,11 @@ class InputReader {
                                           .uses_field_indexes = true},
                                          scratch_directory);
     };
+    const std::optional<pb::LabelType> label_type =
+        has_labels ? models::find_label_type(model) : pb::LABEL_IGNORED;
     ASSIGN_OR_RETURN(pb::Manifest manifest,
-                     has_labels ? models::make_manifest_with_detected_labels(make_manifest)
-                                : make_manifest(pb::LABEL_IGNORED));
+                     label_type ? make_manifest(*label_type)
+                                : models::make_manifest_with_detected_labels(make_manifest));
     ASSIGN_OR_RETURN(uint32_t field_count, models::get_field_count(manifest));
     field_count = std::max(field_count, model.model_settings().field_count());
     return std::make_unique<InputReader>(std::move(manifest), field_count);

@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "base/file_system.h"
+#include "models/custom/custom_manifest.h"
 #include "models/store/model_input.h"
 #include "submit/commit_history.h"
 #include "submit/input_comparison.h"
@@ -102,6 +103,7 @@ class ResultWriter {
     // The conversion of the job has replaced them, so a warm start must not inherit them.
     if (!spec.legacy_tables().empty())
       remove_legacy_rate_settings(*metadata.mutable_job_settings());
+    models::store_detected_label_type(workload_, metadata);
     store_command_identity(options_.command_identity, metadata);
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());

@@ -7,6 +7,10 @@
 namespace spotps::models {
 namespace {
 
+constexpr const char* kGivenLabelTypeSetting = "label-type";
+// Unlike the other, a warm start does not inherit it.
+constexpr const char* kDetectedLabelTypeSetting = "detected-label-type";
+
 Result<bool> has_real_labels(const pb::Manifest& manifest) {
   size_t row_count = 0;
   size_t real_label_count = 0;
@@ -30,6 +34,27 @@ Result<pb::Manifest> make_manifest_with_detected_labels(
   if (!real_manifest.ok()) return binary_manifest;
   ASSIGN_OR_RETURN(const bool is_real, has_real_labels(*real_manifest));
   return is_real ? real_manifest : binary_manifest;
+}
+
+void store_detected_label_type(const pb::Workload& workload, pb::ModelMetadata& model) {
+  if (workload.model().kind() != pb::MODEL_CUSTOM || !workload.has_manifest() ||
+      model.job_settings().contains(kGivenLabelTypeSetting)) {
+    return;
+  }
+  (*model.mutable_job_settings())[kDetectedLabelTypeSetting] =
+      pb::LabelType_Name(workload.manifest().label_type());
+}
+
+std::optional<pb::LabelType> find_label_type(const pb::ModelMetadata& model) {
+  for (const char* name : {kGivenLabelTypeSetting, kDetectedLabelTypeSetting}) {
+    const auto entry = model.job_settings().find(name);
+    pb::LabelType label_type = {};
+    if (entry != model.job_settings().end() && pb::LabelType_Parse(entry->second, &label_type)) {
+      return label_type;
+    }
+  }
+  if (model.model_settings().kind() == pb::MODEL_MF) return pb::LABEL_REAL;
+  return std::nullopt;
 }
 
 Result<uint32_t> get_field_count(const pb::Manifest& manifest) {

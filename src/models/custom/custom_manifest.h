@@ -2,7 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+
 #include "data/manifest.h"
+#include "models/store/model.pb.h"
+#include "models/workload.pb.h"
 
 namespace spotps::models {
 
@@ -10,6 +14,13 @@ namespace spotps::models {
 // sample has other numbers, so that a few wrong ones are still malformed rows.
 Result<pb::Manifest> make_manifest_with_detected_labels(
     absl::FunctionRef<Result<pb::Manifest>(pb::LabelType)> make_manifest);
+
+// Records in a custom model the label type of its job, if that was detected.
+void store_detected_label_type(const pb::Workload& workload, pb::ModelMetadata& model);
+
+// Returns the label type of a custom or mf model's job. Releases up to 0.3.0 did not record a
+// detected one.
+std::optional<pb::LabelType> find_label_type(const pb::ModelMetadata& model);
 
 // Returns kInvalidArgument if a file stores no fields.
 Result<uint32_t> get_field_count(const pb::Manifest& manifest);
