@@ -1,17 +1,13 @@
 # Python's `Predictor` cannot be given a column whose name is not UTF-8
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_predictor_accepts_its_own_latin_1_column_name`
-- **Known issue:** Python's `Predictor` cannot be given a column whose name is not UTF-8.
 
-## Findings
+`columns` replaced the bytes that are not UTF-8, so a row with its names was refused. Names are now decoded, and names and values
+encoded, with `surrogateescape`, as Python does for file names. `JobInfo.field_names` is only for display, and still replaces such
+bytes.
 
-- **Trigger:** train on a Latin-1 CSV with a non-ASCII column name. Pass a row with the names of `predictor.columns`.
-- **Actual:** `ValueError: the model has no column "caf\xef\xbf\xbd", and its column "caf\xe9" is missing`. `predict` scores the file.
-- **Cause (from reading; the control agrees):** `decode_names` replaces invalid bytes, and `RowConverter::add_cells` (`python/native/predictor.cc`) encodes every name as UTF-8, a `bytes` name as its `repr`.
-- **Runs:** 3 of 3. **Control:** a UTF-8 file.
-
-No fix was tried. **Cost:** none.
+**Cost:** Python's `Predictor` copies each text once; not measured.

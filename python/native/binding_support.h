@@ -51,10 +51,11 @@ Array<Value> make_array(std::span<const Value> values, py::handle owner = {}) {
 }
 
 // A column's name may be in any encoding that extends ASCII.
-inline py::list decode_names(const std::vector<std::string>& names) {
+inline py::list decode_names(const std::vector<std::string>& names,
+                             const char* error_handler = "replace") {
   py::list texts;
   for (const std::string& name : names)
-    texts.append(py::bytes(name).attr("decode")("utf-8", "replace"));
+    texts.append(py::bytes(name).attr("decode")("utf-8", error_handler));
   return texts;
 }
 

@@ -56,12 +56,12 @@ class RowConverter {
   }
 
   std::string_view view_text(py::handle text) {
-    texts_.push_back(py::reinterpret_borrow<py::object>(text));
-    if (PyBytes_Check(text.ptr())) return py::reinterpret_borrow<py::bytes>(text);
-    Py_ssize_t size = 0;
-    const char* bytes = PyUnicode_AsUTF8AndSize(text.ptr(), &size);
-    if (bytes == nullptr) throw py::error_already_set();
-    return {bytes, static_cast<size_t>(size)};
+    texts_.push_back(PyBytes_Check(text.ptr())
+                         ? py::reinterpret_borrow<py::object>(text)
+                         : py::reinterpret_steal<py::object>(
+                               PyUnicode_AsEncodedString(text.ptr(), "utf-8", "surrogateescape")));
+    if (!texts_.back()) throw py::error_already_set();
+    return py::reinterpret_borrow<py::bytes>(texts_.back());
   }
 
   py::function convert_other_;
@@ -90,7 +90,9 @@ void bind_predictor(py::module_& module) {
         return unwrap_result(call_without_gil([&] { return Predictor::open(location); }));
       }))
       .def("list_columns",
-           [](const Predictor& predictor) { return decode_names(predictor.list_columns()); })
+           [](const Predictor& predictor) {
+             return decode_names(predictor.list_columns(), "surrogateescape");
+           })
       .def("predict", &predict_rows);
   module.def("normalize_time", [](std::string_view text) {
     std::string buffer;

@@ -49,7 +49,10 @@ class Predictor:
 
     @property
     def columns(self) -> list[str]:
-        """The model's feature columns; none for LIBSVM. A field of a struct is "parent.field"."""
+        """The model's feature columns; none for LIBSVM. A field of a struct is "parent.field".
+
+        Bytes that are not UTF-8 are escaped as by the error handler "surrogateescape".
+        """
         return self._predictor.list_columns()
 
     def predict(self, rows: Iterable[Mapping[Any, Any]]) -> NDArray[np.float32]:

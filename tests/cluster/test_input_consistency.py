@@ -136,8 +136,6 @@ def test_typed_number_fits_a_column_with_decimal_commas(tmp_path, value):
     assert str(predict_row(model, {"price": value})) == str(predict_row(model, {"price": "1,125"}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="columns replaces the bytes that are not UTF-8")
 def test_predictor_accepts_its_own_latin_1_column_name(tmp_path):
     model = train_on_text(tmp_path, "label,caf\xe9\n" + "1,a\n0,b\n" * 100, encoding="latin-1")
     lines = run_spotps("predict", "--model", model, "--data", tmp_path / "train.csv").stdout.split()
