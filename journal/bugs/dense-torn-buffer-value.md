@@ -1,19 +1,16 @@
 # A unit reads a buffer value that no unit wrote, if its Dense module has under 8 parameter values
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_dense_reads.py::test_buffer_value_of_module_without_parameters_is_read_whole`
-- **Known issue:** In a `Dense` module with under 8 parameter values, a unit can read an `int64` or `float64` buffer value whose bytes come from two commits.
 
-## Findings
+A counter that went from 255 to 256 was read as 0 or 511. The table's rows were narrower than the value's 8 bytes, and a pull may
+return two shards as of different commits.
 
-- **Trigger:** a `Dense` module with an `int64` or `float64` buffer and fewer than 8 parameter values, such as a running normalizer without any, or `BatchNorm1d(1)`.
-  A unit pulls while another commits. No fault. The test repeats `train_unit` during a push; three ordinary worker processes showed it in 5 of 6 jobs of 480 units, under kills and pauses.
-- **Actual:** a counter that goes from 255 to 256 or back is read as 0 or 511. A unit that increments it would commit that value.
-- **Cause (from reading; the control agrees):** `choose_dimension` (`python/spotps/torch/matrix_packing.py`) counts only parameters, so a row is narrower than one value's 8 bytes.
-  `place_groups` (`dense_buffers.py`) then spreads the value over rows of different shards.
-- **Runs:** 3 of 3. **Control:** the module also has a parameter of 16 values.
+A larger default dimension was rejected, because a warm start cannot change the dimension. If a value is wider than a row, the
+buffers now have keys whose `mix64` has the same upper 32 bits. They are then in one shard for any shard count, and a shard is
+read as of one commit.
 
-No fix was tried. **Cost:** none.
+**Cost:** such a table's buffers are all on one shard.

@@ -17,8 +17,6 @@ def make_network():
     return spotps_torch.Dense("dense", module)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a row is narrower than one value of the buffer")
 def test_buffer_value_of_module_without_parameters_is_read_whole(tmp_path):
     writer, reader = make_network(), make_network()
     job = spotps.Job(spotps_torch.make_tables(writer), 2, CLOCK_COUNT, staleness_bound=0)

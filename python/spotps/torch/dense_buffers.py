@@ -1,7 +1,7 @@
 """The rows of a Dense module's buffers. This is a stored format; see docs/model-format.md.
 
-A buffer is a sequence of groups, each of which is decoded on its own. A group lies in one row if it
-fits one, because a pull may return two rows as of different commits.
+A buffer is a sequence of groups, each of which is decoded on its own. A pull may return two shards
+as of different commits, so a group lies in one row, or else all the rows lie in one shard.
 """
 
 from __future__ import annotations
@@ -13,7 +13,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from spotps.torch.dense_rows import FIRST_BUFFER_KEY, Values, make_keys
+from spotps.torch.dense_rows import FIRST_BUFFER_KEY, Values, invert_mix, make_keys
 
 # Tables hold only finite values. A group of float32 values therefore ends with a bit mask of those
 # that are not finite, which are stored without this bit. Other types are stored byte by byte.
@@ -84,6 +84,8 @@ class BufferLayout:
             self._positions[name] = place_groups(group_count, group_size, offset, dimension)
             offset = int(self._positions[name].max(initial=offset - 1)) + 1
         self.keys = make_keys(FIRST_BUFFER_KEY, offset, dimension)
+        if any(positions.shape[1] > dimension for positions in self._positions.values()):
+            self.keys = invert_mix(self.keys)
 
     def encode_rows(self, buffers: Mapping[str, torch.Tensor], fill_value: float) -> Values:
         """Returns the rows of keys, with fill_value outside the given buffers."""
