@@ -38,6 +38,10 @@ struct UnitMetrics {
   double loss_sum = 0;
   double label_sum = 0;
   uint64_t bad_row_count = 0;
+  // The sums are of weights that are scaled to a mean of 1. This is their mean before that scaling,
+  // by which a validation unit counts among the others.
+  double mean_weight = 1;
+  bool has_loss = true;  // A validation unit without one counts in no validation figure.
 };
 
 // One table's part of Unit::start_pulls.

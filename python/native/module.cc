@@ -154,9 +154,13 @@ void bind_unit(py::module_& module) {
       .def("update", &update_rows<float>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update", &update_rows<int64_t>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("set_metrics",
-           [](SharedUnit& shared, uint64_t example_count, double loss_sum, double label_sum) {
+           [](SharedUnit& shared, uint64_t example_count, std::optional<double> loss_sum,
+              double label_sum) {
              raise_if_error(shared.call([&](Unit& unit) {
-               return unit.set_metrics({example_count, loss_sum, label_sum});
+               return unit.set_metrics({.example_count = example_count,
+                                        .loss_sum = loss_sum.value_or(0),
+                                        .label_sum = label_sum,
+                                        .has_loss = loss_sum.has_value()});
              }));
            })
       .def("set_loss",

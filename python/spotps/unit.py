@@ -135,7 +135,8 @@ class Unit:
         rows = convert_stored_rows(table_info, len(key_array), values)
         self._native_unit.assign(table_info.index, key_array, rows.view(np.uint8), if_absent)
 
-    def set_metrics(self, example_count: int, loss_sum: float = 0, label_sum: float = 0) -> None:
+    def set_metrics(self, example_count: int, loss_sum: float | None = None,
+                    label_sum: float = 0) -> None:
         """Sets what the unit adds to status and the report, if it is saved."""
         self._native_unit.set_metrics(example_count, loss_sum, label_sum)
 

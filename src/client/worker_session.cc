@@ -9,6 +9,7 @@
 #include "base/text_format.h"
 #include "client/request_limit.h"
 #include "protocol/messaging.h"
+#include "protocol/training_clocks.h"
 #include "rpc/timing.h"
 
 namespace spotps::client {
@@ -30,6 +31,16 @@ uint32_t convert_to_microseconds(base::Duration duration) {
 AttemptEvent convert_to_event(PushOutcome outcome) {
   if (outcome == PushOutcome::kSaved) return AttemptEvent::kSaved;
   return outcome == PushOutcome::kRejected ? AttemptEvent::kRejected : AttemptEvent::kUnknown;
+}
+
+pb::WeightedMetrics make_weighted_metrics(const UnitMetrics& metrics) {
+  pb::WeightedMetrics weighted;
+  if (!metrics.has_loss) return weighted;
+  weighted.set_example_count(metrics.example_count);
+  weighted.set_weight_sum(metrics.mean_weight * static_cast<double>(metrics.example_count));
+  weighted.set_loss_sum(metrics.mean_weight * metrics.loss_sum);
+  weighted.set_label_sum(metrics.mean_weight * metrics.label_sum);
+  return weighted;
 }
 
 Status make_ended_error() { return {ErrorCode::kAborted, "the worker has left the job"}; }
@@ -170,6 +181,9 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
   commit_metrics.set_loss_sum(metrics.loss_sum);
   commit_metrics.set_label_sum(metrics.label_sum);
   commit_metrics.set_bad_row_count(metrics.bad_row_count);
+  if (attempt.grant.unit.clock >= protocol::get_training_clock_count(spec_)) {
+    *commit_metrics.mutable_weighted() = make_weighted_metrics(metrics);
+  }
   for (const base::Buffer& slice : slices) attempt.push_byte_count += slice.size();
   attempt.waiting_push = {std::move(slices), std::move(commit_metrics)};
   start_waiting_push(attempt);

@@ -19,8 +19,9 @@ std::string get_file_name(const pb::PackedWorkload& packed) {
   return fmt::format(".workload-{:016x}.zst", packed.checksum());
 }
 
-Result<std::string> read_workload_file(const pb::PackedWorkload& packed) {
-  ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(packed.directory()));
+Result<std::string> read_workload_file(const pb::PackedWorkload& packed,
+                                       const object_store::RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(packed.directory(), retry));
   Result<std::string> frame = directory->read_file(get_file_name(packed));
   if (frame.ok()) return frame;
   return make_error(
@@ -89,10 +90,11 @@ std::optional<pb::Workload> parse_workload_summary(const std::string& packed_wor
   return workload;
 }
 
-Result<std::string> unpack_workload(const pb::PackedWorkload& packed) {
+Result<std::string> unpack_workload(const pb::PackedWorkload& packed,
+                                    const object_store::RetryPolicy& retry) {
   std::string frame = packed.frame();
   if (frame.empty()) {
-    ASSIGN_OR_RETURN(frame, read_workload_file(packed));
+    ASSIGN_OR_RETURN(frame, read_workload_file(packed, retry));
   }
   if (ZSTD_getFrameContentSize(frame.data(), frame.size()) == packed.byte_count()) {
     std::string bytes(packed.byte_count(), '\0');

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "models/workload.pb.h"
+#include "object_store/retry_policy.h"
 
 // A JobSpec must fit one etcd value, but a workload lists any number of input files.
 namespace spotps::models {
@@ -16,7 +17,8 @@ Result<std::string> pack_workload(const std::string& serialized_workload,
                                   const std::string& directory);
 
 // Returns the serialized workload.
-Result<std::string> unpack_workload(const pb::PackedWorkload& packed);
+Result<std::string> unpack_workload(const pb::PackedWorkload& packed,
+                                    const object_store::RetryPolicy& retry = {});
 
 // Returns what a result of pack_workload that refers to a file keeps without that file: the
 // workload except for its manifests' files and layouts. Release 0.2.0 kept nothing.

@@ -6,6 +6,7 @@
 #include "protocol/shard_map.h"
 #include "protocol/spec_version.h"
 #include "protocol/training_clocks.h"
+#include "protocol/weighted_metrics.h"
 #include "protocol/worker_usage.h"
 
 namespace spotps::protocol {
@@ -279,6 +280,7 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
   if (commit.clock() == kLoadClock) return;
   fields_.set_committed_unit_count(get_committed_unit_count() + unit_count);
   if (commit.clock() >= get_training_clock_count(get_spec())) {
+    add_weighted_metrics(commit.metrics(), *fields_.mutable_validation_totals());
     return add_metrics(commit.metrics(), *fields_.mutable_validation_totals());
   }
   add_metrics(commit.metrics(), *fields_.mutable_totals());

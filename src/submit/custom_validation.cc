@@ -5,6 +5,7 @@
 #include "data/input_files.h"
 #include "models/custom/custom_manifest.h"
 #include "models/workload.h"
+#include "protocol/weighted_metrics.h"
 #include "submit/planning/job_settings.h"
 #include "submit/validation.h"
 
@@ -27,10 +28,10 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
 
 protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status) {
   if (!workload.has_validation_manifest()) return protocol::Json::object();
-  const pb::UnitMetrics& totals = status.validation_totals();
-  if (totals.example_count() == 0 || totals.loss_sum() == 0) return protocol::Json::object();
-  const double loss = totals.loss_sum() / totals.example_count();
-  const double mean_label = totals.label_sum() / totals.example_count();
+  const pb::WeightedMetrics totals = protocol::get_weighted_metrics(status.validation_totals());
+  if (totals.weight_sum() == 0) return protocol::Json::object();
+  const double loss = totals.loss_sum() / totals.weight_sum();
+  const double mean_label = totals.label_sum() / totals.weight_sum();
   protocol::Json fields = {{"validation_example_count", totals.example_count()},
                            {"validation_mean_label", mean_label},
                            {"validation_loss", loss}};

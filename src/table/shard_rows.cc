@@ -26,13 +26,15 @@ void assign_rows(const protocol::Block& block, size_t first_index,
   const std::byte* source = block.values + first_index * block.row_bytes;
   auto new_index = batch.new_indexes.begin();
   for (size_t index = 0; index < batch.rows.size(); ++index, source += block.row_bytes) {
-    const bool is_new = new_index != batch.new_indexes.end() && *new_index == index;
+    bool is_new = new_index != batch.new_indexes.end() && *new_index == index;
     if (is_new) ++new_index;
+    // A key that is not admitted has only a count, and zeros as its state.
+    is_new |= protocol::read_row_metadata(layout, batch.rows[index]).missing_occurrence_count > 0;
     // A row that keeps its values takes the metadata, so that it does not expire.
     const size_t offset =
         is_new || block.operation == Operation::kAssign ? 0 : layout.metadata_offset;
     if (block.row_bytes < layout.row_bytes) {
-      if (is_new) std::memcpy(batch.rows[index], source, block.row_bytes);  // New rows are zero.
+      if (is_new) std::memcpy(batch.rows[index], source, block.row_bytes);
       protocol::write_row_metadata(layout, {}, batch.rows[index]);
       continue;
     }

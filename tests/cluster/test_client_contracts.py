@@ -15,8 +15,6 @@ from parquet_files import write_parquet_files
 ADMISSION_TABLE = spotps.Table("rows", options={"admission_count": 5})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a key's occurrence counter counts as an existing row")
 def test_assign_if_absent_initializes_a_key_that_is_not_admitted(tmp_path):
     with spotps.LocalCluster(spotps.Job([ADMISSION_TABLE], 1, 2, staleness_bound=0),
                              tmp_path / "out") as cluster:
@@ -30,8 +28,6 @@ def test_assign_if_absent_initializes_a_key_that_is_not_admitted(tmp_path):
         assert cluster.wait(DEFAULT_TIMEOUT_SECONDS)["rows"].lookup([1]).tolist() == [[7]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="update_pulled does not append occurrence counts")
 def test_update_pulled_counts_occurrences_for_admission(tmp_path, start_process):
     worker_path = SPOTPS_BINARY.parent / "pull_push_worker"
     if not worker_path.exists():

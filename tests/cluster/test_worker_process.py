@@ -108,3 +108,16 @@ def test_drained_worker_stays_open_while_a_thread_receives_a_unit(start_train, m
         except spotps.JobEnded:
             rows = None
         assert rows == [[0]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="units() cannot tell whether another thread holds the unit")
+def test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread(start_program):
+    program = start_program("""
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        threading.Timer(5, os._exit, [0]).start()
+""")
+    program.wait_for_exit()
+    assert "continued without a push" in program.read_log()

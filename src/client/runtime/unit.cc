@@ -42,6 +42,22 @@ Status pull_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
   return pull.wait(values);
 }
 
+// Returns whether table has admission, and value_count values are rows without occurrence counts.
+bool lacks_counts(const client::UnitState& state, TableId table, size_t key_count,
+                  size_t value_count) {
+  const protocol::RowLayout& row = state.runtime->get_layout().rows[table];
+  return row.push_dimension != row.dimension && value_count == key_count * row.dimension;
+}
+
+Status append_counts(client::UnitState& state, TableId table, std::span<const uint64_t> keys,
+                     std::span<const float> values,
+                     absl::FunctionRef<Status(std::span<const float>)> add_rows) {
+  client::OccurrenceCounter& counter =
+      state.occurrence_counters.try_emplace(table, state.examples.get()).first->second;
+  return counter.append_counts(keys, values, state.runtime->get_layout().rows[table].dimension,
+                               add_rows);
+}
+
 }  // namespace
 
 Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySlices& keys) {
@@ -168,17 +184,12 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  const client::JobLayout& layout = state_->runtime->get_layout();
-  RETURN_IF_ERROR(layout.check_table(table));
-  const protocol::RowLayout& row = layout.rows[table];
-  if (row.push_dimension == row.dimension || values.size() != keys.size() * row.dimension) {
-    return state_->updates.add_updates(table, keys, values);
-  }
-  client::OccurrenceCounter& counter =
-      state_->occurrence_counters.try_emplace(table, state_->examples.get()).first->second;
-  return counter.append_counts(keys, values, row.dimension, [&](std::span<const float> rows) {
+  RETURN_IF_ERROR(state_->runtime->get_layout().check_table(table));
+  const auto add_rows = [&](std::span<const float> rows) {
     return state_->updates.add_updates(table, keys, rows);
-  });
+  };
+  if (!lacks_counts(*state_, table, keys.size(), values.size())) return add_rows(values);
+  return append_counts(*state_, table, keys, values, add_rows);
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys,
@@ -189,7 +200,14 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys,
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_pulled_updates(pull.state_->plan, values);
+  const auto add_rows = [&](std::span<const float> rows) {
+    return state_->updates.add_pulled_updates(pull.state_->plan, rows);
+  };
+  const client::KeyPartition& keys = pull.state_->plan.get_partition();
+  if (!lacks_counts(*state_, keys.get_table(), keys.get_key_count(), values.size())) {
+    return add_rows(values);
+  }
+  return append_counts(*state_, keys.get_table(), keys.decode_keys(), values, add_rows);
 }
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> values) {
@@ -216,6 +234,11 @@ Status Unit::set_metrics(const UnitMetrics& metrics) {
                       "loss_sum is {} and label_sum is {}; expected finite values",
                       metrics.loss_sum, metrics.label_sum);
   }
+  if (!std::isfinite(metrics.mean_weight) || metrics.mean_weight < 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "mean_weight is {}; expected a finite value of at least 0",
+                      metrics.mean_weight);
+  }
   state_->metrics = metrics;
   return {};
 }
@@ -234,7 +257,10 @@ Status Unit::set_loss(double loss_sum) {
   }
   // The job's means divide by the row count, so the weights are scaled to a mean of 1.
   const double scale = weight_sum > 0 ? examples.get_row_count() / weight_sum : 0;
-  return set_metrics({examples.get_row_count(), scale * loss_sum, scale * label_sum});
+  return set_metrics({.example_count = examples.get_row_count(),
+                      .loss_sum = scale * loss_sum,
+                      .label_sum = scale * label_sum,
+                      .mean_weight = weight_sum > 0 ? 1 / scale : 0});
 }
 
 Result<PushOutcome> Unit::push() {

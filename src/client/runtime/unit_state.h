@@ -40,7 +40,7 @@ struct UnitState {
   const std::shared_ptr<WorkerRuntime> runtime;
   const std::shared_ptr<OpenAttempt> attempt;
   UpdateBatch updates;
-  UnitMetrics metrics;
+  UnitMetrics metrics = {.has_loss = false};
   bool has_ended = false;
   std::shared_ptr<const Examples> examples;  // Set by Unit::read_examples.
   uint64_t skipped_row_count = 0;            // The malformed rows among the unit's input.

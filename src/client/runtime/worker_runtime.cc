@@ -362,6 +362,7 @@ void WorkerRuntime::handle_joined() {
 void WorkerRuntime::handle_ended(const Status& status) {
   trace_.write_event("ended");
   is_draining_ = true;
+  drain_source_.request_stop();
   serve_waiters();
   if (emulator_) emulator_->stop();
   if (!joined_.is_ready()) {
@@ -386,6 +387,7 @@ void WorkerRuntime::handle_attempt_event(const Grant& grant, AttemptEvent event)
 void WorkerRuntime::begin_drain() {
   if (std::exchange(is_draining_, true)) return;
   trace_.write_event("draining");
+  drain_source_.request_stop();
   session_->drain();
   serve_waiters();
 }

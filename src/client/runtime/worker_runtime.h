@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <thread>
 
 #include "base/cpu_load_meter.h"
@@ -61,6 +62,10 @@ class WorkerRuntime {
   Status check_process() const;
 
   const JobLayout& get_layout() const { return *layout_; }
+  // Replaces JobInfo::workload. Call it before any other thread reads that field.
+  void set_workload(std::string workload) { layout_->info.workload = std::move(workload); }
+  // Is stopped when the worker drains or its session ends.
+  std::stop_token get_drain_token() const { return drain_source_.get_token(); }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
   ActivityMeter& get_activity_meter() { return activity_meter_; }
 
@@ -129,9 +134,10 @@ class WorkerRuntime {
   std::unique_ptr<SigtermWatcher> sigterm_watcher_;
   std::thread thread_;
   std::jthread notice_poller_;
-  std::unique_ptr<const JobLayout> layout_;  // Set before joined_.
+  std::unique_ptr<JobLayout> layout_;  // Set before joined_.
   Completion<Status> joined_;
   Completion<Status> ended_;
+  std::stop_source drain_source_;
   ActivityMeter activity_meter_;
 
   // Used on the network thread only.

@@ -4,14 +4,40 @@
 #include "models/custom/examples_builder.h"
 #include "models/model_loader.h"
 #include "models/worker_input.h"
+#include "models/workload_packing.h"
 
 namespace spotps {
+namespace {
+
+// A long file list is read from storage, once, and only until the worker drains.
+Status unpack_job_workload(client::WorkerRuntime& runtime) {
+  pb::Workload workload;
+  if (!workload.ParseFromString(runtime.get_layout().info.workload) || !workload.has_packed()) {
+    return {};
+  }
+  const std::stop_token stop_token = runtime.get_drain_token();
+  Result<std::string> unpacked =
+      models::unpack_workload(workload.packed(), {.stop_token = stop_token});
+  if (!unpacked.ok() && stop_token.stop_requested()) {
+    RETURN_IF_ERROR(runtime.finish());
+    return {ErrorCode::kAborted,
+            "the job ended, or the worker was drained, before the worker had read the file list"};
+  }
+  RETURN_IF_ERROR(unpacked.status());
+  runtime.set_workload(*std::move(unpacked));
+  return {};
+}
+
+}  // namespace
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is public.
 Result<Worker> Worker::connect(WorkerOptions options) {
   ASSIGN_OR_RETURN(auto runtime, client::WorkerRuntime::connect(options));
   Worker worker(runtime);
-  if (!options.is_loader) worker.loader_ = models::start_worker_loader(runtime);
+  if (!options.is_loader) {
+    worker.loader_ = models::start_worker_loader(runtime);
+    RETURN_IF_ERROR(unpack_job_workload(*runtime));
+  }
   ASSIGN_OR_RETURN(worker.input_, models::start_worker_input(std::move(runtime), options));
   return worker;
 }
@@ -27,6 +53,7 @@ Result<std::shared_ptr<const Examples>> Unit::read_examples() {
   state_->examples = {run, &run->examples};
   state_->skipped_row_count = run->bad_row_count;
   RETURN_IF_ERROR(set_loss(0));
+  state_->metrics.has_loss = false;
   return state_->examples;
 }
 
