@@ -207,6 +207,18 @@ def test_cancel_refuses_a_job_id_that_names_no_job(cluster, tmp_path, job_id):
     assert get_status(cluster.address)["phase"] == "running"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the log keeps the IDs of ended jobs without their outcome")
+def test_submitter_reports_a_cancel_after_the_next_job_has_started(cluster):
+    submitter = cluster.start_submitter(*make_night_arguments(1))
+    cluster.wait_for_phase("running")
+    submitter.send_signal(signal.SIGSTOP)
+    cluster.run_command("cancel").check_returncode()
+    cluster.abandon_job(*make_night_arguments(2))
+    submitter.send_signal(signal.SIGCONT)
+    assert submitter.wait_for_exit() == 5
+
+
 @pytest.mark.parametrize("marker", ["list-type", "continuation-token"])
 def test_status_404_of_a_listing_is_no_empty_listing(storage, cluster, marker):
     cluster.run_job(*make_night_arguments(1)).wait_for_success()
