@@ -107,6 +107,7 @@ def test_model_of_release_0_3_0_is_recognized(storage, cluster):
     arguments = ["--model", "integer", "--data", "s3://bucket/day/", "--output", "s3://bucket/out"]
     cluster.run_job(*arguments).wait_for_success()
     manifest = read_json_object(storage, "/bucket/out/model/model.json")
+    del manifest["checksum"]
     # What release 0.3.0 has recorded for this command.
     manifest["job_settings"] = {"input-fingerprint": "cde24c796e272455",
                                 "options-fingerprint": "78645fbe6dfb96b0"}
