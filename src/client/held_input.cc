@@ -33,7 +33,8 @@ bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint no
   for (const auto& assignment : update.assignments()) {
     add_assignment({{assignment.begin(), assignment.end()},
                     assignment.run_length(),
-                    {assignment.seek_hint().begin(), assignment.seek_hint().end()}},
+                    {assignment.seek_hint().begin(), assignment.seek_hint().end()},
+                    {assignment.begin(), assignment.begin() + assignment.urgent_unit_count()}},
                    now);
   }
   return true;
@@ -48,7 +49,8 @@ void HeldInput::add_assignment(const Assignment& assignment, base::TimePoint now
   for (const auto& [end, entry] : runs_) new_units.erase(entry.units);
   for (const auto& [end, entry] : new_units) {
     unprepared_units_.insert(entry.units, entry.value);
-    callbacks_.on_assigned({entry.units, assignment.run_length, assignment.seek_hint});
+    callbacks_.on_assigned({entry.units, assignment.run_length, assignment.seek_hint,
+                            entry.units.intersect(assignment.urgent_units)});
   }
 }
 

@@ -16,6 +16,7 @@ struct Assignment {
   protocol::UnitRange units;
   uint32_t run_length = 1;  // The most units in a run. A run also ends with its clock.
   std::vector<uint64_t> seek_hint = {};
+  protocol::UnitRange urgent_units = {};  // A prefix of units, to be prepared before older ones.
 };
 
 // What a reader has prepared for a run. It serves one attempt at a time, but possibly several.

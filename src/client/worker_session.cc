@@ -328,6 +328,7 @@ void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
 void WorkerSession::handle_update(const pb::WorkerUpdate& update) {
   if (link_.is_welcomed()) {
     if (update.has_shard_map()) update_shard_map(update.shard_map());
+    if (update.probes_servers()) channels_.probe_idle_servers();
     accept_grants(update);
     if (input_.handle_update(update, clock_.now())) schedule_report();
     for (const protocol::AttemptId attempt_id : update.revoked_attempt_ids())

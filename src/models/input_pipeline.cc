@@ -139,8 +139,15 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     start_tasks();
   }
 
+  void prioritize_units(UnitRange units) {
+    const std::lock_guard lock(mutex_);
+    urgent_ranges_.push_back(units);
+    start_tasks();
+  }
+
   void remove_units(UnitRange units) {
     const std::lock_guard lock(mutex_);
+    std::erase_if(urgent_ranges_, std::bind_front(ranges_overlap, units));
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
       if (!ranges_overlap(stream->units, units)) continue;
       if (units.end < stream->units.end) divide_stream(*stream, units.end);
@@ -208,6 +215,12 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
   }
 
+  std::optional<UnitRange> find_urgent_range(uint64_t unit) const {
+    const auto range = std::ranges::find_if(
+        urgent_ranges_, std::bind_front(ranges_overlap, UnitRange{unit, unit + 1}));
+    return range == urgent_ranges_.end() ? std::nullopt : std::optional(*range);
+  }
+
   // Moves the units from first_unit to a new stream, which shares what stream has read.
   void divide_stream(Stream& stream, uint64_t first_unit) {
     add_streams({first_unit, std::exchange(stream.units.end, first_unit)}, stream.run_length,
@@ -251,8 +264,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   // Returns whether every stream is now busy.
   bool start_idle_streams() {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
+    start_urgent_streams();
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy) continue;
+      if (stream->is_busy || find_urgent_range(stream->units.begin)) continue;
       // An opening can take seconds, so one of later units does not delay this stream.
       const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
         return stream->source ? !task.is_opening()
@@ -264,6 +278,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       if (!(stream->source ? try_start_run(stream) : try_start_opening(stream))) return false;
     }
     return std::ranges::all_of(streams_, &Stream::is_busy);
+  }
+
+  // Opens every urgent stream, and prepares one run of them at a time.
+  void start_urgent_streams() {
+    if (urgent_ranges_.empty()) return;
+    for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
+      if (stream->is_busy || !find_urgent_range(stream->units.begin)) continue;
+      const auto is_urgent_run = [this](const Task& task) {
+        return task.stream && !task.is_opening() && find_urgent_range(task.units.begin);
+      };
+      if (!stream->source) {
+        try_start_opening(stream);
+      } else if (std::ranges::none_of(tasks_, is_urgent_run)) {
+        try_start_run(stream);
+      }
+    }
   }
 
   // While few runs are ready, idle threads share a split, at the cost of one more reader each.
@@ -290,14 +320,19 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                      options_.partition_count - begin % options_.partition_count})};
   }
 
-  // Shuffled units are read as many at a time as the budget holds, unless seeks are free.
+  // Shuffled units are read as many at a time as the budget holds, unless seeks are free. Urgent
+  // units are read alone if that is sooner, or if their source may exceed the budget.
   UnitRange choose_source_units(const Stream& stream) const {
-    if (!stream.traits.input.is_shuffled()) return stream.units;
+    const bool is_shuffled = stream.traits.input.is_shuffled();
     const UnitRange run = get_next_run(stream);
+    const std::optional<UnitRange> urgent_range = find_urgent_range(run.begin);
+    const uint64_t end = urgent_range && (is_shuffled || used_size_ > budget_ / 2)
+                             ? std::clamp(urgent_range->end, run.end, stream.units.end)
+                             : stream.units.end;
+    if (!is_shuffled) return {run.begin, end};
     if (stream.traits.has_free_seeks) return run;
     const uint64_t run_count = budget_ * 2 / 3 / (stream.traits.estimate_source_size(run) + 1);
-    return {run.begin,
-            std::clamp(run.begin + run_count * run.get_length(), run.end, stream.units.end)};
+    return {run.begin, std::clamp(run.begin + run_count * run.get_length(), run.end, end)};
   }
 
   uint64_t get_buffer_capacity() const { return std::min(budget_ / 4, kMaxBufferCapacity); }
@@ -393,8 +428,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return *task;
   }
 
-  // Returns whether stream may take byte_count more bytes. The oldest stream always prepares one
-  // run while another trains.
+  // Returns whether stream may take byte_count more bytes. The oldest stream, and an urgent one,
+  // always prepare one run while another trains.
   bool make_room(const Stream& stream, uint64_t byte_count) {
     while (used_size_ + byte_count > budget_ && idle_builders_.size() > 1) {
       idle_builders_.erase(idle_builders_.begin());
@@ -404,6 +439,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
     if (used_size_ + byte_count <= budget_) return true;
     const uint64_t unit = stream.units.begin;
+    if (const std::optional<UnitRange> range = find_urgent_range(unit);
+        range &&
+        std::distance(ready_units_.lower_bound(range->begin), ready_units_.lower_bound(unit)) < 2) {
+      return true;
+    }
     return &stream == streams_.front().get() && std::ranges::none_of(tasks_, [&](const Task& task) {
       return task.units.begin < unit;
     }) && (ready_units_.size() < 2 || *std::next(ready_units_.begin()) > unit);
@@ -455,6 +495,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
     entry_limit_ = std::min(entry_limit_ + entry_limit_ / 16, max_entry_count_);
     task.memory.set_size(0);
+    std::erase_if(urgent_ranges_, [units](UnitRange range) {
+      return ranges_overlap(units, {range.end - 1, range.end});
+    });
     std::shared_ptr<void> examples = track_run(units, *std::move(run));
     lock.unlock();
     spdlog::debug("prepared units [{}, {}); {} bytes of input memory are in use", units.begin,
@@ -545,6 +588,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
+  std::vector<UnitRange> urgent_ranges_;  // Until their last unit is prepared.
   // Of the latest splits that were read in part.
   std::list<std::shared_ptr<SplitBuffer>> retained_buffers_;
   std::list<Task> tasks_;
@@ -568,6 +612,8 @@ void InputPipeline::remove_units(UnitRange units) {
   spdlog::debug("abandoning units [{}, {})", units.begin, units.end);
   state_->remove_units(units);
 }
+
+void InputPipeline::prioritize_units(UnitRange units) { state_->prioritize_units(units); }
 
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 

@@ -37,6 +37,9 @@ class InputPipeline {
   // Runs have at most run_length units of one clock, and fewer if their rows are too many.
   void add_split(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint = {});
   void remove_units(UnitRange units);
+  // Prepares these few units before older ones, with one more thread and beyond the budget. Call
+  // before their add_split.
+  void prioritize_units(UnitRange units);
 
   // Returns a number that grows while rows are decoded, or requests receive bytes or responses.
   uint64_t get_progress_count() const;

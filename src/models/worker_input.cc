@@ -47,6 +47,9 @@ class WorkerInput {
          .read_depth = options.core_count + 1,
          .on_assigned =
              [this](const client::Assignment& assignment) {
+               if (!assignment.urgent_units.empty()) {
+                 pipeline_.prioritize_units(convert_range(assignment.urgent_units));
+               }
                pipeline_.add_split(convert_range(assignment.units), assignment.run_length,
                                    assignment.seek_hint);
              },

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/background_threads.h"
+#include "base/free_memory.h"
 #include "object_store/process_local.h"
 #include "object_store/remote_files.h"
 
@@ -15,6 +16,8 @@ constexpr std::chrono::milliseconds kStopPollInterval(100);
 // A core decodes about 80 MB/s, and a large request takes about 0.2 s.
 constexpr uint64_t kActiveSizePerCore = 16 << 20;
 constexpr uint64_t kMinActiveSize = 64 << 20;
+// A thread's stack of 8 MiB counts against a limit on data, and all stacks may take a quarter.
+constexpr uint64_t kMemoryPerTransfer = 32 << 20;
 
 // Limits the bytes in flight, so that the first split arrives soon instead of all splits late.
 class TransferPool {
@@ -38,7 +41,7 @@ class TransferPool {
 
  private:
   void start_transfers() {
-    while (!queue_.empty() && active_count_ < kMaxConcurrentRequestCount &&
+    while (!queue_.empty() && active_count_ < max_active_count_ &&
            active_size_ < max_active_size_) {
       auto [size, transfer] = std::move(queue_.extract(queue_.begin()).mapped());
       ++active_count_;
@@ -55,6 +58,8 @@ class TransferPool {
 
   const uint64_t max_active_size_ =
       std::max(kActiveSizePerCore * base::get_cpu_count(), kMinActiveSize);
+  const int max_active_count_ = std::clamp<uint64_t>(
+      base::measure_free_memory() / kMemoryPerTransfer, 1, kMaxConcurrentRequestCount);
   std::stop_source stop_source_;
   std::mutex mutex_;
   std::multimap<uint64_t, std::pair<uint64_t, base::Task>> queue_;  // By rank, with the size.

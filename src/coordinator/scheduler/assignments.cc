@@ -292,7 +292,8 @@ void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
 
   set_assignee(worker, units, run_length);
   read_limit_.record_request(fetch_count_, now_);
-  send_assignment(worker, units, run_length);
+  const RetryState& retry = open_units_.get_ranges(worker.id).find(units.begin)->value;
+  send_assignment(worker, units, run_length, retry.aborted_end);
 }
 
 // The same read serves the interrupted units that follow, as after a worker's silence.
@@ -300,7 +301,7 @@ void Scheduler::assign_backup(WorkerState& worker, UnitRange run) {
   const bool has_full_length = run.size() >= runs_.at(run.begin).retry.run_length;
   const UnitIndex end = has_full_length ? find_read_end(worker, run, {.is_retry = true}) : run.end;
   set_assignee(worker, {run.end, end}, run.size());
-  send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size());
+  send_assignment(worker, {run.begin, std::max(run.end, end)}, run.size(), run.end);
 }
 
 void Scheduler::set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length) {
@@ -310,11 +311,13 @@ void Scheduler::set_assignee(const WorkerState& worker, UnitRange units, int64_t
   open_units_.insert_units(units, worker.id, std::move(retry));
 }
 
-void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t run_length) {
+void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t run_length,
+                                UnitIndex urgent_end) {
   pb::WorkerUpdate::Range& assignment = *start_input_update(worker).add_assignments();
   assignment.set_begin(units.begin);
   assignment.set_end(units.end);
   assignment.set_run_length(run_length);
+  assignment.set_urgent_unit_count(std::clamp(urgent_end, units.begin, units.end) - units.begin);
   seek_hints_.attach_nearest_hint(assignment);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {

@@ -210,7 +210,7 @@ void FailurePolicy::check_for_hang(std::span<const UnitTask> tasks,
                                      : kActiveTimeoutRatio * outage_timeout_;
   const size_t hung_count = std::ranges::count_if(tasks, [&](const UnitTask& task) {
     return task.inactive_time > timeout ||
-           (typical_time && task.compute_time > kActiveTimeoutRatio * timeout);
+           task.compute_time > (typical_time ? kActiveTimeoutRatio * timeout : timeout);
   });
   if (hung_count == 0 || hung_count < std::min<size_t>(tasks.size(), kConfirmationCount)) return;
   pause_job(tasks.front().units,

@@ -61,7 +61,9 @@ std::optional<WorkerQueue::Priority> Scheduler::get_grant_priority(
     const WorkerState& worker) const {
   const std::optional<uint32_t> busy_count = count_busy_slots(worker);
   if (!busy_count) return std::nullopt;
-  if (!requires_preparation()) return WorkerQueue::Priority{*busy_count, timing_.is_slow(worker)};
+  if (!requires_preparation())
+    return WorkerQueue::Priority{*busy_count,
+                                 timing_.is_slow(worker) || worker.has_unresponsive_server};
   const std::optional<UnitRange> run = find_ready_run(worker);
   if (!run) return std::nullopt;
   return WorkerQueue::Priority{*busy_count >= worker.pipeline_depth, get_grant_rank(worker, *run)};

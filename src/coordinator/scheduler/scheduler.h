@@ -201,7 +201,8 @@ class Scheduler {
   void assign_backup(WorkerState& worker, UnitRange run);
   UnitIndex find_read_end(const WorkerState& worker, UnitRange units, const RetryState& retry);
   void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
-  void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length);
+  void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length,
+                       UnitIndex urgent_end);
   void send_revocation(WorkerState& worker, UnitRange units);
   pb::WorkerUpdate& start_input_update(WorkerState& worker);
   void unassign_units(WorkerState& worker, UnitRange units, RetryState cause);
@@ -227,6 +228,7 @@ class Scheduler {
 
   // stragglers.cc: failure detection, moves, recalls and backups.
   base::TimePoint get_next_check_time(const WorkerState& worker) const;
+  void request_server_probes();
   void record_silence(WorkerState& worker);
   void check_worker(WorkerState& worker);
   void update_stall(WorkerState& worker, bool has_missed_deadline);
@@ -319,6 +321,7 @@ class Scheduler {
   base::TimePoint servers_verified_at_;
   std::optional<base::TimePoint> probe_searched_at_;
   base::TimePoint hang_checked_at_;
+  base::TimePoint next_server_probe_at_;
   WorkerId last_silent_worker_id_ = kNoWorker;
   base::TimePoint silence_seen_at_;
 

@@ -36,6 +36,23 @@ void Scheduler::tick(base::TimePoint now) {
     hang_checked_at_ = now_;
     check_for_hung_attempts();
     check_for_hung_reads();
+    request_server_probes();
+  }
+}
+
+// An idle worker contacts no server, and so looks healthy. When an attempt cannot reach a server,
+// the idle workers find out which of them could take it.
+void Scheduler::request_server_probes() {
+  const auto is_cut_off = [](const auto& entry) {
+    return entry.second.has_unresponsive_server && !entry.second.attempts.empty();
+  };
+  if (now_ < next_server_probe_at_ || !pause_reason_.empty() ||
+      std::ranges::none_of(workers_, is_cut_off))
+    return;
+  next_server_probe_at_ = now_ + rpc::kReassignmentDeadline / 2;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.attempts.empty() && !worker.has_unresponsive_server)
+      effects_.updates[worker_id].set_probes_servers(true);
   }
 }
 
@@ -143,7 +160,8 @@ void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& a
   const base::Duration backup_time = timing_.get_read_time() + attempt_time;
   const auto get_time_to_block = [&] {
     // A unit whose backup is late too is probably slow everywhere.
-    if (attempt.is_backup()) return Prediction::kInfinite;
+    const bool is_cut_off = worker.has_unresponsive_server && !preferred_worker_ids_.empty();
+    if (attempt.is_backup() && !is_cut_off) return Prediction::kInfinite;
     // A load unit that is pushing waits for servers, to whose load a backup only adds.
     if (is_loading()) {
       return attempt.phase == pb::ATTEMPT_COMPUTING && has_idle_worker() ? base::Duration{0}

@@ -34,7 +34,8 @@ bool Scheduler::has_late_read(const WorkerState& worker) const {
 // Returns whether the worker is fit for units that need another read or attempt.
 bool Scheduler::is_preferred(const WorkerState& worker) const {
   return worker.fault_count == 0 && !worker.failures && !worker.has_lost_units &&
-         !timing_.is_slow(worker) && !has_late_attempt(worker) && !has_late_read(worker);
+         !worker.has_unresponsive_server && !timing_.is_slow(worker) && !has_late_attempt(worker) &&
+         !has_late_read(worker);
 }
 
 // Returns whether a worker that has committed can take the lost tasks, or another has survived an

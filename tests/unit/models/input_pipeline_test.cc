@@ -132,6 +132,19 @@ TEST_P(InputPipelineTest, AnOlderSplitIsPreparedWhileLaterRunsFillTheMemory) {
   EXPECT_EQ(consume_units({0, kUnitCount}), 2);
 }
 
+TEST_P(InputPipelineTest, UrgentUnitsArePreparedWhileOlderRunsFillTheMemory) {
+  start_pipeline(1, 400 << 10);
+  pipeline_->add_split({0, 100}, 2);
+  while (!pipeline_->is_waiting_for_memory()) std::this_thread::yield();
+  pipeline_->prioritize_units({150, 154});
+  pipeline_->add_split({150, kUnitCount}, 2);
+  while (!pipeline_->is_waiting_for_memory()) std::this_thread::yield();
+  ASSERT_TRUE(ready_runs_.contains(150) && ready_runs_.contains(152));
+  EXPECT_FALSE(ready_runs_.contains(154));
+  consume_units({0, 100});
+  consume_units({150, kUnitCount});
+}
+
 TEST_P(InputPipelineTest, TheUnitsAroundARemovedRangeAreStillPrepared) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 10; ++trial) {

@@ -196,6 +196,15 @@ TEST(FailurePolicyTest, UnitThatHangsEveryWorkerPausesTheJob) {
   }
 }
 
+TEST(FailurePolicyTest, EndlessLoopBeforeTheFirstCommitPausesTheJob) {
+  FleetSimulation fleet({.worker_count = 4, .partition_count = 8});
+  fleet.on_computation = [](Worker& worker, protocol::UnitId) { worker.speed = 0; };
+  fleet.run_for(590s);
+  EXPECT_EQ(fleet.get_failure_reason(), std::nullopt);
+  fleet.run_for(40s);
+  EXPECT_THAT(fleet.get_failure_reason().value_or(""), HasSubstr("hangs"));
+}
+
 TEST(FailurePolicyTest, UnitsLongerThanTheOutageTimeoutFinish) {
   for (const bool uses_cpu : {false, true}) {
     FleetSimulation fleet({.worker_count = 4,

@@ -172,6 +172,19 @@ TEST(FaultyWorkersTest, BusyLoopMovesInTimeIfUnitsTakeLonger) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
 }
 
+TEST(FaultyWorkersTest, KilledUnitMovesInTimeWhileAllWorkersComputeLongUnits) {
+  FleetSimulation fleet({.worker_count = 5,
+                         .partition_count = 8,
+                         .get_unit_time = [](protocol::UnitId) { return 25s; }});
+  fleet.run_for(2s);
+  fleet.kill_worker(fleet.get_worker(0));
+  fleet.run_for(60s);
+  const double seconds = fleet.take_measurements().counters.max_reassignment_seconds();
+  EXPECT_LT(seconds, 25);
+  // Known issue: journal/bugs/killed-unit-waits-for-busy-workers.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
+}
+
 TEST(FaultyWorkersTest, UnitsOfSecondsThatVaryWidelyAreSeldomRepeated) {
   for (const double sigma : {0.2, 1.0}) {
     for (const int scale : {12, 32}) {
@@ -204,6 +217,24 @@ TEST(FaultyWorkersTest, HungThreadMovesInTimeWhileOtherThreadsPull) {
   };
   fleet.run_for(10s);
   EXPECT_EQ(start_count, 2);
+}
+
+TEST(FaultyWorkersTest, RetriesAvoidIdleWorkersThatCannotReachTheServers) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    FleetOptions options{.worker_count = 40,
+                         .partition_count = 2,
+                         .reports_unresponsive_servers = true,
+                         .seed = seed};
+    options.scheduling.set_prepares_runs(seed % 2 == 0);
+    FleetSimulation fleet(options);
+    fleet.run_for(5s);
+    fleet.take_measurements();
+    for (size_t index = 0; index < 40; ++index)
+      fleet.get_worker(index).reaches_servers = index % 4 == 0;
+    fleet.run_for(45s);
+    EXPECT_LT(fleet.take_measurements().counters.max_clock_stall_seconds(), 10);
+  }
 }
 
 TEST(FaultyWorkersTest, ReassignmentTimeIncludesTheNewRead) {

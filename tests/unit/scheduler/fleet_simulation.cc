@@ -250,6 +250,11 @@ void FleetSimulation::send_report(Worker& worker) {
   worker.next_report.set_sequence(report.sequence() + 1);
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
+  if (worker.reaches_servers) worker.unanswered_since.reset();
+  if (options_.reports_unresponsive_servers && worker.unanswered_since &&
+      now_ - *worker.unanswered_since >= rpc::kReplyTimeout) {
+    report.add_unresponsive_server_ids(0);
+  }
   worker.input.fill_report(report, now_);
   const base::Duration elapsed_time = now_ - std::exchange(worker.reported_at, now_);
   const base::Duration cpu_time =
@@ -282,6 +287,10 @@ void FleetSimulation::send_report(Worker& worker) {
 void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& update) {
   if (!worker.is_alive || worker.is_silent) return;
   bool has_changed = worker.is_draining;
+  if (!worker.reaches_servers && !worker.unanswered_since &&
+      (update.probes_servers() || !update.grants().empty())) {
+    worker.unanswered_since = now_;
+  }
   for (const auto& grant : update.grants()) {
     worker.attempts.push_back({.id = grant.attempt_id(),
                                .unit = {grant.clock(), grant.partition()},

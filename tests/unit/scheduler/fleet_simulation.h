@@ -41,6 +41,8 @@ struct FleetOptions {
   base::Duration exchange_cpu_time{0};
   // The mean of an exponential delay of a worker's first request to each of the store's hosts.
   base::Duration first_packet_delay{0};
+  // A worker that does not reach the servers reports them, as WorkerSession does.
+  bool reports_unresponsive_servers = false;
   // Of grants and reports.
   double loss_probability = 0;
   pb::FailureKind failure_kind = pb::FAILURE_RETRYABLE;
@@ -100,6 +102,7 @@ class FleetSimulation {
     base::TimePoint exchanges_end_at;  // Until then, pulls and pushes occupy all its cores.
     base::Duration unreported_cpu_time{0};
     base::TimePoint reported_at;
+    std::optional<base::TimePoint> unanswered_since;  // With reports_unresponsive_servers.
   };
 
   struct Measurements {

@@ -1,0 +1,134 @@
+"""The 10 s of a reassignment and a worker's resources, with remote input and coordinator faults."""
+
+import gzip
+import random
+import re
+import sys
+import time
+
+import pytest
+
+from harness import make_command, read_trace_events, wait_until
+from input_files import check_feature_counts
+from integer_job import make_job_arguments
+from parquet_files import write_parquet_files
+from standing_cluster import StandingCluster
+from storage_server import make_environment
+from test_splits import (MIB, count_keys, get_read_ratio, make_libsvm_text,  # noqa: F401
+                         server, start_job, wait_for_peak_memory)
+
+MAX_REASSIGNMENT_SECONDS = 10
+FAILING_WORKER_SCRIPT = """
+import spotps
+with spotps.Worker() as worker:
+    while unit := worker.next_unit():
+        unit.fail("the unit's input is unavailable")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a compressed object is read again from its start")
+@pytest.mark.parametrize("order", ["time", "shuffle"])
+def test_lost_reader_of_a_long_gzip_object_is_replaced_in_time(server, start_job,  # noqa: F811
+                                                               order):
+    contents = gzip.compress(make_libsvm_text(100_000)[0], 1)
+    server.put_object("/bucket/clicks", contents)
+    train = start_job("--order", order, "--compute-time-ms", 20)
+    (reader,) = train.start_workers(1)
+    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+    # Stands for an object so large that reading its first quarter outlasts the deadline.
+    available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
+
+    def delay_first_quarter(request):
+        if int(request.headers["Range"].removeprefix("bytes=").split("-")[0]) < len(contents) / 4:
+            time.sleep(max(available_time - time.monotonic(), 0))
+    server.select_request_fault = delay_first_quarter
+    reader.kill()
+    train.start_workers(1)
+    target = train.wait_for_status(bool)["committed_unit_count"] + 10
+    train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
+    assert time.monotonic() < available_time - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the memory of a shuffled block is not counted")
+def test_shuffled_narrow_rows_stay_within_the_input_memory(server, start_job,  # noqa: F811
+                                                           tmp_path):
+    rows = range(1_500_000)
+    write_parquet_files((tmp_path / "table", {"label": [row % 2 for row in rows],
+                                              "user": [row % 5000 for row in rows]}, {}))
+    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    (worker,) = start_job("--order", "shuffle").start_workers(1, "--input-memory-mib", 64)
+    assert wait_for_peak_memory(worker) < 200 * MIB
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="each part of a row group fetches the whole row group")
+def test_slow_model_reads_a_remote_row_group_once(server, start_job, tmp_path):  # noqa: F811
+    generator = random.Random(1)
+    rows = range(200_000)
+    write_parquet_files((tmp_path / "table", {"label": [row % 2 for row in rows],
+                                              "user": [generator.getrandbits(60) for _ in rows]},
+                         {}))
+    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    train = start_job("--order", "time", "--compute-time-ms", 20)
+    train.start_workers(6)
+    train.wait_for_success()
+    assert get_read_ratio(server) <= 1.2
+
+
+def test_worker_with_a_data_limit_reads_many_remote_files(server, start_job,  # noqa: F811
+                                                          start_process):
+    rows = [(index % 2, index % 100) for index in range(3000)]
+    text = "".join(f"{label} {key}:1\n" for label, key in rows).encode()
+    for index in range(150):
+        server.put_object(f"/bucket/clicks/{index}", text)
+    train = start_job()
+    server.select_request_fault = lambda request: time.sleep(0.1)
+    command = make_command(["worker", "--coordinators", train.get_coordinators(), "--threads=2"])
+    start_process(["prlimit", f"--data={512 * MIB}", f"--stack={8 * MIB}", "--core=0", *command],
+                  make_environment(server.url)).wait_for_success()
+    check_feature_counts(train, count_keys(rows * 150))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="nothing is granted or counted without a quorum of coordinators")
+def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotps, tmp_path):
+    cluster = StandingCluster(start_spotps, tmp_path)
+    workers = [start_spotps("worker", *cluster.connection_arguments, "--threads=1",
+                            environment={"SPOTPS_TRACE_DIRECTORY": str(tmp_path / "traces")})
+               for _ in range(2)]
+    cluster.start_command("submit", *make_job_arguments(100_000, 200), "--output", tmp_path / "out")
+    min_clock = cluster.wait_for_first_commit()["min_clock"]
+    indexes = [(cluster.find_active_index() + offset) % 3 for offset in range(2)]
+    cluster.coordinators.kill(*indexes)
+    workers[0].kill()
+    fault_time = time.monotonic()
+    time.sleep(MAX_REASSIGNMENT_SECONDS)
+    cluster.coordinators.start(*indexes)
+    return_time = time.monotonic()
+    start_time = wait_until(lambda: min(
+        (event_time for event_time in read_trace_events(tmp_path / "traces", "started").values()
+         if event_time > fault_time + 1), default=None))
+    status = cluster.wait_for_status(lambda status: status["min_clock"] > min_clock + 4)
+    if start_time - return_time > 3 * MAX_REASSIGNMENT_SECONDS:
+        pytest.fail(f"a unit started {start_time - return_time} s after the restart")
+    assert status["counters"]["reassignment_count"] > 0
+    assert start_time - fault_time < MAX_REASSIGNMENT_SECONDS
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the evidence of an outage is not in the commit log")
+def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_process, tmp_path,
+                                                      monkeypatch):
+    monkeypatch.setenv("SPOTPS_OUTAGE_TIMEOUT_MS", "16000")
+    cluster = StandingCluster(start_spotps, tmp_path)
+    start_process([sys.executable, "-c", FAILING_WORKER_SCRIPT],
+                  {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
+    cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
+                          "--partitions=1", "--clocks=1", "--workers=1", "--output", tmp_path / "out")
+    cluster.wait_for_status(lambda status: re.search(r" for ([89]|1\d) of ", status["wait_reason"]))
+    cluster.coordinators.kill(cluster.find_active_index())
+    kill_time = time.monotonic()
+    cluster.wait_for_status(lambda status: status["phase"] == "paused")
+    assert time.monotonic() - kill_time < 15
