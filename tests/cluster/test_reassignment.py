@@ -119,10 +119,11 @@ def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotp
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="the evidence of an outage is not in the commit log")
-def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_process, tmp_path,
-                                                      monkeypatch):
-    monkeypatch.setenv("SPOTPS_OUTAGE_TIMEOUT_MS", "16000")
-    cluster = StandingCluster(start_spotps, tmp_path)
+def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_process, tmp_path):
+    def start_with_timeout(command, *arguments, **options):
+        timeout_arguments = ["--outage-timeout-ms=16000"] if command == "coordinator" else []
+        return start_spotps(command, *arguments, *timeout_arguments, **options)
+    cluster = StandingCluster(start_with_timeout, tmp_path)
     start_process([sys.executable, "-c", FAILING_WORKER_SCRIPT],
                   {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
     cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
