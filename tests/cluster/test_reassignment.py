@@ -127,7 +127,8 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
     start_process([sys.executable, "-c", FAILING_WORKER_SCRIPT],
                   {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
     cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
-                          "--partitions=1", "--clocks=1", "--workers=1", "--output", tmp_path / "out")
+                          "--partitions=1", "--clocks=1", "--workers=1",
+                          "--output", tmp_path / "out")
     cluster.wait_for_status(lambda status: re.search(r" for ([89]|1\d) of ", status["wait_reason"]))
     cluster.coordinators.kill(cluster.find_active_index())
     kill_time = time.monotonic()
