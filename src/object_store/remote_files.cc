@@ -122,7 +122,7 @@ Status make_object_error(const std::string& url, const HttpResponse& response,
   // A key precedes every other key that starts with it.
   if (page.ok() && (page->files.empty() ? page->continuation_token.empty()
                                         : page->files.front().location != url)) {
-    return make_read_error(url, {ErrorCode::kNotFound, "the object does not exist"});
+    return {ErrorCode::kNotFound, error.message() + "; a listing shows that the object is absent"};
   }
   if (error.code() != ErrorCode::kNotFound) return error;
   return {ErrorCode::kIoError, error.message()};
