@@ -74,9 +74,14 @@ void PullRouter::route_batch(const Batch& batch) {
       if (!batch.server_id) latencies_.record_skip(server_id);
       continue;
     }
-    send_batch(pull, server_id,
-               {batch.pull_id, std::move(server_reads[server_id]), server_id, batch.failure_count,
-                batch.unready_count});
+    // A payload has at most kMaxShardCount slices, and a pull has one for each table and shard.
+    for (std::span<const uint32_t> unsent = server_reads[server_id]; !unsent.empty();) {
+      const auto indexes = unsent.first(std::min<size_t>(unsent.size(), protocol::kMaxShardCount));
+      unsent = unsent.subspan(indexes.size());
+      send_batch(pull, server_id,
+                 {batch.pull_id, ReadIndexes(indexes.begin(), indexes.end()), server_id,
+                  batch.failure_count, batch.unready_count});
+    }
   }
 }
 
