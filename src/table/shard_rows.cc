@@ -45,9 +45,8 @@ void assign_rows(const protocol::Block& block, size_t first_index,
 }  // namespace
 
 ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt)
-    : schema_(schema), pool_(std::move(pool)) {
+    : schema_(schema), pool_(std::move(pool)), salt_(salt) {
   for (uint32_t table = 0; table < schema.get_table_count(); ++table) {
-    tables_.emplace_back(*pool_, schema.get_kernel(table).get_layout().row_bytes, salt);
     has_windowed_table_ |= schema.find_window_optimizer(table) != nullptr;
   }
 }
@@ -67,13 +66,22 @@ void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fracti
 void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
                           std::span<const uint64_t> hashes, std::byte* block_reply) const {
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;
-  tables_[block.table].find_rows(hashes, rows.data());
+  if (const auto entry = tables_.find(block.table); entry != tables_.end()) {
+    entry->second.find_rows(hashes, rows.data());
+  } else {
+    std::fill_n(rows.begin(), hashes.size(), nullptr);
+  }
   schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
+}
+
+ShardRows::Table& ShardRows::get_or_create_table(uint32_t table) {
+  const size_t row_bytes = schema_.get_kernel(table).get_layout().row_bytes;
+  return tables_.try_emplace(table, *pool_, row_bytes, salt_).first->second;
 }
 
 void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
                             absl::FunctionRef<void(const RowBatch&)> modify_batch) {
-  Table& target = tables_[table];
+  Table& target = get_or_create_table(table);
   target.modify_rows(hashes, [&](const RowBatch& batch) {
     for (TableSnapshot* snapshot : target.snapshots) snapshot->preserve_rows(batch);
     modify_batch(batch);
@@ -98,8 +106,9 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
 }
 
 void ShardRows::close_window(int64_t previous_window_number, int64_t window_number) {
-  for (uint32_t table = 0; table < tables_.size(); ++table) {
-    absl::btree_set<uint64_t>& hashes = tables_[table].window_hashes;
+  for (auto& entry : tables_) {
+    const uint32_t table = entry.first;
+    absl::btree_set<uint64_t>& hashes = entry.second.window_hashes;
     modify_rows(table, std::vector(hashes.begin(), hashes.end()), [&](const RowBatch& batch) {
       for (std::byte* const row : batch.rows) {
         schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number);
@@ -111,11 +120,12 @@ void ShardRows::close_window(int64_t previous_window_number, int64_t window_numb
 
 Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows) {
   if (packed_rows.empty()) return {};
-  if (table >= tables_.size() || packed_rows.size() % tables_[table].get_packed_row_bytes() != 0) {
+  if (table >= schema_.get_table_count() ||
+      packed_rows.size() % get_or_create_table(table).get_packed_row_bytes() != 0) {
     return make_error(ErrorCode::kDataLoss, "{} bytes are not whole rows of table {}",
                       packed_rows.size(), table);
   }
-  const size_t stride = tables_[table].get_packed_row_bytes();
+  const size_t stride = tables_.at(table).get_packed_row_bytes();
   std::vector<uint64_t> hashes(packed_rows.size() / stride);
   for (size_t index = 0; index < hashes.size(); ++index) {
     hashes[index] = protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));
@@ -137,7 +147,8 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
 
 std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
                                                    std::span<const uint64_t> keys) const {
-  const RowTable& source = tables_[table];
+  if (!tables_.contains(table)) return {};
+  const RowTable& source = tables_.at(table);
   std::vector<std::byte> packed_rows;
   std::array<uint64_t, RowTable::kMaxBatchSize> hashes;
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;
@@ -157,21 +168,20 @@ std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
 }
 
 std::vector<uint64_t> ShardRows::get_row_counts() const {
-  std::vector<uint64_t> row_counts;
-  row_counts.reserve(tables_.size());
-  for (const RowTable& table : tables_) row_counts.push_back(table.get_row_count());
+  std::vector<uint64_t> row_counts(schema_.get_table_count());
+  for (const auto& [index, table] : tables_) row_counts[index] = table.get_row_count();
   return row_counts;
 }
 
 uint64_t ShardRows::count_rows() const {
   uint64_t row_count = 0;
-  for (const RowTable& table : tables_) row_count += table.get_row_count();
+  for (const auto& [index, table] : tables_) row_count += table.get_row_count();
   return row_count;
 }
 
 uint64_t ShardRows::get_packed_bytes() const {
   uint64_t bytes = 0;
-  for (const RowTable& table : tables_) {
+  for (const auto& [index, table] : tables_) {
     bytes += table.get_row_count() * table.get_packed_row_bytes();
   }
   return bytes;
@@ -179,14 +189,15 @@ uint64_t ShardRows::get_packed_bytes() const {
 
 uint64_t ShardRows::get_memory_bytes() const {
   uint64_t bytes = 0;
-  for (const RowTable& table : tables_) bytes += table.get_memory_bytes();
+  for (const auto& [index, table] : tables_) bytes += table.get_memory_bytes();
   return bytes;
 }
 
 ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes)
     : rows_(std::move(rows)), chunk_bytes_(chunk_bytes), row_counts_(rows_->get_row_counts()) {
-  for (ShardRows::Table& table : rows_->tables_) {
-    table.snapshots.push_back(&unfinished_tables_.emplace_back(table, *rows_->pool_));
+  for (auto& [index, table] : rows_->tables_) {
+    table.snapshots.push_back(
+        &unfinished_tables_.emplace_back(index, table, *rows_->pool_).snapshot);
   }
   drop_finished_tables();
 }
@@ -198,9 +209,9 @@ ShardSnapshot::~ShardSnapshot() {
 ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
   Chunk chunk;
   if (!unfinished_tables_.empty()) {
-    chunk.table = get_next_table();
-    chunk.packed_row_bytes = rows_->tables_[chunk.table].get_packed_row_bytes();
-    chunk.packed_rows = unfinished_tables_.front().read_chunk(chunk_bytes_);
+    chunk.table = unfinished_tables_.front().table;
+    chunk.packed_row_bytes = rows_->tables_.at(chunk.table).get_packed_row_bytes();
+    chunk.packed_rows = unfinished_tables_.front().snapshot.read_chunk(chunk_bytes_);
     drop_finished_tables();
   }
   chunk.is_last = unfinished_tables_.empty();
@@ -217,12 +228,14 @@ uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) {
 }
 
 void ShardSnapshot::drop_next_table() {
-  std::erase(rows_->tables_[get_next_table()].snapshots, &unfinished_tables_.front());
+  UnfinishedTable& next = unfinished_tables_.front();
+  std::erase(rows_->tables_.at(next.table).snapshots, &next.snapshot);
   unfinished_tables_.pop_front();
 }
 
 void ShardSnapshot::drop_finished_tables() {
-  while (!unfinished_tables_.empty() && unfinished_tables_.front().is_finished()) drop_next_table();
+  while (!unfinished_tables_.empty() && unfinished_tables_.front().snapshot.is_finished())
+    drop_next_table();
 }
 
 }  // namespace spotps::table

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -57,12 +58,15 @@ class ShardRows {
     absl::btree_set<uint64_t> window_hashes;
   };
 
+  Table& get_or_create_table(uint32_t table);
   void modify_rows(uint32_t table, std::span<const uint64_t> hashes,
                    absl::FunctionRef<void(const RowBatch&)> modify_batch);
 
   const TableSchema& schema_;
   std::shared_ptr<MemoryPool> pool_;
-  std::deque<Table> tables_;
+  const uint64_t salt_;
+  // Only those that have been written: a job may have millions of pairs of a table and a shard.
+  std::map<uint32_t, Table> tables_;
   bool has_windowed_table_ = false;
 };
 
@@ -91,14 +95,21 @@ class ShardSnapshot {
   static uint64_t compute_digest(const Chunk& chunk);
 
  private:
-  uint32_t get_next_table() const { return row_counts_.size() - unfinished_tables_.size(); }
+  struct UnfinishedTable {
+    uint32_t table = 0;
+    TableSnapshot snapshot;
+
+    UnfinishedTable(uint32_t table, const RowTable& rows, MemoryPool& pool)
+        : table(table), snapshot(rows, pool) {}
+  };
+
   void drop_next_table();
   void drop_finished_tables();
 
   const std::shared_ptr<ShardRows> rows_;
   const size_t chunk_bytes_;
   const std::vector<uint64_t> row_counts_;
-  std::deque<TableSnapshot> unfinished_tables_;
+  std::deque<UnfinishedTable> unfinished_tables_;
 };
 
 }  // namespace spotps::table
