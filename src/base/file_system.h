@@ -25,6 +25,9 @@ class File {
   // The data can be lost in a crash, wholly or partly, until sync returns.
   virtual Status write_at(uint64_t offset, std::span<const std::byte> bytes) = 0;
 
+  // Discards the bytes from size on. A crash can undo that until sync returns.
+  virtual Status truncate(uint64_t size) = 0;
+
   // fdatasync.
   virtual Status sync() = 0;
 

@@ -55,6 +55,12 @@ class PosixFile final : public File {
     return {};
   }
 
+  Status truncate(uint64_t size) override {
+    return ::ftruncate(descriptor_, static_cast<off_t>(size)) == 0
+               ? Status()
+               : make_errno_error("truncate", path_);
+  }
+
   Status sync() override {
     return ::fdatasync(descriptor_) == 0 ? Status() : make_errno_error("fdatasync", path_);
   }

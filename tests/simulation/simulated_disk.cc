@@ -41,6 +41,12 @@ class SimulatedFile final : public base::File {
     return {};
   }
 
+  Status truncate(uint64_t size) override {
+    RETURN_IF_ERROR(disk_.begin_modification());
+    inode_->contents.resize(size);
+    return {};
+  }
+
   Status sync() override {
     RETURN_IF_ERROR(disk_.begin_modification());
     inode_->synced_contents = inode_->contents;

@@ -116,6 +116,7 @@ Status CheckpointDirectory::write_chunk(protocol::ShardId shard,
   const base::Buffer header = encode_struct(ChunkHeader{chunk.table, chunk.is_last});
   RETURN_IF_ERROR(writer.append_record(std::array{header, chunk.packed_rows}));
   if (!chunk.is_last) return {};
+  RETURN_IF_ERROR(writer.trim_file());
   RETURN_IF_ERROR(writer.sync_file());
   writer.close_file();
   return replace_checkpoint(shard);

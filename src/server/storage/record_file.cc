@@ -99,6 +99,12 @@ Status RecordWriter::finish_record() {
   return {};
 }
 
+Status RecordWriter::trim_file() {
+  ASSIGN_OR_RETURN(const uint64_t size, file_->get_size());
+  // Overwriting is faster than appending, so a small excess stays for the next use.
+  return size > offset_ + offset_ / 4 ? file_->truncate(offset_) : Status();
+}
+
 RecordReader::RecordReader(std::unique_ptr<base::File> file, std::string path, uint64_t file_id,
                            uint64_t size, uint32_t min_format_version)
     : file_(std::move(file)),

@@ -35,6 +35,9 @@ class RecordWriter {
   void add_part(std::span<const std::byte> part);
   Status finish_record();
 
+  // Truncates a reused file after the last record, if it is much longer than its records.
+  Status trim_file();
+
   Status sync_file() { return file_->sync(); }
   void close_file() { file_.reset(); }
 

@@ -96,6 +96,7 @@ Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry>
 
 Status WalDirectory::close_segment(WalStream& stream) {
   RETURN_IF_ERROR(append_entries(stream, {}));
+  RETURN_IF_ERROR(stream.writer.trim_file());
   stream.writer.close_file();
   stream.has_open_segment = false;
   return {};
