@@ -14,6 +14,8 @@ namespace {
 
 // The memory of a running upload: its buffers, a chunk, a thread's stack and a connection.
 constexpr uint64_t kUploadMemoryBytes = object_store::kMaxWriterBufferBytes + (12 << 20);
+// Uploads share a disk or a link, so the progress of any one counts for all.
+constexpr base::Duration kUploadStallTimeout = 2 * rpc::kReassignmentDeadline;
 
 // What the background tasks of an upload use, one at a time. It may outlive the service.
 struct UploadWriter {
@@ -196,7 +198,8 @@ void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
         return Status();
       },
       [this, &upload, writer = upload.writer, is_last = chunk.is_last] {
-        if (writer->stop_source.stop_requested()) return;  // upload no longer exists.
+        if (writer->stop_source.stop_requested()) return;  // upload has ended.
+        progress_time_ = context_.now();
         if (writer->status.ok() && !is_last) return read_next_chunk(upload);
         end_upload(upload, writer->status);
         schedule_uploads();
@@ -206,9 +209,26 @@ void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
 void ExportService::end_upload(Upload& upload, const Status& status) {
   upload.scan.reset();
   upload.reply.set_has_ended(true);
-  upload.reply.mutable_parts()->Assign(upload.writer->parts.begin(), upload.writer->parts.end());
+  if (status.ok()) {
+    upload.reply.mutable_parts()->Assign(upload.writer->parts.begin(), upload.writer->parts.end());
+  }
   upload.reply.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
   send_progress(upload);
+}
+
+// The submitter then copies the shards, which needs neither this server's disk nor its mounts.
+void ExportService::end_stalled_uploads() {
+  const auto has_ended = [](const auto& entry) { return entry.second->reply.has_ended(); };
+  if (std::ranges::all_of(uploads_, has_ended)) progress_time_ = context_.now();
+  if (context_.now() - progress_time_ < kUploadStallTimeout) return;
+  for (const auto& [upload_id, upload] : uploads_) {
+    if (upload->reply.has_ended()) continue;
+    upload->is_queued = false;
+    upload->writer->stop_source.request_stop();
+    end_upload(*upload, make_error(ErrorCode::kDeadlineExceeded,
+                                   "its writes to the output have made no progress for {:g} s",
+                                   base::to_seconds(kUploadStallTimeout)));
+  }
 }
 
 void ExportService::send_progress(Upload& upload) {
@@ -253,6 +273,7 @@ void ExportService::send_values(const Request& request, const base::Buffer& valu
 }
 
 void ExportService::run_maintenance() {
+  end_stalled_uploads();
   const base::TimePoint now = context_.now();
   for (const auto& [upload_id, upload] : uploads_) {
     // An upload request is answered periodically, so that silence indicates a lost server.

@@ -32,6 +32,7 @@ class ExportService {
   void read_next_chunk(Upload& upload);
   void write_chunk(Upload& upload, const ShardScan::Chunk& chunk);
   void end_upload(Upload& upload, const Status& status);
+  void end_stalled_uploads();
   void send_progress(Upload& upload);
   void send_values(const Request& request, const base::Buffer& values);
 
@@ -40,6 +41,8 @@ class ExportService {
   const ReplicaSet& replicas_;
   std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
   bool is_measuring_memory_ = false;
+  // The last time at which an upload wrote a chunk, or none was unfinished.
+  base::TimePoint progress_time_ = context_.now();
 };
 
 }  // namespace spotps::server
