@@ -83,6 +83,8 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
       const server::ServerName name,
       server::resolve_server_name(base::get_posix_file_system(), options.data_directory,
                                   options.name, options.address));
+  options.has_default_name = options.name.empty();
+  options.has_job_files = name.has_job_files;
   options.name = name.name;
   options.must_record_name = !name.is_recorded;
   if (options.machine.empty()) options.machine = asio::ip::host_name();

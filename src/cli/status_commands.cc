@@ -100,7 +100,7 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
       spdlog::info("{} holds no data that a job needs and can be stopped", options.server_name);
       return {};
     }
-    if (server->state() == "live") {
+    if (server->state() == "live" || server->state() == "evicted") {
       return make_error(ErrorCode::kAborted, "{} restarted, which ended its drain",
                         options.server_name);
     }

@@ -63,7 +63,7 @@ void apply_server_started(const pb::ServerStarted& record, LogIndex log_index, p
   server.set_machine(record.machine());
   server.set_process_nonce(record.process_nonce());
   server.set_incarnation(log_index);
-  server.set_draining(false);
+  server.set_draining(record.draining());
   for (auto& shard : *map.mutable_shards()) {
     for (auto& replica : *shard.mutable_replicas()) {
       if (replica.server_id() != record.server_id()) continue;

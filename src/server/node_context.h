@@ -23,6 +23,8 @@ class NodeContext {
   explicit NodeContext(NodeContext* node_context);
 
   const ServerOptions& get_options() const { return options_; }
+  // Requires that no job is hosted.
+  void set_name(std::string name) { options_.name = std::move(name); }
   base::FileSystem& get_file_system() const { return file_system_; }
   base::TimePoint now() const { return executor_.now(); }
   uint64_t generate_random() { return executor_.generate_random(); }
@@ -52,7 +54,7 @@ class NodeContext {
   base::Task skip_if_stopped(base::Task task);
   void notify_if_idle();
 
-  const ServerOptions options_;
+  ServerOptions options_;
   base::Executor& executor_;
   base::FileSystem& file_system_;
   std::function<void(Status)> on_exit_;

@@ -113,10 +113,26 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_machine(get_options().machine);
     hello.set_process_nonce(process_nonce_);
     hello.set_speed(speed_);
+    hello.set_is_draining(is_draining_);
+    hello.set_can_rename(can_rename());
     hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
     return message;
+  }
+
+  bool can_rename() const { return get_options().has_default_name && !has_job_files_; }
+
+  // Another server had this address when it chose its default name.
+  Status rename_server(const Status& refusal) {
+    const std::string name =
+        fmt::format("{}-{:04x}", get_options().address, context_.generate_random() & 0xffff);
+    spdlog::warn("{}; this server is now named {}", refusal.message(), name);
+    RETURN_IF_ERROR(
+        record_server_name(context_.get_file_system(), get_options().data_directory, name));
+    context_.set_name(name);
+    link_.restart_session();
+    return {};
   }
 
   // Finds this process in the shard map.
@@ -200,6 +216,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
         link_.restart_session();
         return {};
       }
+      if (refusal.code() == ErrorCode::kAborted && can_rename()) return rename_server(refusal);
       return make_error(refusal.code(), "coordinator {} refused this server: {}",
                         link_.get_address(), refusal.message());
     }
@@ -264,13 +281,18 @@ class ServerNode::Implementation final : public net::TransportHandler,
   Status follow_job_state() {
     const protocol::JobState& state = get_state();
     if (job_ && has_hosted_job_ended()) end_hosted_job();
-    if (job_) return check_identity();
+    if (job_) {
+      RETURN_IF_ERROR(check_identity());
+      is_draining_ = state.get_shard_map().servers(job_->get_replicas().get_server_id()).draining();
+      return {};
+    }
     const std::optional<protocol::ServerId> server_id = find_own_server_id();
     // The conversion of an earlier release's spec can change its tables.
     const bool awaits_conversion =
         get_options().convert_job_files && protocol::needs_conversion(state.get_spec());
     if (server_id && has_unfinished_job(state) && !awaits_conversion) {
       spdlog::debug("joined job {} as server {}", state.get_spec().job_id(), *server_id);
+      has_job_files_ = true;
       job_ = std::make_unique<HostedJob>(
           context_, transport_, log_, *server_id, directories_.get_path(state.get_spec().job_id()),
           [this](Status error) { report_log_conflict(std::move(error)); });
@@ -288,6 +310,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   void end_hosted_job() {
     spdlog::info("job {} has ended", job_->get_job_id());
     get_options().set_heap_retention(false);
+    has_job_files_ = false;
     const auto entry = ending_jobs_.insert(ending_jobs_.end(), std::move(job_));
     (*entry)->end([this, entry] {
       ending_jobs_.erase(entry);
@@ -341,6 +364,8 @@ class ServerNode::Implementation final : public net::TransportHandler,
   rpc::RunningClock clock_;
   rpc::LeaderLink link_;
   bool is_report_due_ = false;
+  bool is_draining_ = false;
+  bool has_job_files_ = get_options().has_job_files;  // That an unfinished job may need.
   bool must_record_name_ = get_options().must_record_name;
   JobDirectories directories_;
   std::unique_ptr<HostedJob> job_;

@@ -46,6 +46,9 @@ struct ServerOptions {
   std::string data_directory;
   // If set, the server records name in data_directory once a job has confirmed it (server_name.h).
   bool must_record_name = false;
+  // If set, the server takes another name if its own is in use while it has no job files.
+  bool has_default_name = false;
+  bool has_job_files = false;  // At its start.
 
   uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;
   // Returns how many more bytes the process may use. It is called on a background thread. With

@@ -343,6 +343,31 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
   return layout.make_change();
 }
 
+bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,
+                      protocol::ServerId server) {
+  map.mutable_servers(server)->set_draining(true);
+  // Probations, suspicions and retired replicas are temporary.
+  for (ServerCapacity& capacity : capacities) {
+    if (capacity.availability == Availability::kSuspected) capacity = {};
+    capacity.share = 1;
+  }
+  for (auto& shard : *map.mutable_shards()) shard.clear_retired_server_ids();
+  Layout layout(map, map.shards_size(), capacities);
+  for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
+    for (int index = 0; index < protocol::kReplicaCount; ++index) {
+      ServerPair pair = layout.get_pair(shard);
+      if (!layout.is_draining(pair[index])) continue;
+      const auto target = layout.select_partner(pair[1 - index], [&](protocol::ServerId candidate) {
+        return std::pair(!layout.is_below_limit(candidate), layout.get_load(candidate, 1));
+      });
+      if (!target || !layout.is_below_limit(*target)) return false;
+      pair[index] = *target;
+      layout.set_pair(shard, pair);
+    }
+  }
+  return true;
+}
+
 bool has_colocated_replicas(const pb::ShardMap& map) {
   return std::ranges::any_of(map.shards(), [&](const pb::ShardMap::Shard& shard) {
     return protocol::is_colocated(map, shard);

@@ -2,6 +2,7 @@
 
 #include <climits>
 #include <span>
+#include <vector>
 
 #include "protocol/identifiers.h"
 #include "protocol/log.pb.h"
@@ -55,6 +56,11 @@ Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCa
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
                                      uint32_t max_move_count);
+
+// Returns whether the replicas of server, and of those that are draining already, fit on the other
+// live servers.
+bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,
+                      protocol::ServerId server);
 
 // Returns whether both replicas of some shard are on one machine.
 bool has_colocated_replicas(const pb::ShardMap& map);

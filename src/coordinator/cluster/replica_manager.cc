@@ -104,6 +104,13 @@ Status ReplicaManager::drain_server(const std::string& name) {
                       "without server \"{}\" live servers remain on {} machine; {} are required",
                       name, machine_count, protocol::kReplicaCount);
   }
+  if (!can_drain_server(get_map(), list_capacities(), server_id)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the replicas of server \"{}\" need {}, which the other servers lack; add a "
+                      "server first",
+                      name,
+                      describe_requirement(servers_.get_servers(), count_replicas()[server_id]));
+  }
   pb::LogRecord record;
   record.mutable_server_draining()->set_server_id(server_id);
   log_.append(std::move(record));
@@ -148,7 +155,7 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
     pb::ServerStatus& server = *status.mutable_servers(server_id);
     if (health.liveness != Liveness::kLive && server.state() != "drained") {
       server.set_state("lost");
-    } else if (shares_.is_evicted(server_id)) {
+    } else if (shares_.is_evicted(server_id) && server.state() == "live") {
       server.set_state("evicted");
     }
     server.set_applied_index(health.report.applied_index());
@@ -373,15 +380,19 @@ void ReplicaManager::replace_replicas() {
 // One round at a time, and never while a shard has a single synced replica.
 void ReplicaManager::rebalance_replicas() {
   const protocol::JobState& state = log_.get_pending_state();
-  if (state.get_phase() == pb::PHASE_SEALED || state.count_under_replicated_shards() > 0) return;
+  if (state.count_under_replicated_shards() > 0) return;
   // A move could leave a failing server with the only synced replica.
   if (shares_.get_lost_time() > base::Duration::zero()) return;
   const std::vector<ServerCapacity> capacities = list_capacities();
   const std::vector<int> replica_counts = count_replicas();
+  bool is_draining = false;
   for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {
-    if (replica_counts[server_id] > 0 && capacities[server_id].availability != Availability::kLive)
-      return;
+    if (replica_counts[server_id] == 0) continue;
+    if (capacities[server_id].availability != Availability::kLive) return;
+    is_draining |= get_map().servers(server_id).draining();
   }
+  // After the seal, balance is not worth a delay of the export.
+  if (state.get_phase() == pb::PHASE_SEALED && !is_draining) return;
   append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count));
 }
 

@@ -27,7 +27,8 @@ class ReplicaManager {
   // them back. Empty if there are none.
   std::string describe_lost_shards() const;
 
-  // Appends server_draining, unless that would leave fewer than two machines. Requires an open job.
+  // Appends server_draining, unless that would leave fewer than two machines, or too little memory
+  // or disk space. Requires an open job.
   Status drain_server(const std::string& name);
 
   // Returns whether more than half of the servers that hold replicas have no session.

@@ -38,6 +38,10 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
           protocol::send_message(context_.transport, connection, refusal);
         });
   }
+  if (const Status error = check_server_name(hello, message.job_id()); !error.ok()) {
+    return protocol::send_message(context_.transport, connection,
+                                  protocol::make_refusal(message, error));
+  }
   close_sessions([&](const Session& session) {
     return session.hello.process_nonce() == hello.process_nonce();
   });
@@ -160,12 +164,18 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
     server.set_name(session.hello.name());
     server.set_address(session.hello.address());
     server.set_machine(session.hello.machine());
-    server.set_state("live");
+    server.set_state(session.hello.is_draining() ? "drained" : "live");
   }
 }
 
 void ServerSessions::release_servers() {
-  for (auto& [connection, session] : sessions_) session.server_id.reset();
+  const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
+  for (auto& [connection, session] : sessions_) {
+    const std::optional<protocol::ServerId> server_id = std::exchange(session.server_id, {});
+    if (server_id && std::cmp_less(*server_id, map.servers_size())) {
+      session.hello.set_is_draining(map.servers(*server_id).draining());
+    }
+  }
   monitor_.reset();
 }
 
@@ -180,6 +190,21 @@ Status ServerSessions::check_log_position(const pb::ServerHello& hello) const {
                     "server {} has log batch {} with hash {:x}, which the log of {} batches in "
                     "etcd lacks: etcd was rolled back or replaced",
                     hello.name(), hello.log_index(), hello.log_hash(), cache.get_tail_index());
+}
+
+// job_id is that of the job which the process has joined, or 0.
+Status ServerSessions::check_server_name(const pb::ServerHello& hello, uint64_t job_id) const {
+  const auto& servers = get_pending_map().servers();
+  const auto server = std::ranges::find(servers, hello.name(), &pb::ShardMap::Server::name);
+  if (!log_.is_job_open() || server == servers.end() || server->address() == hello.address()) {
+    return {};
+  }
+  // The start of a superseded process would make its successor exit.
+  const bool is_superseded = job_id == log_.get_pending_state().get_spec().job_id();
+  if (!is_superseded && !hello.can_rename()) return {};
+  return make_error(is_superseded ? ErrorCode::kFailedPrecondition : ErrorCode::kAborted,
+                    "another server named {} has started at {}; server names must be unique",
+                    server->name(), server->address());
 }
 
 void ServerSessions::admit_waiting_servers() {
@@ -197,7 +222,8 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   const protocol::JobState& state = log_.get_durable_state();
   const bool hosts_ended_job = state.has_job_ended(session.job_id);
   if ((!hosts_ended_job && !check_job_id(state, session.job_id).ok()) ||
-      !validate_server_hello(session.hello, get_pending_map()).ok()) {
+      !validate_server_hello(session.hello, get_pending_map()).ok() ||
+      !check_server_name(session.hello, session.job_id).ok()) {
     context_.transport.close(connection);  // Its next hello is refused.
     sessions_.erase(connection);
     return;
@@ -205,7 +231,7 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   if (log_.is_job_open() && !hosts_ended_job) {
     const int server_count = get_pending_map().servers_size();
     session.server_id = register_server(session);
-    if (!session.server_id) return;
+    if (!session.server_id) return warn_of_duplicate_name(session);
     session.job_id = state.get_spec().job_id();
     if (get_pending_map().servers_size() > server_count) {
       arrival_time_ = std::max(arrival_time_, session.hello_time);
@@ -221,6 +247,16 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   } else {
     start_stream(connection);
   }
+}
+
+void ServerSessions::warn_of_duplicate_name(Session& session) {
+  if (context_.get_time_since(session.hello_time) < rpc::kWarningInterval) return;
+  const auto& servers = get_pending_map().servers();
+  const auto server = std::ranges::find(servers, session.hello.name(), &pb::ShardMap::Server::name);
+  if (server->address() == session.hello.address() || std::exchange(session.has_warned, true))
+    return;
+  spdlog::warn("the server at {} cannot join while the server at {} has its name, {}",
+               session.hello.address(), server->address(), server->name());
 }
 
 void ServerSessions::start_stream(net::ConnectionId connection) {
@@ -277,6 +313,7 @@ std::optional<protocol::ServerId> ServerSessions::register_server(const Session&
     started.set_address(hello.address());
     started.set_machine(hello.machine());
     started.set_process_nonce(hello.process_nonce());
+    started.set_draining(hello.is_draining());
     log_.append(std::move(record));
   }
   monitor_.handle_session_start(server_id, hello, is_new_process);

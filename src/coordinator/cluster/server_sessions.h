@@ -44,6 +44,7 @@ class ServerSessions {
   struct Session {
     uint64_t job_id = 0;  // The job that the server may be hosting.
     pb::ServerHello hello;
+    bool has_warned = false;
     bool is_admitted = false;
     std::optional<protocol::ServerId> server_id;  // Unset while it waits, and after the job's end.
     std::optional<LogStream> stream;              // Set once its registration is durable.
@@ -54,6 +55,8 @@ class ServerSessions {
 
   Status check_log_position(const pb::ServerHello& hello) const;
   void release_servers();
+  Status check_server_name(const pb::ServerHello& hello, uint64_t job_id) const;
+  void warn_of_duplicate_name(Session& session);
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);
   void start_stream(net::ConnectionId connection);
