@@ -226,6 +226,7 @@ bool ActiveCoordinator::is_isolated() const {
     return replicas_->are_most_servers_missing() || worker_count == 0;
   }
   return has_lost_workers_to_standby() ||
+         standbys_.has_redirected_server(replicas_->list_awaited_servers()) ||
          standbys_.is_standby_better_connected(
              std::ranges::count(servers_.get_servers(), Liveness::kLive, &ServerHealth::liveness),
              worker_count);

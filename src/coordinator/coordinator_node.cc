@@ -179,7 +179,7 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
   isolated_term_ = term;
   earliest_takeover_time_ = context_.get_running_time() + 2 * rpc::kNodeTimeout;
   earliest_slow_resignation_time_ = context_.get_running_time() + rpc::kRecoveryTimeout;
-  resign(is_isolated ? "most servers or workers cannot reach this coordinator"
+  resign(is_isolated ? "servers or workers that the job needs cannot reach this coordinator"
                      : "this coordinator's machine or link is slow");
 }
 

@@ -176,6 +176,7 @@ void LeaderMonitor::count_redirects(pb::CoordinatorPing& ping) {
     if (redirect.last_time - redirect.first_time < rpc::kNodeTimeout) continue;
     if (redirect.is_server) {
       ping.set_redirected_server_count(ping.redirected_server_count() + 1);
+      ping.add_redirected_server_nonces(nonce);
     } else {
       ping.set_redirected_worker_count(ping.redirected_worker_count() + 1);
     }

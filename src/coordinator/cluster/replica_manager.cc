@@ -128,6 +128,14 @@ bool ReplicaManager::are_most_servers_missing() const {
   return surplus > 0;
 }
 
+std::set<uint64_t> ReplicaManager::list_awaited_servers() const {
+  std::set<uint64_t> nonces;
+  for (const protocol::ServerId server_id : lost_holders_) {
+    nonces.insert(get_map().servers(server_id).process_nonce());
+  }
+  return nonces;
+}
+
 size_t ReplicaManager::get_max_worker_count() const {
   const uint32_t server_limit = find_common_descriptor_limit(servers_.get_servers());
   return net::compute_connection_limits(std::min(context_.options.descriptor_limit, server_limit))

@@ -34,6 +34,10 @@ class ReplicaManager {
   // Returns whether more than half of the servers that hold replicas have no session.
   bool are_most_servers_missing() const;
 
+  // Returns the process nonces of the lost servers that still have replicas. No unit can commit
+  // until they return or are replaced.
+  std::set<uint64_t> list_awaited_servers() const;
+
   const ShareController& get_shares() const { return shares_; }
 
   // The workers for which this coordinator and the servers have file descriptors.

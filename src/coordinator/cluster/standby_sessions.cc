@@ -44,6 +44,15 @@ bool StandbySessions::is_standby_better_connected(size_t server_count, size_t wo
   });
 }
 
+bool StandbySessions::has_redirected_server(const std::set<uint64_t>& process_nonces) const {
+  return std::ranges::any_of(standbys_, [&](const auto& entry) {
+    const pb::CoordinatorPing& ping = entry.second.ping;
+    return ping.term() == term_ &&
+           std::ranges::any_of(ping.redirected_server_nonces(),
+                               [&](uint64_t nonce) { return process_nonces.contains(nonce); });
+  });
+}
+
 size_t StandbySessions::get_departed_worker_count() const {
   uint32_t worker_count = 0;
   for (const auto& [connection, standby] : standbys_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coordinator/coordinator_context.h"
 #include "protocol/messages.pb.h"
@@ -25,6 +26,9 @@ class StandbySessions {
 
   // Returns whether some standby is contacted by more servers, or more workers, than these counts.
   bool is_standby_better_connected(size_t server_count, size_t worker_count) const;
+
+  // Returns whether one of these server processes keeps contacting some standby.
+  bool has_redirected_server(const std::set<uint64_t>& process_nonces) const;
 
   // Returns the highest CoordinatorPing::departed_worker_count of the standbys.
   size_t get_departed_worker_count() const;
