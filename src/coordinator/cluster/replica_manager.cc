@@ -285,6 +285,26 @@ void ReplicaManager::make_first_map() {
   append_change(plan_first_map(get_map(), spec.shard_count(), capacities));
 }
 
+bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const {
+  const pb::ServerReport& report = servers_.get_servers()[server_id].report;
+  if (report.stalled_shards().empty()) return false;
+  // Placement deals with a lack of memory.
+  if (report.resources().free_memory_bytes() <
+          2 * estimate_replica_size(servers_.get_servers()).memory_bytes ||
+      !report.resources().exhausted_resource().empty()) {
+    return false;
+  }
+  const auto is_source = [&](const pb::ShardMap::Replica& replica) {
+    const ServerHealth& server = servers_.get_servers()[replica.server_id()];
+    return replica.synced() && server.liveness == Liveness::kLive && !server.is_suspected;
+  };
+  return std::ranges::any_of(report.stalled_shards(), [&](protocol::ShardId shard) {
+    return std::cmp_less(shard, get_map().shards_size()) &&
+           protocol::find_replica(get_map().shards(shard), server_id) != nullptr &&
+           std::ranges::any_of(get_map().shards(shard).replicas(), is_source);
+  });
+}
+
 void ReplicaManager::update_shares() {
   ServerFailureReports reports = workers_.collect_server_failure_reports();
   const std::vector<std::string> overload_reasons = list_overload_reasons();
@@ -307,14 +327,17 @@ void ReplicaManager::update_shares() {
     observations.push_back({.is_lost = server.liveness == Liveness::kLost,
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),
-                            .is_delaying = is_serving && is_delaying});
+                            .is_delaying = is_serving && is_delaying,
+                            .cannot_copy = has_unreachable_source(server_id)});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
                       context_.get_running_time())) {
     spdlog::warn("server {} {}", get_map().servers(server_id).name(), description);
-    if (shares_.is_evicted(server_id))
-      last_errors_[server_id] = "it was too slow: the job waited for it";
+    if (!shares_.is_evicted(server_id)) continue;
+    last_errors_[server_id] = observations[server_id].cannot_copy
+                                  ? "it could not copy replicas from other servers"
+                                  : "it was too slow: the job waited for it";
   }
 }
 

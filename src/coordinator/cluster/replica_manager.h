@@ -55,6 +55,7 @@ class ReplicaManager {
   std::vector<ServerCapacity> list_capacities() const;
   std::vector<int> count_replicas() const;
   bool is_any_server_lost() const;
+  bool has_unreachable_source(protocol::ServerId server_id) const;
 
   void log_liveness_changes();
   void make_first_map();

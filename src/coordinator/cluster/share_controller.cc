@@ -78,6 +78,9 @@ std::vector<ShareController::Reduction> ShareController::update(
     if (server.is_lost || !is_holder || server.share == 0) {
       server.lost_job_time = server.bottleneck_duration = kZero;
       server.delay_duration = server.stall_duration = kZero;
+    } else if (observation.cannot_copy && interval.has_spare_machine) {
+      add_fault(server, kMaxFaultCount);
+      reductions.push_back({server_id, "is evicted: it cannot copy replicas from other servers"});
     } else if (auto description = reduce_share(server, observation, interval)) {
       reductions.push_back({server_id, *std::move(description)});
     }
@@ -109,6 +112,7 @@ ShareController::Interval ShareController::make_interval(
     interval.is_shard_unavailable |= !is_available;
   }
   const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
+  interval.has_spare_machine = machine_count > protocol::kReplicaCount;
   const auto can_take_replicas = [&](auto is_counted) {
     return !interval.is_shard_unavailable &&
            are_enough_machines(count_machines(map, observations, is_counted), machine_count);

@@ -20,6 +20,8 @@ struct ServerObservation {
   bool is_blocking = false;
   // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
   bool is_delaying = false;
+  // It finds no source for a replica, although that shard has a synced replica on a live server.
+  bool cannot_copy = false;
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
@@ -95,6 +97,7 @@ class ShareController {
     std::vector<int> replica_counts;
     bool is_fully_synced = true;
     bool is_shard_unavailable = false;  // Both servers of some shard are lost.
+    bool has_spare_machine = false;
     bool has_outliers_only = false;  // Enough machines are not blocking to take over the replicas.
     bool has_enough_healthy_machines = false;  // The same for punctual ones that delay no workers.
   };

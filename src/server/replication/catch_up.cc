@@ -44,15 +44,20 @@ void CatchUp::run_round() {
   }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const auto& [server_id, peer] = *entry++;
-    if (stalled_shards.empty() || context_.now() - peer.last_reply_time > rpc::kReplyTimeout) {
-      drop_peer(server_id);
-    }
+    const auto is_from_peer = [source = server_id](const auto& transfer) {
+      return transfer.second->source == source;
+    };
+    const bool is_source = std::ranges::any_of(transfers_, is_from_peer);
+    const base::Duration timeout = is_source ? peer_timeout_ : rpc::kReplyTimeout;
+    if (!stalled_shards.empty() && context_.now() - peer.last_reply_time <= timeout) continue;
+    if (is_source) peer_timeout_ = std::min(2 * peer_timeout_, rpc::kReassignmentDeadline);
+    drop_peer(server_id);
   }
+  if (stalled_shards.empty()) peer_timeout_ = rpc::kReplyTimeout;
   query_holders(stalled_shards);
 }
 
 void CatchUp::advance_transfers() {
-  const base::Duration resend_delay = rpc::kReplyTimeout / 4;
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
@@ -63,7 +68,7 @@ void CatchUp::advance_transfers() {
       if (position->index > replicas_.get_log().get_last_index()) continue;
       transfers_.erase(replica.get_shard());
       install_snapshot(*transfer, *position);
-    } else if (context_.now() - transfer->request_time.value_or(context_.now()) > resend_delay) {
+    } else if (is_request_lost(*transfer)) {
       request_chunk(*transfer);
     }
   }
@@ -153,6 +158,15 @@ void CatchUp::query_holders(const std::vector<protocol::ShardId>& shards) {
   }
 }
 
+// The source answers each repetition with the whole chunk. Time alone therefore proves nothing:
+// only replies to later queries show that no chunk is in transit.
+bool CatchUp::is_request_lost(const Transfer& transfer) const {
+  if (!transfer.request_time) return false;
+  const Peer& peer = peers_.at(transfer.source);
+  return peer.last_reply_time - std::max(*transfer.request_time, peer.last_chunk_time) >
+         rpc::kReplyTimeout / 4;
+}
+
 void CatchUp::request_chunk(Transfer& transfer) {
   transfer.request_time = context_.now();
   protocol::send_message(transport_, peers_.at(transfer.source).connection, transfer.request);
@@ -165,6 +179,7 @@ void CatchUp::handle_reply(net::ConnectionId connection, const pb::Message& repl
     peer.last_reply_time = context_.now();
     peer.has_replied = true;
     if (reply.has_snapshot_reply()) {
+      peer.last_chunk_time = context_.now();
       handle_chunk(peer, reply, std::move(payload));
     } else if (reply.has_replica_query_reply()) {
       peer.replicas.clear();

@@ -31,6 +31,7 @@ class CatchUp {
   struct Peer {
     net::ConnectionId connection = 0;
     base::TimePoint last_reply_time;
+    base::TimePoint last_chunk_time;
     bool has_replied = false;
     std::map<protocol::ShardId, pb::ReplicaQueryReply::Replica> replicas;
   };
@@ -54,6 +55,7 @@ class CatchUp {
   bool has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const;
   void start_transfer(const std::shared_ptr<Replica>& replica);
   void query_holders(const std::vector<protocol::ShardId>& shards);
+  bool is_request_lost(const Transfer& transfer) const;
   void request_chunk(Transfer& transfer);
   void handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer payload);
   void finish_chunk(const std::shared_ptr<Transfer>& transfer, const pb::SnapshotReply& reply);
@@ -68,6 +70,8 @@ class CatchUp {
   std::map<protocol::ShardId, std::shared_ptr<Transfer>> transfers_;
   std::map<protocol::ShardId, base::TimePoint>
       sourceless_times_;  // Since when a shard has had no source, or no memory for it.
+  // It doubles when it ends a transfer, because replies queue behind the chunks on a slow link.
+  base::Duration peer_timeout_ = rpc::kReplyTimeout;
   uint64_t last_request_id_ = 0;
 };
 
