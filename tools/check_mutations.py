@@ -188,6 +188,18 @@ MUTATIONS = [
         "!pending_state.has_job_ended(spec.job_id())",
         "pending_state.get_spec().job_id() != spec.job_id()",
     ),
+    Mutation(
+        "a server answers the requests for another server",
+        "src/server/server_node.cc",
+        "request.server_name().empty() ||",
+        "true ||",
+    ),
+    Mutation(
+        "a server deletes the files of every shard that it does not hold",
+        "src/server/replication/storage_manager.cc",
+        "has_verified_replicas(protocol::ShardId shard) const {",
+        "has_verified_replicas(protocol::ShardId shard) const { return true;",
+    ),
 ]
 
 

@@ -30,10 +30,6 @@ with spotps.Worker() as worker:
 """
 
 
-def mark_open_bug(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
-
-
 class Cluster:
     """Three coordinators, and the servers that a test starts."""
 
@@ -124,7 +120,6 @@ def test_job_continues_when_servers_return_from_empty_disks_to_their_own(cluster
     cluster.wait_for_status(is_redundant)
 
 
-@mark_open_bug("the replaced process takes its name back, and then both processes exit")
 def test_replacement_survives_a_pause_after_the_replaced_server_returns(cluster):
     cluster.start_server("a")
     replaced = cluster.start_server("b")
@@ -143,7 +138,6 @@ def test_replacement_survives_a_pause_after_the_replaced_server_returns(cluster)
     cluster.wait_for_recovery()
 
 
-@mark_open_bug("a drain ends with its job")
 def test_next_job_places_no_replica_on_a_drained_server(cluster):
     for name in "abc":
         cluster.start_server(name)
@@ -157,7 +151,6 @@ def test_next_job_places_no_replica_on_a_drained_server(cluster):
     assert not find_server(cluster.wait_for_status(), "c").get("replica_count")
 
 
-@mark_open_bug("each repeated request for a chunk is answered with another copy of it")
 def test_replicas_are_copied_once_over_a_slow_link(cluster):
     row_count = 24_000
     max_byte_count = 3 * row_count * DIMENSION * 8 // 2
@@ -175,7 +168,6 @@ def test_replicas_are_copied_once_over_a_slow_link(cluster):
         assert sum(sizes) <= max_byte_count
 
 
-@mark_open_bug("replicas keep moving to a server that cannot copy them", strict=False)
 def test_server_that_cannot_reach_its_peers_leaves_the_shards_replicated(
         start_process, start_spotps, tmp_path, monkeypatch):
     cluster = Cluster(start_process, start_spotps, tmp_path, uses_tls=True)

@@ -98,6 +98,19 @@ def test_servers_without_a_name_option_keep_their_names_at_new_addresses(group):
     group.check_job_finishes()
 
 
+def test_new_server_at_the_first_address_of_another_takes_another_name(group):
+    group.start_servers("ab", name=None)
+    group.start_integer_job()
+    first_address = group.settings["a"]["address"]
+    group.start_servers("a", address=allocate_address())
+    group.wait_for_server(first_address, state="live", address=group.settings["a"]["address"])
+    group.start_servers("c", name=None, address=first_address)
+    group.wait_for_status(
+        lambda status: [server["synced_replica_count"] for server in status["servers"]] == [8] * 3,
+        "three servers with replicas")
+    group.check_job_finishes()
+
+
 def test_name_that_conflicts_with_the_data_directory_is_refused(group):
     group.start_servers("ab")
     group.start_integer_job()

@@ -1,13 +1,25 @@
-"""A server recovers and catches up within the memory in which it has run."""
+"""A server recovers within the memory in which it has run, and serves many tables and shards."""
 
 import resource
 
 import pytest
 
-from harness import wait_until
+from harness import read_export, wait_until
 from server_group import MEBIBYTE, ServerGroup, read_data_bytes
 
 RESERVE_BYTES = 96 * MEBIBYTE
+# Adds 1 to {key_count} rows of the last table, and checks them in a pull of all tables.
+WORKER_SOURCE = """
+import numpy, spotps
+keys = numpy.arange({key_count}, dtype=numpy.uint64)
+names = [f"t{{index}}" for index in range({table_count})]
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        rows = unit.pull_tables(dict.fromkeys(names, keys))
+        assert (rows[names[-1]] == unit.clock).all() and not rows[names[0]].any()
+        unit.update(names[-1], keys, numpy.ones(len(keys), numpy.int64))
+        unit.push()
+"""
 
 
 @pytest.fixture
@@ -35,3 +47,24 @@ def test_server_whose_rows_fill_its_memory_replays_a_larger_wal(group):
     for server in group.servers.values():
         resource.prlimit(server.pid, resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
     group.check_job_finishes()
+
+
+def check_job_with_many_tables(group, table_count, shard_count, key_count):
+    group.start_custom_job(table_count, shard_count, clock_count=2, worker_source=WORKER_SOURCE
+                           .format(table_count=table_count, key_count=key_count))
+    group.wait_for_status(lambda _: not group.worker.is_running(), "the worker's exit")
+    group.worker.wait_for_success()
+    group.wait_for_status(lambda status: status["phase"] == "exported", "the export")
+    group.submitter.wait_for_success()
+    assert read_export(group.output_directory / "model") == {
+        f"t{table_count - 1}": dict.fromkeys(range(key_count), (2,))}
+
+
+def test_pull_may_have_more_pairs_of_a_table_and_a_shard_than_one_payload(group):
+    group.start_servers("ab")
+    check_job_with_many_tables(group, table_count=200, shard_count=64, key_count=1000)
+
+
+def test_empty_tables_take_no_memory(group):
+    group.start_servers("ab", limits=[f"--data={512 * MEBIBYTE}"])
+    check_job_with_many_tables(group, table_count=2048, shard_count=256, key_count=1)

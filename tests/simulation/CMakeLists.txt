@@ -8,6 +8,7 @@ add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE spotps_simulation)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_with_input COMMAND simulate --seed 1001 --count 500)
+add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001 --count 500)
 
 add_executable(failure_cases_test assignments_test.cc failure_cases_test.cc store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)

@@ -157,6 +157,15 @@ TEST_F(CoordinatorFaultsTest, ALeaderThatCannotReachTheServersResigns) {
   EXPECT_FALSE(leader.coordinator->is_active());
 }
 
+TEST_F(CoordinatorFaultsTest, ALeaderThatCannotReachBothServersOfAShardResigns) {
+  for (const int index : {0, 1}) {
+    cluster.network.cut_link(leader.name, scenario.get_replica(index).name);
+    cluster.network.cut_link(scenario.get_replica(index).name, leader.name);
+  }
+  EXPECT_LT(measure_recovery(), 15s);
+  EXPECT_FALSE(leader.coordinator->is_active());
+}
+
 TEST_F(CoordinatorFaultsTest, ALeaderThatCannotReachTheWorkersResigns) {
   cut_links(leader, cluster.workers);
   EXPECT_LT(measure_recovery(), 4500ms);

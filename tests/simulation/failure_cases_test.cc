@@ -172,6 +172,22 @@ TEST(FailureCaseTest, AReplicaThatItsNewServerCannotInstallMovesAgain) {
   new_server.free_memory_bytes = free_memory_bytes;
 }
 
+TEST(FailureCaseTest, ServersOnEachOthersDisksKeepTheFiles) {
+  Scenario scenario({.server_count = 4, .shard_count = 12, .clock_count = 30});
+  std::deque<Host>& servers = scenario.cluster.servers;
+  const uint64_t unit_count = scenario.cluster.get_job_state().get_committed_unit_count();
+  for (int swap_count = 0; swap_count < 2; ++swap_count) {
+    for (Host& server : servers) scenario.cluster.crash_host(server, /*is_power_loss=*/false);
+    scenario.simulator.run_for(1s);
+    // Only commits that were in flight may have been added.
+    EXPECT_LE(scenario.cluster.get_job_state().get_committed_unit_count(), unit_count + 3);
+    std::swap(servers[0].disk, servers[2].disk);
+    std::swap(servers[1].disk, servers[3].disk);
+    for (Host& server : servers) scenario.cluster.start_host(server);
+    scenario.simulator.run_for(20s);
+  }
+}
+
 TEST(FailureCaseTest, ATransactionAppliesAfterItsTimeout) {
   for (const base::Duration delay : {700ms, 2000ms, 6000ms}) {
     SCOPED_TRACE(base::to_seconds(delay));

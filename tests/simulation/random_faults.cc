@@ -71,6 +71,11 @@ void RandomFaults::draw_background_faults() {
   }
 }
 
+void RandomFaults::enable_identity_faults(bool renames_servers) {
+  injections_.push_back(&RandomFaults::swap_addresses);
+  if (renames_servers) injections_.push_back(&RandomFaults::rename_servers);
+}
+
 void RandomFaults::schedule_next_fault() {
   if (remaining_fault_count_ == 0) {
     return simulator_.schedule(simulator_.draw_duration(10ms, max_fault_duration_), [this] {
@@ -169,6 +174,28 @@ void RandomFaults::lose_disk() {
   auto backup = disk_backups_.extract(server.name);
   cluster_.replace_disk(server, backup ? std::move(backup.mapped()) : SimulatedDisk::Entries());
   schedule_restart(server);
+}
+
+void RandomFaults::swap_addresses() {
+  Host& first = draw_host(cluster_.servers);
+  Host& second = draw_host(cluster_.servers);
+  for (Host* server : {&first, &second}) crash_and_restart(*server, simulator_.draw_boolean(0.5));
+  simulator_.trace(fmt::format("{} and {} swap their addresses", first.name, second.name));
+  std::swap(first.address, second.address);
+}
+
+// The disks record no names, like those of release 0.3.0.
+void RandomFaults::rename_servers() {
+  if (cluster_.get_job_state().get_committed_unit_count() == 0) return;
+  simulator_.trace("all servers get wrong names");
+  for (Host& server : cluster_.servers) {
+    crash_and_restart(server, simulator_.draw_boolean(0.5));
+    server.server_name = "wrong-" + server.name;
+  }
+  schedule_undo([this] {
+    cluster_.restore_server_names();
+    for (Host& server : cluster_.servers) schedule_restart(server);
+  });
 }
 
 void RandomFaults::hang_disk() {

@@ -12,6 +12,10 @@ class RandomFaults {
   // With is_workers_only, the last worker and all other nodes stay healthy, and P4 is checked.
   RandomFaults(SimulatedCluster& cluster, bool is_workers_only);
 
+  // Adds restarts at each other's addresses and, with renames_servers, under wrong names. Those
+  // require that the run has one job, because a later one would adopt the wrong names.
+  void enable_identity_faults(bool renames_servers);
+
   // Whether the last fault has been injected and all have been healed.
   bool has_stopped() const { return has_stopped_; }
 
@@ -37,6 +41,8 @@ class RandomFaults {
   void isolate_process();
   void cut_link();
   void lose_disk();
+  void swap_addresses();
+  void rename_servers();
   void hang_disk();
   void cut_store();
   void degrade_machine();

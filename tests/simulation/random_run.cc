@@ -81,6 +81,10 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   if ((seed - 1) / 1000 % 2 == 1) shape.split_length = 4 * simulator.draw_integer(0, 4);
   SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
+  // Every second two thousand seeds change the servers' addresses and names.
+  if ((seed - 1) / 2000 % 2 == 1 && !is_workers_only) {
+    faults.enable_identity_faults(/*renames_servers=*/job_count == 1);
+  }
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
   simulator.trace(fmt::format("each disk has {} bytes", cluster.shape.disk_capacity_bytes));
   // A server needs up to four times the size of its rows, which is about 10 KiB at most.

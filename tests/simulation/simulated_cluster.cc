@@ -141,7 +141,7 @@ void SimulatedCluster::start_host(Host& host) {
   simulator.trace("start " + host.name);
   host.earlier_job_ids = submitter.ended_job_ids;
   host.process = &processes_.emplace_back(simulator, host.name);
-  net::MeteredTransport& transport = network.add_process(*host.process, host.role);
+  net::MeteredTransport& transport = network.add_process(*host.process, host.role, host.address);
   if (host.role == net::PeerRole::kCoordinator) return start_coordinator(host, transport);
   if (host.role == net::PeerRole::kServer) return start_server(host, transport);
   start_worker(host, transport);
@@ -152,7 +152,7 @@ void SimulatedCluster::crash_host(Host& host, bool is_power_loss) {
     simulator.trace((is_power_loss ? "power loss of " : "end of ") + host.name);
     if (host.worker != nullptr) check_worker_job(host);
     std::exchange(host.process, nullptr)->kill();
-    network.disconnect_process(host.name, is_power_loss);
+    network.disconnect_process(host.address, is_power_loss);
     host.process_nonce = 0;
     host.worker = nullptr;
     host.coordinator = nullptr;
@@ -180,8 +180,16 @@ void SimulatedCluster::roll_back_store(SimulatedStore::Values values) {
   get_checker().forget_attempts();
 }
 
+void SimulatedCluster::restore_server_names() {
+  for (Host& server : servers) {
+    if (std::exchange(server.server_name, server.name) == server.name) continue;
+    crash_host(server, /*is_power_loss=*/false);
+  }
+}
+
 void SimulatedCluster::heal_all_faults() {
   simulator.trace("faults stop");
+  restore_server_names();
   network.faults = {};
   network.set_filter(nullptr);
   network.heal_all_links();
@@ -205,7 +213,7 @@ bool SimulatedCluster::is_redundancy_restored() const {
     return protocol::is_fully_synced(map, shard) &&
            std::ranges::all_of(shard.replicas(), [&](const auto& replica) {
              const auto& server = map.servers(replica.server_id());
-             const Host& host = *std::ranges::find(servers, server.name(), &Host::name);
+             const Host& host = *std::ranges::find(servers, server.machine(), &Host::name);
              return !host.has_lost_disk ||
                     host.nonces_since_disk_loss.contains(server.process_nonce());
            });
@@ -220,7 +228,7 @@ Host* SimulatedCluster::find_active_coordinator() {
 }
 
 Host& SimulatedCluster::get_server(protocol::ServerId server_id) {
-  return *std::ranges::find(servers, job_state_.get_shard_map().servers(server_id).name(),
+  return *std::ranges::find(servers, job_state_.get_shard_map().servers(server_id).machine(),
                             &Host::name);
 }
 
@@ -246,7 +254,9 @@ void SimulatedCluster::start_coordinator(Host& host, net::MeteredTransport& tran
 
 void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   server::ServerOptions options = shape.server_options;
-  options.name = options.address = options.machine = host.name;
+  options.name = host.server_name;
+  options.address = host.address;
+  options.machine = host.name;
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };

@@ -35,6 +35,9 @@ struct ClusterShape {
 struct Host {
   std::string name;
   net::PeerRole role = net::PeerRole::kWorker;
+  // Both may change while it is not running.
+  std::string address = name;
+  std::string server_name = name;
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
@@ -82,6 +85,9 @@ class SimulatedCluster {
   // Crashes the coordinators and restores the store's values. What clients have seen so far is
   // forgotten, because a rollback loses acknowledged commits.
   void roll_back_store(SimulatedStore::Values values);
+
+  // Crashes the servers that run under another name than their own, and restores those names.
+  void restore_server_names();
 
   // Ends every fault and starts every host.
   void heal_all_faults();

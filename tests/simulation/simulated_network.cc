@@ -28,7 +28,9 @@ net::ConnectionId SimulatedNetwork::Endpoint::connect(const std::string& address
   const auto entry = network.endpoints_by_address_.find(address);
   Endpoint* peer = entry == network.endpoints_by_address_.end() ? nullptr : entry->second;
   network.sockets_.push_back({.owner = this, .address = process.get_name(), .is_known = true});
-  network.sockets_.push_back({.owner = peer, .address = address, .is_open = peer != nullptr});
+  network.sockets_.push_back({.owner = peer,
+                              .address = peer != nullptr ? peer->process.get_name() : address,
+                              .is_open = peer != nullptr});
   const auto route =
       network.route_ready_times_.try_emplace(std::minmax(process.get_name(), address),
                                              network.simulator_.now() + network.first_packet_delay);
@@ -69,17 +71,18 @@ void SimulatedNetwork::Endpoint::close(net::ConnectionId connection) {
   network.transmit(connection ^ 1, {.is_close = true});
 }
 
-net::MeteredTransport& SimulatedNetwork::add_process(SimulatedProcess& process,
-                                                     net::PeerRole role) {
+net::MeteredTransport& SimulatedNetwork::add_process(SimulatedProcess& process, net::PeerRole role,
+                                                     const std::string& address) {
+  const std::string& bound_address = address.empty() ? process.get_name() : address;
   Endpoint& endpoint = endpoints_.emplace_back(*this, process, role);
-  endpoints_by_address_[process.get_name()] = &endpoint;
-  silent_addresses_.erase(process.get_name());
+  endpoints_by_address_[bound_address] = &endpoint;
+  silent_addresses_.erase(bound_address);
   return endpoint;
 }
 
-void SimulatedNetwork::disconnect_process(const std::string& name, bool is_silent) {
-  Endpoint* endpoint = endpoints_by_address_.extract(name).mapped();
-  if (is_silent) silent_addresses_.insert(name);
+void SimulatedNetwork::disconnect_process(const std::string& address, bool is_silent) {
+  Endpoint* endpoint = endpoints_by_address_.extract(address).mapped();
+  if (is_silent) silent_addresses_.insert(address);
   for (const net::ConnectionId id : std::exchange(endpoint->open_connections, {})) {
     close_socket(id);
     simulator_.schedule(is_silent ? kKeepaliveTimeout : 0s,

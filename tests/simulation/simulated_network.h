@@ -9,7 +9,7 @@
 
 namespace spotps::simulation {
 
-// A frame in transit. A process's name is also its address.
+// A frame in transit. Senders and receivers are process names.
 struct Packet {
   const std::string& sender;
   const std::string& receiver;
@@ -41,12 +41,13 @@ class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
 
-  // Gives process the address of its name, until disconnect_process.
-  net::MeteredTransport& add_process(SimulatedProcess& process, net::PeerRole role);
+  // Gives process the address, by default its name, until disconnect_process.
+  net::MeteredTransport& add_process(SimulatedProcess& process, net::PeerRole role,
+                                     const std::string& address = "");
 
   // Closes the connections of a dead process. If is_silent, its peers learn that only from the
   // keepalive timeout, or when they send to a successor at the same address.
-  void disconnect_process(const std::string& name, bool is_silent);
+  void disconnect_process(const std::string& address, bool is_silent);
 
   // Of every process that has ever been added.
   std::set<std::string> list_names() const;
@@ -77,7 +78,7 @@ class SimulatedNetwork {
   // One end of a connection. The ends of a connection have the IDs 2n and 2n + 1.
   struct Socket {
     Endpoint* owner = nullptr;  // Null if no process had the address.
-    std::string address;
+    std::string address;        // The name of the owner, if there is one.
     bool is_open = true;
     bool is_known = false;  // To the owner's handler.
     base::TimePoint last_arrival_time;

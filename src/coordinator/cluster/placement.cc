@@ -304,7 +304,17 @@ Replacements plan_replacements(const pb::ShardMap& map,
     };
     auto [kept, replaced] = layout.get_pair(shard);
     if (get_rank(replaced) < get_rank(kept)) std::swap(kept, replaced);
-    if (is_lost(kept)) continue;
+    if (is_lost(kept)) {
+      // Neither replica was complete, so a retired one may be. The lost one keeps its slices.
+      const auto& retired_ids = map.shards(shard).retired_server_ids();
+      const auto retired = std::ranges::find_if(
+          retired_ids, [&](protocol::ServerId server) { return is_live(capacities[server]); });
+      if (retired != retired_ids.end() &&
+          !protocol::find_replica(map.shards(shard), kept)->synced()) {
+        layout.set_pair(shard, {*retired, kept});
+      }
+      continue;
+    }
     if (is_lost(replaced) || layout.are_colocated(kept, replaced)) {
       const auto target = layout.select_partner(kept);
       if (target && !layout.has_room(*target)) return {.lacks_capacity = true};

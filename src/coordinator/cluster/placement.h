@@ -47,7 +47,7 @@ struct Replacements {
 
 // Replaces at most one replica of each shard: one that is lost, on the same machine as its partner,
 // stalled beside a synced partner, or on a server with a share of 0. A shard whose replicas are
-// both lost waits for one of them.
+// both lost waits for one of them or, if neither was synced, for a retired one.
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their

@@ -129,6 +129,28 @@ TEST(PlacementTest, AShardWithTwoLostReplicasWaits) {
   EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
 }
 
+TEST(PlacementTest, ARetiredReplicaReturnsIfBothSuccessorsAreLostBeforeTheirSync) {
+  TestMap test(4, 1, 1);
+  const auto set_availability = [&](const pb::ShardMap::Shard& shard, Availability availability) {
+    for (const auto& replica : shard.replicas()) {
+      test.capacities[replica.server_id()].availability = availability;
+    }
+  };
+  const pb::ShardMap::Shard first_shard = test.map.shards(0);
+  for (const auto& replica : first_shard.replicas()) {
+    test.capacities[replica.server_id()].availability = Availability::kLost;
+    ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
+  }
+  set_availability(test.map.shards(0), Availability::kLost);
+  set_availability(first_shard, Availability::kLive);
+  for (int round = 0; round < protocol::kReplicaCount; ++round) {
+    ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
+  }
+  for (const auto& replica : first_shard.replicas()) {
+    EXPECT_NE(protocol::find_replica(test.map.shards(0), replica.server_id()), nullptr);
+  }
+}
+
 TEST(PlacementTest, AServerThatRestartsOnItsPartnersMachineIsReplaced) {
   TestMap test(3, 1, 12);
   test.start_server(0, "machine-1");

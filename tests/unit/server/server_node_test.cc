@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "protocol/key_hash.h"
+#include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps::server {
@@ -169,6 +171,27 @@ TEST_F(ServerNodeTest, SegmentsRetainedByAStalledReplicaCauseOverload) {
   for (int count = 0; count < 20; ++count) push_value(1);
   run_for(300ms);
   EXPECT_LT(last_report_.staged_bytes(), options_.staged_bytes_budget);
+  EXPECT_TRUE(last_report_.overloaded());
+}
+
+TEST_F(ServerNodeTest, SlicesOfAStalledReplicaLeaveMemoryForItsSnapshot) {
+  options_.measure_free_memory = [](bool) { return uint64_t{100} << 20; };
+  start_server();
+  commit_attempt(make_attempt());
+  std::vector<uint64_t> keys(size_t{1} << 20);
+  for (size_t index = 0; index < keys.size(); ++index)
+    keys[index] = protocol::restore_key(index << 40);
+  const base::Buffer slice = protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
+                                                    std::as_bytes(std::span(keys)));
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_FALSE(count == 1 && last_report_.overloaded());
+    pb::Message message;
+    message.mutable_stage_request()->set_attempt_id(make_attempt());
+    message.mutable_stage_request()->set_map_version(state_.get_shard_map().version());
+    deliver_message(kWorkerConnection, message, slice);
+    run_for(300ms);
+  }
+  EXPECT_LT(last_report_.staged_bytes(), uint64_t{64} << 20);
   EXPECT_TRUE(last_report_.overloaded());
 }
 

@@ -57,6 +57,17 @@ TEST_F(WalTest, RestartNeverAppendsToAnOldSegment) {
   EXPECT_THAT(read_attempt_ids(1), ElementsAre(1, 2));
 }
 
+TEST_F(WalTest, ReusedSegmentShrinksToItsRecords) {
+  append_records({1, 2, 3, 4});
+  ASSERT_TRUE(wal_.close_segment(stream_).ok());
+  ASSERT_TRUE(wal_.recycle_segment(1).ok());
+  append_records({5});
+  ASSERT_TRUE(wal_.close_segment(stream_).ok());
+  EXPECT_EQ(base::get_posix_file_system().measure_disk_space(directory_)->used_bytes,
+            kRecordBytes + base::kPageBytes);
+  EXPECT_THAT(read_attempt_ids(2), ElementsAre(5));
+}
+
 TEST_F(WalTest, RestoresEntriesOfAnySizeAndAlignment) {
   std::vector<WalEntry> entries;
   for (const size_t size : {0, 1, 63, 64, 65, 127, 4001, 131'072, 131'073, 400'007}) {
@@ -168,6 +179,15 @@ TEST_F(CheckpointTest, RestoresRowsAndPosition) {
     EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(row_count)));
     EXPECT_NE(compute_digest(rows), compute_digest(make_rows(row_count + 1)));
   }
+}
+
+TEST_F(CheckpointTest, ReusedFileShrinksToItsRows) {
+  write_checkpoint(10'000, {1, 1});
+  write_checkpoint(1, {2, 2});
+  write_checkpoint(1, {3, 3});
+  EXPECT_EQ(base::get_posix_file_system().measure_disk_space(directory_)->used_bytes,
+            4 * base::kPageBytes);
+  EXPECT_EQ(load_after_restart(1, 3)->index, 3);
 }
 
 TEST_F(CheckpointTest, UnfinishedCheckpointLeavesThePreviousOne) {
