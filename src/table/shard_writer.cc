@@ -1,5 +1,7 @@
 #include "table/shard_writer.h"
 
+#include <utility>
+
 #include "base/hash.h"
 #include "table/part_format.h"
 
@@ -138,34 +140,36 @@ class ShardWriter::PartWriter {
 };
 
 ShardWriter::ShardWriter(object_store::Directory& directory, const TableSpecs& tables,
-                         protocol::ShardId shard, const std::string& name_suffix) {
-  for (const pb::TableSpec& spec : tables) {
-    const std::string name = make_part_name(parts_.size(), shard, name_suffix);
-    parts_.push_back(std::make_unique<PartWriter>(directory, spec, name, shard));
-  }
-}
+                         protocol::ShardId shard, std::string name_suffix)
+    : directory_(directory), tables_(tables), shard_(shard), name_suffix_(std::move(name_suffix)) {}
 
 ShardWriter::~ShardWriter() = default;
 
 Status ShardWriter::append_records(uint32_t table_index, std::span<std::byte> records) {
-  if (table_index >= parts_.size()) {
+  if (std::cmp_greater_equal(table_index, tables_.size())) {
     return make_error(ErrorCode::kDataLoss, "table_index is {}; expected less than {}", table_index,
-                      parts_.size());
+                      tables_.size());
   }
-  return parts_[table_index]->append_records(records);
+  std::unique_ptr<PartWriter>& writer = parts_[table_index];
+  if (!writer) {
+    writer =
+        std::make_unique<PartWriter>(directory_, tables_[static_cast<int>(table_index)],
+                                     make_part_name(table_index, shard_, name_suffix_), shard_);
+  }
+  return writer->append_records(records);
 }
 
 Status ShardWriter::finish_tables_before(uint32_t table_index) {
-  for (size_t index = 0; index < table_index && index < parts_.size(); ++index) {
-    if (parts_[index]->has_open_file()) RETURN_IF_ERROR(parts_[index]->finish().status());
+  for (const auto& [index, writer] : parts_) {
+    if (index < table_index && writer->has_open_file()) RETURN_IF_ERROR(writer->finish().status());
   }
   return {};
 }
 
 Result<std::vector<pb::ModelPart>> ShardWriter::finish() {
-  std::vector<pb::ModelPart> parts;
-  for (const auto& writer : parts_) {
-    ASSIGN_OR_RETURN(parts.emplace_back(), writer->finish());
+  std::vector<pb::ModelPart> parts(tables_.size());
+  for (const auto& [index, writer] : parts_) {
+    ASSIGN_OR_RETURN(parts[index], writer->finish());
   }
   return parts;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -44,7 +45,7 @@ class ShardWriter {
 
   // directory and tables must outlive the writer.
   ShardWriter(object_store::Directory& directory, const TableSpecs& tables, protocol::ShardId shard,
-              const std::string& name_suffix = "");
+              std::string name_suffix = "");
   ~ShardWriter();
 
   // Appends packed records, without those that are not admitted or have expired; it overwrites
@@ -61,7 +62,11 @@ class ShardWriter {
  private:
   class PartWriter;
 
-  std::vector<std::unique_ptr<PartWriter>> parts_;
+  object_store::Directory& directory_;
+  const TableSpecs& tables_;
+  const protocol::ShardId shard_;
+  const std::string name_suffix_;
+  std::map<uint32_t, std::unique_ptr<PartWriter>> parts_;  // Of the tables that have had records.
 };
 
 }  // namespace spotps::table

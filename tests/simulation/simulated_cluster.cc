@@ -182,8 +182,7 @@ void SimulatedCluster::roll_back_store(SimulatedStore::Values values) {
 
 void SimulatedCluster::restore_server_names() {
   for (Host& server : servers) {
-    if (std::exchange(server.server_name, server.name) == server.name) continue;
-    crash_host(server, /*is_power_loss=*/false);
+    if (std::exchange(server.has_wrong_name, false)) crash_host(server, /*is_power_loss=*/false);
   }
 }
 
@@ -254,7 +253,7 @@ void SimulatedCluster::start_coordinator(Host& host, net::MeteredTransport& tran
 
 void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   server::ServerOptions options = shape.server_options;
-  options.name = host.server_name;
+  options.name = host.has_wrong_name ? fmt::format("wrong{}", processes_.size()) : host.name;
   options.address = host.address;
   options.machine = host.name;
   options.coordinator_addresses = list_coordinator_addresses();

@@ -37,7 +37,7 @@ struct Host {
   net::PeerRole role = net::PeerRole::kWorker;
   // Both may change while it is not running.
   std::string address = name;
-  std::string server_name = name;
+  bool has_wrong_name = false;  // Each of its processes then has a new name.
   bool is_loader = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;

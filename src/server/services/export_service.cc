@@ -20,17 +20,21 @@ constexpr base::Duration kUploadStallTimeout = 2 * rpc::kReassignmentDeadline;
 // What the background tasks of an upload use, one at a time. It may outlive the service.
 struct UploadWriter {
   std::stop_source stop_source;
-  table::ShardWriter::TableSpecs tables;
+  std::shared_ptr<const table::ShardWriter::TableSpecs> tables;
   std::unique_ptr<object_store::Directory> directory;
   std::optional<table::ShardWriter> shard_writer;
-  std::vector<pb::ModelPart> parts;
+  std::string encoded_parts;  // An UploadReply. Parsed, the parts of empty tables would add up.
   Status status;
 
   Status write_chunk(const table::ShardSnapshot::Chunk& chunk) {
     RETURN_IF_ERROR(shard_writer->finish_tables_before(chunk.table));
     RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
     if (!chunk.is_last) return {};
-    ASSIGN_OR_RETURN(parts, shard_writer->finish());
+    ASSIGN_OR_RETURN(const std::vector<pb::ModelPart> parts, shard_writer->finish());
+    pb::UploadReply reply;
+    reply.mutable_parts()->Assign(parts.begin(), parts.end());
+    encoded_parts = reply.SerializeAsString();
+    shard_writer.reset();
     return {};
   }
 };
@@ -80,7 +84,8 @@ struct ExportService::Upload {
   bool is_queued = false;
   std::optional<Request> waiting_request;
   base::TimePoint last_request_time;
-  pb::UploadReply reply;
+  pb::UploadReply reply;  // Without its parts.
+  std::string encoded_parts;
 };
 
 ExportService::ExportService(NodeContext& context, net::Transport& transport,
@@ -131,12 +136,14 @@ Status ExportService::queue_upload(const pb::UploadRequest& request, const Repli
   if (!open_directory) return {ErrorCode::kFailedPrecondition, "it has no object storage"};
   ASSIGN_OR_RETURN(writer.directory, open_directory(request.directory_url(), request.resolved_url(),
                                                     writer.stop_source.get_token()));
-  writer.tables = state.get_spec().tables();
+  if (!tables_)
+    tables_ = std::make_shared<table::ShardWriter::TableSpecs>(state.get_spec().tables());
+  writer.tables = tables_;
   const protocol::ServerId server_id = replicas_.get_server_id();
   const std::string writer_name =
       fmt::format("server{}.{}", server_id, state.get_shard_map().servers(server_id).incarnation());
   writer.shard_writer.emplace(
-      *writer.directory, writer.tables, request.shard().shard(),
+      *writer.directory, *writer.tables, request.shard().shard(),
       table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()));
   upload.scan = std::make_unique<ShardScan>(context_, replica.get_executor());
   upload.is_queued = true;
@@ -209,9 +216,7 @@ void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
 void ExportService::end_upload(Upload& upload, const Status& status) {
   upload.scan.reset();
   upload.reply.set_has_ended(true);
-  if (status.ok()) {
-    upload.reply.mutable_parts()->Assign(upload.writer->parts.begin(), upload.writer->parts.end());
-  }
+  if (status.ok()) upload.encoded_parts = std::move(upload.writer->encoded_parts);
   upload.reply.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
   send_progress(upload);
 }
@@ -235,7 +240,8 @@ void ExportService::send_progress(Upload& upload) {
   const std::optional<Request> request = std::exchange(upload.waiting_request, std::nullopt);
   if (!request) return;
   pb::Message reply = protocol::make_reply(request->message);
-  *reply.mutable_upload_reply() = upload.reply;
+  SPOTPS_CHECK(reply.mutable_upload_reply()->ParseFromString(upload.encoded_parts));
+  reply.mutable_upload_reply()->MergeFrom(upload.reply);
   protocol::send_message(transport_, request->connection, reply);
 }
 

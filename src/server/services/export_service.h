@@ -6,6 +6,7 @@
 
 #include "server/replication/replica_set.h"
 #include "server/services/request.h"
+#include "table/shard_writer.h"
 
 namespace spotps::server {
 
@@ -40,6 +41,7 @@ class ExportService {
   net::Transport& transport_;
   const ReplicaSet& replicas_;
   std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
+  std::shared_ptr<const table::ShardWriter::TableSpecs> tables_;  // Uploads may outlive the log.
   bool is_measuring_memory_ = false;
   // The last time at which an upload wrote a chunk, or none was unfinished.
   base::TimePoint progress_time_ = context_.now();

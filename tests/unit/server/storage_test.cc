@@ -201,13 +201,13 @@ TEST_F(CheckpointTest, OverwritesAReplacedFileAndRefusesItsOldRecords) {
   write_checkpoint(1000, {17, 0});
   const std::string old_bytes = *base::get_posix_file_system().read_file(path_);
   write_checkpoint(1000, {18, 0});
-  write_checkpoint(10, {19, 0});
+  write_checkpoint(800, {19, 0});
   EXPECT_THAT(list_files(), ElementsAre("2.tmp", "shard-0003-3.checkpoint"));
   const std::string path = directory_ + "/shard-0003-3.checkpoint";
   EXPECT_EQ(std::filesystem::file_size(path), old_bytes.size());
   const auto rows = make_rows(0);
   EXPECT_EQ(checkpoints_.load_checkpoint(3, *rows)->index, 19);
-  EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(10)));
+  EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(800)));
   ASSERT_TRUE(base::get_posix_file_system().write_file_atomically(path, old_bytes).ok());
   EXPECT_EQ(load_checkpoint().code(), ErrorCode::kDataLoss);
 }
