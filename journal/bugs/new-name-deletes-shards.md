@@ -24,5 +24,14 @@ The same mistake was in two more places. A replica that is added after the start
 of its empty rows. The conversion of 0.1.0 and 0.2.0 files deleted the originals of the shards that it did not convert.
 The test also found [commit-without-intact-replica](commit-without-intact-replica.md).
 
+Recorded names made a new conflict possible: a new server at the first address of one that has moved gets the same default name.
+A server without job files and without `--name` now appends a suffix in that case. If the new one joins first, see
+[default-name-taken-first](default-name-taken-first.md).
+
+The simulation now swaps addresses and starts servers under wrong names. Under those, both replicas of a shard can be
+replaced by servers that never sync and never return, so a shard now goes back to a retired replica in that case. One limit remains, for directories
+without a record: if servers restart repeatedly under wrong names, some shards can sync under those and others not.
+No file is deleted then, but neither set of names finishes the job.
+
 **Cost:** one more file in the data directory. A returning server keeps the files of its former shards until the next
 commit, and unconverted files until the job ends.
