@@ -22,7 +22,8 @@ COMMIT_REQUEST, PULL_REQUEST, STAGE_REQUEST = 7, 9, 11
 WORKER_HELLO, SERVER_HELLO, SNAPSHOT_REQUEST, REPLICA_QUERY = 16, 18, 19, 21
 STATUS_REQUEST, SUBMIT_REQUEST, HISTORY_REQUEST, CONTROL_REQUEST = 23, 25, 28, 40
 LOG_UPDATE, COORDINATOR_PING = 14, 32
-PROTOCOL_VERSION_FIELD = bytes([15 << 3, 3])
+MEMBER_REFUSAL_TAG = b"\x8a\x01"  # MemberReport.refusal, field 17.
+PROTOCOL_VERSION_FIELD = bytes([15 << 3, 4])
 
 
 def encode_frame(header):
@@ -134,7 +135,10 @@ def test_membership_port_serves_only_coordinators_and_operators(cluster):
     address = offset_address(cluster.get_address("coordinator"), MEMBERSHIP_PORT_OFFSET)
     assert is_frame(send_request(address, cluster.credentials / "operator", encode_frame(b"")))
     for credentials in cluster.list_other_credentials("coordinator", "operator"):
-        assert not is_frame(send_request(address, credentials, encode_frame(b""))), credentials
+        reply = send_request(address, credentials, encode_frame(b""))
+        refusal = f"the credentials have role {credentials.name}; expected operator".encode()
+        refusal_frame = encode_frame(MEMBER_REFUSAL_TAG + bytes([len(refusal)]) + refusal)
+        assert not is_frame(reply) or reply == refusal_frame, credentials
 
 
 @pytest.mark.parametrize("port_offset", [ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET])
