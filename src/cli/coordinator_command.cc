@@ -161,7 +161,7 @@ class CoordinatorProcess {
   }
 
   Status run() {
-    ASSIGN_OR_RETURN(const coordinator::CoordinatorOptions options, make_node_options(arguments_));
+    ASSIGN_OR_RETURN(coordinator::CoordinatorOptions options, make_node_options(arguments_));
     ASSIGN_OR_RETURN(transport_,
                      net::TcpTransport::create(loop_, arguments_.connection.credentials_directory));
     transport_->set_worker_classifier(protocol::is_worker_frame);
@@ -173,6 +173,7 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(etcd::EtcdStoreOptions store_options,
                      arguments_.etcd_endpoints.empty() ? start_member(options)
                                                        : make_existing_store_options(arguments_));
+    if (supervisor_) options.is_member_voting = [this] { return supervisor_->is_member_voting(); };
     store_options.stop_token = store_stop_source_.get_token();
     store_ = etcd::make_etcd_store(std::move(store_options), loop_);
     node_ = std::make_unique<coordinator::CoordinatorNode>(

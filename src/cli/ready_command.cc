@@ -20,7 +20,8 @@ Status check_member(const ReadyArguments& arguments) {
   const std::string& address = arguments.member_address;
   RETURN_IF_ERROR(etcd::validate_member_addresses({address}));
   ASSIGN_OR_RETURN(const pb::MemberReport report,
-                   etcd::fetch_member_report(address, arguments.connection.credentials_directory));
+                   etcd::fetch_member_report(address, arguments.connection.credentials_directory,
+                                             {}, etcd::kCommandLookupTimeout));
   if (report.has_leader()) return {};
   return make_error(ErrorCode::kUnavailable, "the etcd member of {} {}", address,
                     report.is_stopped() ? "is stopped" : "is joining or has no leader");
@@ -29,7 +30,12 @@ Status check_member(const ReadyArguments& arguments) {
 Status check_server(const ReadyArguments& arguments) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(get_cluster_access(arguments.connection)));
-  ASSIGN_OR_RETURN(const pb::JobStatus status, client->fetch_status(false, rpc::kReplyTimeout));
+  pb::Message request;
+  request.mutable_status_request()->set_requires_leadership(true);
+  ASSIGN_OR_RETURN(
+      const pb::Message reply,
+      client->call_coordinator(request, pb::Message::kStatusReply, rpc::kReplyTimeout));
+  const pb::JobStatus& status = reply.status_reply();
   if (!protocol::is_unfinished(status.phase())) return {};
   const auto server =
       std::ranges::find(status.servers(), arguments.server_name, &pb::ServerStatus::name);

@@ -24,7 +24,13 @@ Result<std::vector<std::string>> find_survivors(const RecoverArguments& argument
       return make_error(ErrorCode::kInvalidArgument, "--lost is {}; expected one of {}", address,
                         fmt::join(survivors, ", "));
     }
-    if (etcd::fetch_member_report(address, arguments.connection.credentials_directory).ok()) {
+    const auto report = etcd::fetch_member_report(
+        address, arguments.connection.credentials_directory, {}, etcd::kCommandLookupTimeout);
+    if (etcd::is_rejection(report.status())) {
+      return make_error(report.status().code(), "coordinator {} may be running: {}", address,
+                        report.status().message());
+    }
+    if (report.ok()) {
       return make_error(ErrorCode::kFailedPrecondition, "coordinator {} answers, so it is not lost",
                         address);
     }
@@ -42,7 +48,8 @@ Result<size_t> count_serving_members(const std::vector<std::string>& survivors,
   bool has_data = false;
   for (const std::string& address : survivors) {
     ASSIGN_OR_RETURN(const auto report,
-                     etcd::fetch_member_report(address, credentials_directory, request));
+                     etcd::fetch_member_report(address, credentials_directory, request,
+                                               etcd::kCommandLookupTimeout));
     serving_count += report.has_leader();
     has_data |= report.has_log() || !report.is_inspected();
   }

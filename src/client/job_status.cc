@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "protocol/job_state.h"
 #include "protocol/worker_usage.h"
 
 namespace spotps::client {
@@ -48,8 +49,12 @@ std::optional<double> estimate_seconds_left(const pb::JobStatus& status) {
   return remaining_fraction * get_total_unit_count(status) / status.sustained_units_per_second();
 }
 
+bool is_job_waiting(const pb::JobStatus& status) {
+  return protocol::is_unfinished(status.phase()) && !status.wait_reason().empty();
+}
+
 std::string get_health(const pb::JobStatus& status) {
-  if (status.phase() == pb::PHASE_RUNNING && !status.wait_reason().empty()) return "waiting";
+  if (is_job_waiting(status)) return "waiting";
   const bool has_failed_server = std::ranges::any_of(status.servers(), [](const auto& server) {
     return server.state() == "evicted" || (server.state() == "lost" && server.replica_count() > 0);
   });

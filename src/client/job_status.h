@@ -22,7 +22,10 @@ double estimate_progress_fraction(const pb::JobStatus& status);
 // Unset unless the job is running and committing, and a tenth of it is done.
 std::optional<double> estimate_seconds_left(const pb::JobStatus& status);
 
-// Returns "waiting" if a running job cannot advance, "degraded" if it lacks a server, a replica or
+// Returns whether a job is unfinished and cannot advance.
+bool is_job_waiting(const pb::JobStatus& status);
+
+// Returns "waiting" if is_job_waiting, "degraded" if it lacks a server, a replica or
 // a coordinator, and otherwise "healthy".
 std::string get_health(const pb::JobStatus& status);
 

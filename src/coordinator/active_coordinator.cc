@@ -142,7 +142,8 @@ pb::JobStatus ActiveCoordinator::make_cluster_status() const {
   if (status.phase() != pb::PHASE_SEALED) status.set_worker_count(workers_.get_session_count());
   const size_t coordinator_count = context_.options.coordinator_addresses.size();
   status.set_coordinator_count(coordinator_count);
-  status.set_live_coordinator_count(std::min(1 + standbys_.get_standby_count(), coordinator_count));
+  status.set_live_coordinator_count(
+      std::min(standbys_.count_live_coordinators(), coordinator_count));
   return status;
 }
 

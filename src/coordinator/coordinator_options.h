@@ -55,6 +55,8 @@ struct CoordinatorOptions {
   };  // Of the process.
   // Returns "" unless this coordinator's disk is full.
   std::function<std::string()> get_disk_error = [] { return ""; };
+  // Returns false while the etcd member that this coordinator supervises does not work.
+  std::function<bool()> is_member_voting = [] { return true; };
   // No more is queued for a peer that has not read this much.
   size_t max_queued_bytes = size_t{8} << 20;
 

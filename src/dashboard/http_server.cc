@@ -1,6 +1,7 @@
 #include "dashboard/http_server.h"
 
 #include <httplib.h>
+#include <netinet/tcp.h>
 
 #include <semaphore>
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr int kMaxConnectionCount = 64;
 constexpr time_t kTimeoutSeconds = 2;
+constexpr int kDeferredAcceptSeconds = 24 * 3600;
 
 // Stops accepting at kMaxConnectionCount, so that idle connections wait in the kernel's backlog.
 // Each connection has its own thread, so that idle ones time out concurrently.
@@ -104,6 +106,9 @@ Result<uint16_t> bind_server(const net::Address& address, httplib::Server& serve
   server.set_socket_options([listening_socket](int socket) {
     const int enabled = 1;
     ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+    // A connection that has sent nothing stays in the kernel, and occupies no thread.
+    ::setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferredAcceptSeconds,
+                 sizeof kDeferredAcceptSeconds);
     *listening_socket = socket;
   });
   int port = address.port == 0 ? server.bind_to_any_port(address.host) : -1;

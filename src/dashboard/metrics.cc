@@ -44,9 +44,10 @@ void add_job_metrics(const pb::JobStatus& status, MetricList& metrics) {
                        {{"phase", client::get_phase_name(static_cast<pb::JobPhase>(phase))}});
   }
   metrics.add_series("job_waiting", "1 while the job cannot advance.",
-                     !status.wait_reason().empty());
+                     client::is_job_waiting(status));
   metrics.add_series("coordinators", "Configured coordinators.", status.coordinator_count());
-  metrics.add_series("live_coordinators", "The active coordinator and its standbys.",
+  metrics.add_series("live_coordinators",
+                     "The active coordinator and its standbys, if their etcd members work.",
                      status.live_coordinator_count());
   metrics.add_series("coordinator_disk_errors", "Coordinators with a full disk.",
                      status.coordinator_disk_errors_size());

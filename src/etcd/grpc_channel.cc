@@ -108,6 +108,7 @@ class Http2Channel final : public GrpcChannel {
     Status status;
     for (const asio::ip::address& host : hosts) {
       const tcp::endpoint endpoint(host, address.port);
+      net::ConnectionAttempt attempt(host);
       socket_.close(error);
       socket_.open(endpoint.protocol(), error);
       if (!error) socket_.set_option(tcp::no_delay(true), error);
@@ -115,7 +116,9 @@ class Http2Channel final : public GrpcChannel {
       status = error ? convert_error(error) : run_operation(timeout, [&](auto handler) {
                                                 socket_.async_connect(endpoint, handler);
                                               }).status();
-      if (status.ok()) break;
+      if (!status.ok()) continue;
+      attempt.mark_connected();
+      break;
     }
     return status;
   }

@@ -90,6 +90,9 @@ base::Environment make_etcd_environment() {
            name.ends_with("_proxy") || name.ends_with("_PROXY");
   });
   environment.emplace("GOMAXPROCS", "4");
+  // etcd allows a second and an election timeout to connect to a peer, including the lookup. So the
+  // resolver must turn to the next name server within a second.
+  environment.emplace("RES_OPTIONS", "timeout:1");
   return environment;
 }
 

@@ -25,6 +25,9 @@ constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
 // A member without a leader for this many election timeouts stops, if a peer waits for that.
 constexpr int kLeaderlessElectionCount = 6;
+// A member that serves no read is replaced, if its peers work. The count exempts a paused machine.
+constexpr base::Duration kHungMemberTimeout = 2 * rpc::kReassignmentDeadline;
+constexpr int kMaxFailedReadCount = 10;
 
 bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
@@ -114,6 +117,10 @@ Status MemberSupervisor::check_identity(const std::string& endpoint,
                     describe_history(*identity_));
 }
 
+bool MemberSupervisor::is_member_voting() const {
+  return steady_clock::now() < last_read_time_.load() + rpc::kReplyTimeout;
+}
+
 void MemberSupervisor::set_identity(const pb::MembershipRecords& identity) {
   const std::lock_guard lock(identity_mutex_);
   identity_ = identity;
@@ -184,6 +191,8 @@ Status MemberSupervisor::start_member() {
 void MemberSupervisor::monitor_member() {
   Result<EtcdClient> client = connect_to_member(options_.address);
   base::TimePoint last_leader_time = steady_clock::now();
+  last_read_time_ = last_leader_time;
+  int failed_read_count = 0;
   std::set<uint64_t> member_ids;
   do {
     if (!client.ok()) client = connect_to_member(options_.address);
@@ -191,9 +200,19 @@ void MemberSupervisor::monitor_member() {
     if (!status.ok()) client = status.status();
     const bool has_leader = status.ok() && status->leader_id() != 0;
     service_->publish_report(make_running_report(has_leader));
+    const auto records = has_leader ? read_records(*client) : Status(ErrorCode::kUnavailable, "");
+    if (records.ok()) {
+      last_read_time_ = steady_clock::now();
+      failed_read_count = 0;
+    } else if (++failed_read_count >= kMaxFailedReadCount &&
+               steady_clock::now() - last_read_time_.load() > kHungMemberTimeout &&
+               do_peers_have_leader()) {
+      spdlog::warn("the etcd member is hung: replacing it");
+      return;
+    }
     if (has_leader) {
       last_leader_time = steady_clock::now();
-      if (is_superseded_seed(*client)) {
+      if (is_superseded_seed(*client, records)) {
         spdlog::warn("a later etcd seed was proposed: stopping this member");
         return;
       }
@@ -480,8 +499,9 @@ Status MemberSupervisor::start_seed(const SeedContents& contents) {
 }
 
 // Returns whether this member is the only voter and a peer will never join it.
-bool MemberSupervisor::is_superseded_seed(EtcdClient& client) const {
-  const auto term = fetch_single_voter_term(client, read_records(client));
+bool MemberSupervisor::is_superseded_seed(EtcdClient& client,
+                                          const Result<pb::MembershipRecords>& records) const {
+  const auto term = fetch_single_voter_term(client, records);
   if (!term.ok() || !term->has_value()) return false;
   return std::ranges::any_of(
       peer_addresses_, [&, own_term = term->value_or(0)](const std::string& address) {
@@ -489,6 +509,13 @@ bool MemberSupervisor::is_superseded_seed(EtcdClient& client) const {
         return report.ok() && report->seed_term() > own_term &&
                std::ranges::equal(report->coordinator_addresses(), options_.coordinator_addresses);
       });
+}
+
+bool MemberSupervisor::do_peers_have_leader() const {
+  const Result<MemberReports> reports = collect_peer_reports();
+  return reports.ok() && std::ranges::count_if(*reports, [](const auto& entry) {
+                           return entry.second.has_leader();
+                         }) >= kMinVoterCount;
 }
 
 // Returns whether stopping this member helps: every peer can take part in selecting a seed, and
@@ -521,6 +548,11 @@ Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
   MemberReports reports;
   for (const std::string& address : peer_addresses_) {
     Result<pb::MemberReport> report = fetch_member_report(address, credentials_directory_);
+    if (is_rejection(report.status())) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} runs, but with other credentials or another release ({})", address,
+                        report.status().message());
+    }
     if (!report.ok()) {
       if (service_->get_lost_addresses().contains(address)) continue;
       return make_error(ErrorCode::kUnavailable,

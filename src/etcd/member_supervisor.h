@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -42,6 +43,9 @@ class MemberSupervisor {
   // the cluster of this coordinator's log. Without a log, only the addresses are compared.
   Status check_identity(const std::string& endpoint, const pb::MembershipRecords& records) const;
 
+  // Thread-safe. Returns whether the member has just served a linearizable read.
+  bool is_member_voting() const;
+
  private:
   struct SeedContents {
     pb::MembershipRecords identity;  // Its seed_term is 0 for the first start.
@@ -67,7 +71,8 @@ class MemberSupervisor {
   Result<SeedContents> prepare_seed(pb::MemberReport& own_report);
   Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
   Status start_seed(const SeedContents& contents);
-  bool is_superseded_seed(EtcdClient& client) const;
+  bool is_superseded_seed(EtcdClient& client, const Result<pb::MembershipRecords>& records) const;
+  bool do_peers_have_leader() const;
   bool is_restart_pending() const;
   bool is_quorum_lost(EtcdClient& client) const;
 
@@ -90,6 +95,7 @@ class MemberSupervisor {
   SharedEntries log_entries_;  // Of the published report's log.
   mutable std::mutex identity_mutex_;
   std::optional<pb::MembershipRecords> identity_;  // Of this coordinator's newest log.
+  std::atomic<base::TimePoint> last_read_time_ = base::TimePoint::min();
   std::stop_token stop_token_;
   std::jthread thread_;
 };

@@ -4,7 +4,9 @@
 
 #include "etcd/member_addresses.h"
 #include "etcd/member_directories.h"
+#include "net/address.h"
 #include "net/credentials.h"
+#include "net/name_lookup.h"
 #include "rpc/timing.h"
 
 namespace spotps::etcd {
@@ -38,10 +40,7 @@ Status check_role(net::PeerRole role, const pb::MembershipRequest& request) {
   using enum net::PeerRole;
   const bool is_recovery = !request.lost_addresses().empty();
   const bool is_from_seed = request.has_seed_proposal() || request.has_log_page_request();
-  if (role != kWorker && role != kServer && !(is_recovery && role == kCoordinator) &&
-      !(is_from_seed && role == kOperator)) {
-    return {};
-  }
+  if (!(is_recovery && role == kCoordinator) && !(is_from_seed && role == kOperator)) return {};
   return make_error(ErrorCode::kPermissionDenied, "the credentials have role {}; expected {}",
                     net::get_role_name(role),
                     net::get_role_name(is_from_seed ? kCoordinator : kOperator));
@@ -137,7 +136,8 @@ pb::MemberReport MembershipService::answer_request(const pb::MembershipRequest& 
 void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole role,
                                      net::Frame frame) {
   pb::MembershipRequest request;
-  if (request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
+  if (role != net::PeerRole::kWorker && role != net::PeerRole::kServer &&
+      request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
     pb::MemberReport reply;
     if (const Status error = check_role(role, request); !error.ok()) {
       reply.set_refusal(error.message());
@@ -152,16 +152,20 @@ void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole
 
 Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_address,
                                              const std::string& credentials_directory,
-                                             const pb::MembershipRequest& request) {
+                                             const pb::MembershipRequest& request,
+                                             base::Duration lookup_timeout) {
   const std::string address = derive_address(coordinator_address, MemberPort::kMembership);
+  ASSIGN_OR_RETURN(const net::HostAddresses hosts,
+                   net::resolve_host(net::parse_address(address)->host, lookup_timeout));
+  const base::Duration timeout = net::kConnectTimeout * std::ssize(hosts);
   net::EventLoop loop;
   ReplyHandler handler(loop, make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {} s",
-                                        address, base::to_seconds(net::kConnectTimeout)));
+                                        address, base::to_seconds(timeout)));
   ASSIGN_OR_RETURN(const auto transport, net::TcpTransport::create(loop, credentials_directory));
   transport->set_handler(&handler);
   transport->send(transport->connect(address, net::PeerRole::kCoordinator),
                   request.SerializeAsString(), {});
-  loop.post_after(net::kConnectTimeout, [&loop] { loop.stop(); });
+  loop.post_after(timeout, [&loop] { loop.stop(); });
   loop.run();
   loop.shut_down();
   if (handler.result.ok() && !handler.result->refusal().empty()) {

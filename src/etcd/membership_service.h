@@ -53,10 +53,20 @@ class MembershipService final : private net::TransportHandler {
   base::TimePoint lost_addresses_expiry_;
 };
 
+// For a command that does not repeat its request. It allows for two silent name servers.
+constexpr base::Duration kCommandLookupTimeout = std::chrono::seconds(15);
+
 // Sends request to the MembershipService of a coordinator, and blocks for the reply.
 Result<pb::MemberReport> fetch_member_report(const std::string& coordinator_address,
                                              const std::string& credentials_directory,
-                                             const pb::MembershipRequest& request = {});
+                                             const pb::MembershipRequest& request = {},
+                                             base::Duration lookup_timeout = net::kConnectTimeout);
+
+// Returns whether error, from fetch_member_report, shows that a process has answered.
+inline bool is_rejection(const Status& error) {
+  return error.code() == ErrorCode::kPermissionDenied ||
+         error.code() == ErrorCode::kInvalidArgument;
+}
 
 // Returns the keys of the inspected log that a coordinator has announced in report. Blocks.
 Result<SharedEntries> fetch_log_entries(const std::string& coordinator_address,

@@ -10,6 +10,8 @@
 namespace spotps::models {
 
 std::string describe_unit_input(const pb::JobSpec& spec, protocol::UnitId unit) {
+  pb::Workload packed;
+  if (!packed.ParseFromString(spec.workload()) || !packed.packed().directory().empty()) return "";
   const Result<pb::Workload> workload = parse_workload(spec.workload());
   if (!workload.ok() || workload->manifest().files().empty() || unit.clock < 0) return "";
   const pb::Manifest& manifest = workload->manifest();

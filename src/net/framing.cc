@@ -17,6 +17,12 @@ Status validate_sizes(size_t header_size, size_t payload_size) {
       payload_size, kMaxFrameHeaderBytes, kMaxFramePayloadBytes);
 }
 
+// Recognizes the record types alert and handshake, with TLS's major version.
+bool is_tls_record(const FramePrefix& prefix) {
+  const uint32_t first_bytes = prefix.magic & 0xffff;
+  return first_bytes == 0x0315 || first_bytes == 0x0316;
+}
+
 }  // namespace
 
 Result<base::Buffer> encode_frame_start(std::string_view header, size_t payload_size) {
@@ -53,10 +59,13 @@ Status FrameDecoder::decode_input(const std::function<void(Frame)>& handle_frame
   while (unread.size() >= sizeof(FramePrefix)) {
     FramePrefix prefix;
     std::memcpy(&prefix, unread.data(), sizeof(prefix));
+    if (is_tls_record(prefix)) {
+      return {ErrorCode::kPermissionDenied, "the peer uses TLS, so it requires --credentials"};
+    }
     if (prefix.magic != FramePrefix::kMagic) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "a frame starts with {:#010x}; expected {:#010x}: the peer uses TLS, "
-                        "another protocol or another protocol version",
+                        "a frame starts with {:#010x}; expected {:#010x}: the peer uses another "
+                        "protocol or another protocol version",
                         prefix.magic, FramePrefix::kMagic);
     }
     RETURN_IF_ERROR(validate_sizes(prefix.header_size, prefix.payload_size));

@@ -11,7 +11,7 @@ namespace spotps::net {
 namespace {
 
 using asio::ip::tcp;
-using namespace std::chrono_literals;
+using namespace std::literals;
 
 constexpr base::Duration kSetupTimeout = 10s;
 constexpr base::Duration kCloseTimeout = 2s;
@@ -164,15 +164,18 @@ void TcpConnection::connect_to(HostAddresses addresses, uint16_t port,
     self->socket_.remote_endpoint(error);
     if (error == asio::error::not_connected) self->socket_.cancel(error);
   });
-  socket_.async_connect(endpoint, [self = shared_from_this(), addresses = std::move(addresses),
-                                   port, source_address, connect_timer](asio::error_code error) {
-    connect_timer->cancel();
-    if (self->is_closed_) return;
-    if (!error) return self->start_handshake();
-    if (error == asio::error::operation_aborted) error = asio::error::timed_out;
-    if (addresses.empty()) return self->abort_on_error(error);
-    self->connect_to(addresses, port, source_address);
-  });
+  socket_.async_connect(
+      endpoint, [self = shared_from_this(), addresses = std::move(addresses), port, source_address,
+                 connect_timer, attempt = std::make_unique<ConnectionAttempt>(endpoint.address())](
+                    asio::error_code error) {
+        connect_timer->cancel();
+        if (!error) attempt->mark_connected();
+        if (self->is_closed_) return;
+        if (!error) return self->start_handshake();
+        if (error == asio::error::operation_aborted) error = asio::error::timed_out;
+        if (addresses.empty()) return self->abort_on_error(error);
+        self->connect_to(addresses, port, source_address);
+      });
 }
 
 void TcpConnection::start_handshake() {
@@ -197,6 +200,8 @@ void TcpConnection::advance_handshake() {
 void TcpConnection::finish_handshake_step() {
   if (is_closed_) return;
   take_tls_output();  // After a failure, this is the alert that tells the peer why.
+  // OpenSSL sends none to a peer that does not speak TLS.
+  if (!is_handshake_finished_.ok() && !expected_role_ && write_queue_.empty()) queue_denial();
   if (!is_writing_) write_next();
   if (!is_handshake_finished_.ok()) return abort_with_peer(is_handshake_finished_.status());
   if (!*is_handshake_finished_) return read_next();
@@ -209,6 +214,14 @@ void TcpConnection::finish_handshake_step() {
   }
   peer_role_ = *role;
   start_transfer();
+}
+
+// Only one side uses TLS. Either kind of peer takes this for a denial; see FrameDecoder.
+void TcpConnection::queue_denial() {
+  // The fatal TLS alert access_denied, twice, so that it is longer than a FramePrefix.
+  constexpr auto kAlert = "\x15\x03\x03\x00\x02\x02\x31"sv;
+  write_queue_.push_back(base::Buffer::copy_from(fmt::format("{0}{0}", kAlert)));
+  queued_bytes_ += write_queue_.back().size();
 }
 
 void TcpConnection::start_transfer() {
@@ -251,6 +264,11 @@ void TcpConnection::decode_input(size_t plaintext_count) {
   Result<size_t> byte_count = tls_ ? tls_->decrypt(decoder_.get_free_space()) : plaintext_count;
   while (byte_count.ok() && *byte_count > 0) {
     const Status status = decoder_.consume(*byte_count, handle_frame);
+    if (status.code() == ErrorCode::kPermissionDenied) {
+      if (!expected_role_) queue_denial();
+      if (!is_writing_) write_next();
+      return abort_with_peer(status);
+    }
     if (!status.ok()) return abort(status);
     byte_count = tls_ ? tls_->decrypt(decoder_.get_free_space()) : size_t{0};
   }

@@ -20,6 +20,18 @@ std::optional<uint64_t> parse_job_id(const std::string& directory_name) {
   return job_id;
 }
 
+Status check_job_not_ended(base::FileSystem& file_system, const std::string& data_directory,
+                           uint64_t job_id) {
+  const Result<std::string> text = file_system.read_file(data_directory + "/" + kEndedJobsName);
+  if (!text.ok() || ("\n" + *text).find(fmt::format("\n{}\n", job_id)) == std::string::npos) {
+    return {};
+  }
+  return make_error(ErrorCode::kAborted,
+                    "job {} has ended before, and its files in {} are deleted: etcd was rolled "
+                    "back or replaced; cancel the job",
+                    job_id, data_directory);
+}
+
 std::string JobDirectories::get_path(uint64_t job_id) const {
   return fmt::format("{}/{}{}", context_.get_options().data_directory, kNamePrefix, job_id);
 }
@@ -48,6 +60,10 @@ Status JobDirectories::remove_directories(const std::set<uint64_t>& job_ids) con
     const std::optional<uint64_t> job_id = parse_job_id(name);
     if (!job_id || !job_ids.contains(*job_id)) continue;
     RETURN_IF_ERROR(file_system.remove_path(get_path(*job_id)));
+    // After the deletion, because the disk may be full.
+    RETURN_IF_ERROR(file_system.write_file_atomically(
+        context_.get_options().data_directory + "/" + kEndedJobsName,
+        fmt::format("{}\n", fmt::join(job_ids, "\n"))));
   }
   return {};
 }

@@ -9,8 +9,15 @@
 
 namespace spotps::server {
 
+// A file with the IDs that the log listed as ended at the last deletion of a job's directory.
+constexpr const char* kEndedJobsName = "ended-jobs";
+
 // Returns nullopt unless directory_name is that of a job's directory.
 std::optional<uint64_t> parse_job_id(const std::string& directory_name);
+
+// Returns kAborted if this server has deleted the files of job_id because a log had ended that job.
+Status check_job_not_ended(base::FileSystem& file_system, const std::string& data_directory,
+                           uint64_t job_id);
 
 // The directories in which a server keeps each job's files.
 class JobDirectories {

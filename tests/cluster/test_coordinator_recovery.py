@@ -92,7 +92,10 @@ def test_late_import_does_not_overwrite_later_writes(group):
         start_behind_proxy()
         assert proxy.held_requests
         wait_until(lambda: group.run_etcdctl(0, "put", "delayed-key", "new"))
+        wait_until(lambda: all(read_values(group, index, "delayed-key") == [b"new"]
+                               for index in range(3)))
         proxy.deliver_requests()
+        assert not any(read_values(group, index, "delayed-key") == [b"old"] for index in range(3))
         group.write_keys(0)
         assert read_values(group, 0, "delayed-key") == [b"new"]
 

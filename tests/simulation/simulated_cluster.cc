@@ -4,6 +4,7 @@
 
 #include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
+#include "server/job_directories.h"
 
 namespace spotps::simulation {
 namespace {
@@ -127,7 +128,7 @@ bool SimulatedCluster::check_completion() {
     if (unknown_count == 0 && !server.has_lost_disk) {
       simulator.report_violation(server.name + " has deleted the files of an unknown job");
     }
-    return names.size() > unknown_count;
+    return names.size() > unknown_count + std::ranges::count(names, server::kEndedJobsName);
   };
   const auto are_files_deleted = [&] { return std::ranges::none_of(servers, has_files); };
   if (submitter.finish_job() && !simulator.run_until(are_files_deleted, kLivenessTimeout)) {

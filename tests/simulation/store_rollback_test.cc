@@ -1,6 +1,7 @@
 // The store is restored from an older backup. The job ends with a right model or a clear failure.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scenario.h"
@@ -100,6 +101,24 @@ TEST_P(StoreRollbackTest, NoSnapshotOfARunningServerThatReachesOnlyItsPeersIsIns
   for (Host* host : cluster.list_hosts()) cluster.start_host(*host);
   scenario.simulator.run_for(100s);  // The new log grows past the length of the lost one.
   restore_disk(0);
+}
+
+TEST_P(StoreRollbackTest, RunningServerThatReachesNoCoordinatorAnswersNoPull) {
+  crash_hosts(cluster.workers);
+  int pull_reply_count = 0;
+  scenario.set_action(PacketAction::kDrop, [&](const Packet& packet) {
+    if (packet.sender != cluster.servers[0].name) return false;
+    if (packet.message.has_pull_reply()) ++pull_reply_count;
+    return true;
+  });
+  restore_disk(1);
+  restore_disk(2);
+  for (Host* host : cluster.list_hosts()) cluster.start_host(*host);
+  scenario.simulator.run_for(10s);
+  // Open: see journal/bugs/restored-log-running-server-answers-pulls.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pull_reply_count, 0), "pull_reply_count");
+  restore_disk(0);
+  scenario.set_action(PacketAction::kDrop, [](const Packet&) { return false; });
 }
 
 INSTANTIATE_TEST_SUITE_P(LostTermCounts, StoreRollbackTest, testing::Values(0, 1, 2));

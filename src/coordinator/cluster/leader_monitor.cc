@@ -132,6 +132,7 @@ void LeaderMonitor::tick() {
   ping.set_term(term_.term());
   ping.set_address(context_.options.address);
   ping.set_disk_error(context_.options.get_disk_error());
+  ping.set_lacks_voter(!context_.options.is_member_voting());
   ping.set_late_ms(late_duration_ / std::chrono::milliseconds(1));
   count_redirects(ping);
   protocol::send_message(context_.transport, connection_, message);

@@ -36,6 +36,12 @@ void StandbySessions::tick() {
   });
 }
 
+size_t StandbySessions::count_live_coordinators() const {
+  return (context_.options.is_member_voting() ? 1 : 0) +
+         std::ranges::count_if(standbys_,
+                               [](const auto& entry) { return !entry.second.ping.lacks_voter(); });
+}
+
 bool StandbySessions::is_standby_better_connected(size_t server_count, size_t worker_count) const {
   return std::ranges::any_of(standbys_, [&](const auto& entry) {
     const pb::CoordinatorPing& ping = entry.second.ping;

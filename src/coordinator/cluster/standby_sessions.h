@@ -24,6 +24,9 @@ class StandbySessions {
 
   size_t get_standby_count() const { return standbys_.size(); }
 
+  // Counts this coordinator and the standbys, except for those whose etcd member does not work.
+  size_t count_live_coordinators() const;
+
   // Returns whether some standby is contacted by more servers, or more workers, than these counts.
   bool is_standby_better_connected(size_t server_count, size_t worker_count) const;
 

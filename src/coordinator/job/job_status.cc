@@ -68,6 +68,9 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_estimated_example_count(spec.estimated_example_count());
   if (spec.has_prices()) *status.mutable_prices() = spec.prices();
   if (state.get_phase() == pb::PHASE_NO_JOB) status.set_wait_reason("waiting for a job");
+  if (state.get_phase() == pb::PHASE_PAUSED) {
+    status.set_wait_reason("waiting for the job to be resumed or cancelled");
+  }
   if (state.get_phase() == pb::PHASE_SEALED) {
     status.set_wait_reason("waiting for the submitter to export the model");
   }

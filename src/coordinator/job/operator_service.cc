@@ -12,9 +12,17 @@ namespace spotps::coordinator {
 
 void OperatorService::handle_request(net::ConnectionId connection, const pb::Message& request) {
   if (request.has_status_request()) {
-    pb::Message reply = protocol::make_reply(request);
-    *reply.mutable_status_reply() = callbacks_.get_status(request.status_request().detailed());
-    send_reply(connection, reply);
+    auto send_status = [this, connection, reply = protocol::make_reply(request),
+                        is_detailed = request.status_request().detailed()]() mutable {
+      *reply.mutable_status_reply() = callbacks_.get_status(is_detailed);
+      send_reply(connection, reply);
+    };
+    // While etcd is unavailable a plain status is still sent, and says so.
+    if (request.status_request().requires_leadership() ||
+        (log_.may_have_missed_takeover() && log_.check_progress(rpc::kReplyTimeout).ok())) {
+      return log_.call_when_durable(std::move(send_status));
+    }
+    send_status();
   } else if (request.has_submit_request()) {
     submit_job(connection, request);
   } else if (request.has_history_request()) {
@@ -90,7 +98,15 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   }
   const protocol::JobState& state = log_.get_pending_state();
   spdlog::info("job {} resumes", state.get_spec().job_id());
+  const std::string pause_reason = state.get_failure_reason();
+  const pb::JobStatus status = callbacks_.get_status(/*detailed=*/false);
   log_.append(std::move(record));
+  // A server that has paused the job and exited, as after a rollback, cannot repeat its report.
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (!pause_reason.empty() && server.state() == "lost" && server.last_error() == pause_reason) {
+      log_.pause_job(pause_reason);
+    }
+  }
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
   return {};
 }

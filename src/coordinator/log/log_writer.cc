@@ -114,6 +114,14 @@ Status LogWriter::check_progress(base::Duration timeout) const {
                     last_error_.message());
 }
 
+base::Duration LogWriter::measure_paused_time() const {
+  return context_.executor.now() - context_.get_running_time();
+}
+
+bool LogWriter::may_have_missed_takeover() const {
+  return measure_paused_time() - confirmed_paused_time_ >= rpc::kLateHeartbeatDelay;
+}
+
 // Beyond its quota, etcd would refuse the pause and the cancellation too.
 void LogWriter::pause_job_if_store_is_full() {
   const uint64_t byte_count =
@@ -191,6 +199,7 @@ void LogWriter::start_write() {
   if (closed_writes_.front().transaction.puts.empty()) build_transaction(closed_writes_.front());
   is_writing_ = true;
   write_start_time_ = context_.get_running_time();
+  write_paused_time_ = measure_paused_time();
   last_error_ = {};
   send_transaction();
 }
@@ -290,6 +299,7 @@ void LogWriter::finish_write() {
   Write& write = provisional_write_.emplace(std::move(closed_writes_.front()));
   closed_writes_.pop_front();
   is_writing_ = false;
+  confirmed_paused_time_ = write_paused_time_;
   const bool has_batch = durable_write && !durable_write->batch.empty();
   std::vector<base::Task> tasks;
   if (durable_write) {

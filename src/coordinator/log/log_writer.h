@@ -65,6 +65,10 @@ class LogWriter {
   // Returns an error while one transaction has had no known result for at least timeout.
   Status check_progress(base::Duration timeout) const;
 
+  // Returns whether this process has been paused, for long enough to be deposed, since the start of
+  // its last applied transaction.
+  bool may_have_missed_takeover() const;
+
   void tick();
 
  private:
@@ -77,6 +81,7 @@ class LogWriter {
     etcd::Transaction transaction;
   };
 
+  base::Duration measure_paused_time() const;
   void start_term();
   void pause_job_if_store_is_full();
   void append_and_replace_log(pb::LogRecord record);
@@ -110,6 +115,9 @@ class LogWriter {
   size_t in_flight_unit_count_ = 0;
   base::TimePoint write_start_time_;
   base::TimePoint repeat_time_;
+  // measure_paused_time() at the start of the last transaction, and of the last that has applied.
+  base::Duration write_paused_time_{};
+  base::Duration confirmed_paused_time_{};
   Status last_error_;
   protocol::LogIndex truncation_limit_ = 0;
   protocol::LogIndex retry_index_ = 0;  // The next to try after a snapshot was too large.

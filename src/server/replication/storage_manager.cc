@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/shard_map.h"
+#include "server/job_directories.h"
 
 namespace spotps::server {
 
@@ -31,6 +32,9 @@ void StorageManager::start_recovery() {
   context_.run_in_background(
       [this, &convert_files, log = replicas_.get_log(), shards, status] {
         base::FileSystem& file_system = context_.get_file_system();
+        *status = check_job_not_ended(file_system, context_.get_options().data_directory,
+                                      log.get_state().get_spec().job_id());
+        if (!status->ok()) return Status();
         *status = convert_files ? convert_files(file_system, job_directory_, log, shards)
                                 : check_format_versions(file_system, job_directory_);
         return status->code() == ErrorCode::kAborted ? Status() : *status;

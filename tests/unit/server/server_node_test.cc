@@ -287,7 +287,8 @@ TEST_F(ServerNodeTest, ExportRemovesTheJobsFilesAndKeepsThoseOfUnknownJobs) {
   append_record(record);
   run_for(200ms);
   EXPECT_FALSE(exit_status_);
-  EXPECT_THAT(*base::get_posix_file_system().list_directory(directory_), ElementsAre("job-7"));
+  EXPECT_THAT(*base::get_posix_file_system().list_directory(directory_),
+              ElementsAre("ended-jobs", "job-7"));
 }
 
 TEST_F(ServerNodeTest, TriesOtherCoordinatorsAndSkipsASilentOne) {

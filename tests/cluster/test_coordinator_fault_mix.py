@@ -1,0 +1,128 @@
+"""A job keeps every acknowledged commit through a seeded sequence of coordinator faults.
+
+SPOTPS_STRESS_SEED selects the sequence, and SPOTPS_STRESS_ROUNDS how often each fault occurs.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+
+from check_integer_sums import read_commits
+from coordinator_faults import (LISTEN_PORT_OFFSET, DelayingProxy, find_database, flip_bit,
+                                read_values)
+from coordinator_group import CoordinatorGroup, offset_address
+from harness import allocate_loopback_host, pause_processes, read_trace_events, wait_until
+from integer_job import check_job_result, make_job_arguments
+
+CLOCK_COUNT = 1000
+FULL_SPEED = 1000
+
+
+class FaultInjector:
+    """Each fault takes the index of one coordinator, and leaves all three started."""
+
+    def __init__(self, start_spotps, directory):
+        self.group = CoordinatorGroup(start_spotps, directory)
+        self.proxy = DelayingProxy(self.group.addresses)
+        self.clients = []  # The servers, the worker and the submitter.
+        self._start_spotps = start_spotps
+        self._directory = directory
+
+    def start_coordinators(self, indexes=(0, 1, 2)):
+        for index in indexes:
+            self.group.start(index, listen_address=offset_address(self.group.addresses[index],
+                                                                  LISTEN_PORT_OFFSET))
+
+    def restart_one(self, index):
+        self.group.kill(index)
+        self.start_coordinators([index])
+
+    def restart_all(self, index):
+        self.group.kill(0, 1, 2)
+        self.start_coordinators()
+
+    def empty_disk(self, index):
+        self.group.kill(0, 1, 2)
+        self.group.erase_disk(index)
+        self.start_coordinators()
+
+    def roll_back_disk(self, index):
+        self.group.save_disk(index)
+        self.group.write_keys(index)
+        self.group.kill(0, 1, 2)
+        self.group.restore_disk(index)
+        self.start_coordinators()
+
+    def damage_disk(self, index):
+        value, = wait_until(lambda: read_values(self.group, index, "spotps/base"))
+        self.group.kill(0, 1, 2)
+        flip_bit(find_database(self.group, index), value, len(value) // 2)
+        self.start_coordinators()
+
+    def delay_import(self, index):
+        self.group.kill(0, 1, 2)
+        self.proxy.marker = b"spotps/tail"
+        self.start_coordinators()
+
+    def reuse_address(self, index):
+        pause_processes([client.pid for client in self.clients])  # Another cluster refuses them.
+        self.group.kill(0, 1, 2)
+        address = self.group.addresses[index]
+        other = self._start_spotps(
+            "coordinator", "--listen", offset_address(address, LISTEN_PORT_OFFSET), "--advertise",
+            address, "--coordinators", address, "--data-directory", self._directory / "other")
+        wait_until(lambda: "active in term" in other.read_log())
+        peer_index = (index + 1) % 3
+        self.start_coordinators([peer_index])
+        self.group.wait_for_log_line(peer_index, "the etcd member")
+        other.kill()
+        shutil.rmtree(self._directory / "other")
+        self.start_coordinators([index, (index + 2) % 3])
+        for client in self.clients:
+            client.send_signal(signal.SIGCONT)
+
+
+def test_acknowledged_commits_survive_mixed_faults(start_spotps, tmp_path):
+    generator = random.Random(int(os.environ.get("SPOTPS_STRESS_SEED", 1)))
+    injector = FaultInjector(start_spotps, tmp_path)
+    connection = ["--coordinators", injector.group.address_list]
+    trace_directory, speed_directory = tmp_path / "traces", tmp_path / "speeds"
+    trace_directory.mkdir()
+    speed_directory.mkdir()
+
+    def wait_for_acknowledgements():
+        injector.group.wait_for_voters()
+        count = len(read_trace_events(trace_directory, "committed")) + 8
+        wait_until(lambda: len(read_trace_events(trace_directory, "committed")) >= count,
+                   "further acknowledgements")
+
+    with contextlib.closing(injector.proxy):
+        injector.start_coordinators()
+        servers = [start_spotps("server", *connection, "--listen",
+                                f"{allocate_loopback_host()}:7001", "--machine", index,
+                                "--data-directory", tmp_path / f"server-{index}")
+                   for index in range(2)]
+        worker = start_spotps("worker", *connection, "--name", "worker-0", "--threads", 2,
+                              environment={"SPOTPS_TRACE_DIRECTORY": str(trace_directory),
+                                           "SPOTPS_SPEED_DIRECTORY": str(speed_directory)})
+        submitter = start_spotps("submit", *connection, *make_job_arguments(CLOCK_COUNT, 200),
+                                 "--servers", 2, "--output", tmp_path / "out")
+        injector.clients = [*servers, worker, submitter]
+        faults = [injector.restart_one, injector.restart_all, injector.empty_disk,
+                  injector.roll_back_disk, injector.damage_disk, injector.delay_import,
+                  injector.reuse_address] * int(os.environ.get("SPOTPS_STRESS_ROUNDS", 1))
+        generator.shuffle(faults)
+        wait_for_acknowledgements()
+        for inject_fault in faults:
+            inject_fault(generator.randrange(3))
+            wait_for_acknowledgements()
+            injector.proxy.deliver_requests()
+        (speed_directory / "new").write_text(f"{FULL_SPEED}\n")
+        os.replace(speed_directory / "new", speed_directory / "worker-0")
+        submitter.wait_for_success()
+    check_job_result(tmp_path / "out", CLOCK_COUNT)
+    winner_ids = set(read_commits(tmp_path / "out")[:, 2].tolist())
+    assert read_trace_events(trace_directory, "committed").keys() <= winner_ids
+    assert not read_trace_events(trace_directory, "rejected").keys() & winner_ids
