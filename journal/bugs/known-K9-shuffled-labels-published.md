@@ -16,6 +16,6 @@ input drifts, if it asks for over twice the rate (so that a model with a useless
 input has over twice the model's examples. Rejecting a model that does not fit its own rows was not chosen:
 sound models of drifting input do not fit them either.
 
-The week's test has its shuffled night again, as well as the night that had replaced it.
+In `simulate_delay`, 16 warm cells of the quality suite change by -0.03% to +0.02%. The week's test has its shuffled night again, as well as the night that had replaced it.
 
 **Cost:** none.

@@ -1,0 +1,19 @@
+# Custom deep models miss the quality target under a long delay
+
+- **Status:** open
+- **Severity:** 3
+- **Area:** Built-in models
+- **Found by:** the benchmark of deep models
+- **Test:** none small enough for the test suite; `benchmarks/deep_model` shows it
+- **Known issue:** With about 1,600 pushes in flight, a custom deep model's log-loss can be 0.9% above a sequential run's, and no search chooses its rates.
+
+At a delay of about 1,640 commits, DeepFM was [0.74% to 0.89% above a sequential run](../dense-optimizer.md),
+against a target of 0.5%. That delay was not run again.
+
+With 3 workers and no revocations, one run of the example on rare embeddings kept 0.833 of the planted gain,
+where sequential PyTorch keeps 0.83, so the small case does not show a miss. Factor rates of 0.01, 0.03 and
+0.1 kept 0.51, 0.81 and 0.77, so no other default is better there. A search for the rates of a custom model
+would be a new feature. `lr` with default units on 400 features per row was not run either; [the bound on its
+damping](../amplified-pass.md#short-passes) applies to it.
+
+**Cost:** none.
