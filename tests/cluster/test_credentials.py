@@ -136,7 +136,8 @@ def test_membership_port_serves_only_coordinators_and_operators(cluster):
     assert is_frame(send_request(address, cluster.credentials / "operator", encode_frame(b"")))
     for credentials in cluster.list_other_credentials("coordinator", "operator"):
         reply = send_request(address, credentials, encode_frame(b""))
-        refusal = f"the credentials have role {credentials.name}; expected operator".encode()
+        role = credentials and credentials.name
+        refusal = f"the credentials have role {role}; expected operator".encode()
         refusal_frame = encode_frame(MEMBER_REFUSAL_TAG + bytes([len(refusal)]) + refusal)
         assert not is_frame(reply) or reply == refusal_frame, credentials
 
