@@ -1,7 +1,8 @@
 // A library for LD_PRELOAD that gives one process a failing disk. While the directory
 // $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; while it has one named "full",
 // pwrite fails with ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a
-// file system of that size. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per
+// file system of that size, which is shared by the data directories in one parent directory if
+// $JOB_DISK_IS_SHARED is set. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per
 // second that the server with that data directory can write.
 
 #include <sys/statvfs.h>
@@ -23,16 +24,27 @@ bool is_fault_active(const char* name) {
   return directory != nullptr && access((std::string(directory) + "/" + name).c_str(), F_OK) == 0;
 }
 
+uint64_t measure_files(const std::filesystem::path& directory) {
+  uint64_t total_bytes = 0;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const uint64_t size = entry.file_size(error);
+    if (!error) total_bytes += size;
+  }
+  return total_bytes;
+}
+
 uint64_t get_free_bytes(const std::filesystem::path& directory) {
   const char* disk_bytes = std::getenv("JOB_DISK_BYTES");
   if (disk_bytes == nullptr || !directory.filename().string().starts_with("job-")) {
     return uint64_t{1} << 40;
   }
   uint64_t free_bytes = std::stoull(disk_bytes);
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    std::error_code error;
-    const uint64_t size = entry.file_size(error);
-    if (!error) free_bytes -= std::min(free_bytes, size);
+  if (std::getenv("JOB_DISK_IS_SHARED") == nullptr) {
+    return free_bytes - std::min(free_bytes, measure_files(directory));
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(directory / "../..")) {
+    free_bytes -= std::min(free_bytes, measure_files(entry.path() / directory.filename()));
   }
   return free_bytes;
 }
