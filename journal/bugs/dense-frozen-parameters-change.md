@@ -15,6 +15,5 @@ values and its momentum, as a whole matrix already did. That also covers a param
 descriptor's `decay_scale` says whether the matrix has a bias. Rows of version 2 keep their descriptors, so there the last column
 of each block of a layer counts as a bias. FTRL skips a value whose gradient is 0, for which its step is otherwise the identity.
 
-**Cost:** none measured; the built-in models blend their updates, and use neither rule. In an unfinished custom job of an earlier
-release, commits after a server's last checkpoint are replayed with the new rules. From reading, two replicas with different
-checkpoints may then differ in values that had no gradient in those commits.
+**Cost:** none measured; the built-in models blend their updates, and use neither rule. An unfinished job of an earlier release
+[keeps its rules](upgrade-replays-with-new-rules.md).

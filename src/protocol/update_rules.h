@@ -26,6 +26,7 @@ struct ColumnGroupParameters {
   float l1 = 0;
   float l2 = 0;
   float initial_stddev = 0;
+  bool skips_zero_gradients = false;  // See JobSpec.rule_version.
 };
 
 // A view of possibly unaligned wire values. Element is float, or uint16_t for bfloat16.
@@ -135,7 +136,7 @@ struct FtrlRule {
         precision / (precision + group.damping * staleness_fraction * *block.accumulator);
     for (size_t index = 0; index < block.column_count; ++index) {
       // The penalty would shrink an initial or assigned value, even a frozen one.
-      if (updates[index] == 0) continue;
+      if (group.skips_zero_gradients && updates[index] == 0) continue;
       apply_proximal_step(group, precision, gradient_scale * updates[index], block.values[index],
                           block.l1_terms[index]);
     }

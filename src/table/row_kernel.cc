@@ -137,7 +137,7 @@ bool has_batched_kernel(const protocol::ColumnGroupParameters& group) {
 template <typename Element, typename Rule>
 class FloatKernel final : public RowKernel {
  public:
-  FloatKernel(const pb::TableSpec& spec, uint64_t table_seed)
+  FloatKernel(const pb::TableSpec& spec, uint64_t table_seed, uint32_t rule_version)
       : RowKernel(protocol::make_row_layout(spec)),
         groups_(make_group_parameters(spec)),
         table_seed_(table_seed),
@@ -145,7 +145,10 @@ class FloatKernel final : public RowKernel {
         intercept_value_(spec.intercept().initial_value()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
         has_random_values_(std::ranges::any_of(
-            groups_, [](const auto& group) { return group.initial_stddev > 0; })) {}
+            groups_, [](const auto& group) { return group.initial_stddev > 0; })) {
+    for (protocol::ColumnGroupParameters& group : groups_)
+      group.skips_zero_gradients = rule_version > 0;
+  }
 
   bool has_zero_initial_row(uint64_t key) const override {
     return !has_random_values_ && (key != intercept_key_ || intercept_value_ == 0) &&
@@ -383,9 +386,11 @@ class FloatKernel final : public RowKernel {
 };
 
 template <typename Rule>
-std::unique_ptr<RowKernel> make_float_kernel(const pb::TableSpec& spec, uint64_t table_seed) {
-  if (spec.bfloat16_wire()) return std::make_unique<FloatKernel<uint16_t, Rule>>(spec, table_seed);
-  return std::make_unique<FloatKernel<float, Rule>>(spec, table_seed);
+std::unique_ptr<RowKernel> make_float_kernel(const pb::TableSpec& spec, uint64_t table_seed,
+                                             uint32_t rule_version) {
+  if (spec.bfloat16_wire())
+    return std::make_unique<FloatKernel<uint16_t, Rule>>(spec, table_seed, rule_version);
+  return std::make_unique<FloatKernel<float, Rule>>(spec, table_seed, rule_version);
 }
 
 }  // namespace
@@ -406,19 +411,19 @@ std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::Tab
 }
 
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
-                                           uint32_t table_index) {
+                                           uint32_t table_index, uint32_t rule_version) {
   if (spec.value_type() == pb::INT64) return std::make_unique<IntegerKernel>(spec);
   const uint64_t table_seed = base::mix64(base::mix64(seed) + table_index);
   switch (spec.optimizer()) {
     case pb::OPTIMIZER_SGD:
-      return make_float_kernel<protocol::SgdRule>(spec, table_seed);
+      return make_float_kernel<protocol::SgdRule>(spec, table_seed, rule_version);
     case pb::OPTIMIZER_ADAGRAD:
     case pb::OPTIMIZER_DAMPED_ADAGRAD:
-      return make_float_kernel<protocol::AdagradRule>(spec, table_seed);
+      return make_float_kernel<protocol::AdagradRule>(spec, table_seed, rule_version);
     case pb::OPTIMIZER_FTRL:
-      return make_float_kernel<protocol::FtrlRule>(spec, table_seed);
+      return make_float_kernel<protocol::FtrlRule>(spec, table_seed, rule_version);
     default:
-      return make_float_kernel<protocol::AddRule>(spec, table_seed);
+      return make_float_kernel<protocol::AddRule>(spec, table_seed, rule_version);
   }
 }
 

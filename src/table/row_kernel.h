@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/row_layout.h"
+#include "protocol/spec_version.h"
 #include "protocol/update_rules.h"
 
 namespace spotps::table {
@@ -57,6 +58,7 @@ std::vector<protocol::ColumnGroupParameters> make_group_parameters(const pb::Tab
 
 // Requires validate_table_spec(spec). table_index is its index in JobSpec.tables.
 std::unique_ptr<RowKernel> make_row_kernel(const pb::TableSpec& spec, uint64_t seed,
-                                           uint32_t table_index);
+                                           uint32_t table_index,
+                                           uint32_t rule_version = protocol::kRuleVersion);
 
 }  // namespace spotps::table

@@ -22,14 +22,15 @@ void copy_row(const std::byte* source, size_t row_bytes, std::byte* row) {
 }
 
 void assign_rows(const protocol::Block& block, size_t first_index,
-                 const protocol::RowLayout& layout, const RowBatch& batch) {
+                 const protocol::RowLayout& layout, uint32_t rule_version, const RowBatch& batch) {
   const std::byte* source = block.values + first_index * block.row_bytes;
   auto new_index = batch.new_indexes.begin();
   for (size_t index = 0; index < batch.rows.size(); ++index, source += block.row_bytes) {
     bool is_new = new_index != batch.new_indexes.end() && *new_index == index;
     if (is_new) ++new_index;
     // A key that is not admitted has only a count, and zeros as its state.
-    is_new |= protocol::read_row_metadata(layout, batch.rows[index]).missing_occurrence_count > 0;
+    is_new |= rule_version > 0 &&
+              protocol::read_row_metadata(layout, batch.rows[index]).missing_occurrence_count > 0;
     // A row that keeps its values takes the metadata, so that it does not expire.
     const size_t offset =
         is_new || block.operation == Operation::kAssign ? 0 : layout.metadata_offset;
@@ -95,7 +96,8 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
   const RowKernel& kernel = schema_.get_kernel(block.table);
   modify_rows(block.table, hashes, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
-      return assign_rows(block, first_index + batch.first_index, kernel.get_layout(), batch);
+      return assign_rows(block, first_index + batch.first_index, kernel.get_layout(),
+                         schema_.get_rule_version(), batch);
     }
     for (const size_t index : batch.new_indexes) {
       const uint64_t key = protocol::restore_key(batch.hashes[index]);

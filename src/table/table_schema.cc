@@ -55,10 +55,12 @@ void assign_values(const protocol::RowLayout& layout, protocol::WireValues<float
 }  // namespace
 
 TableSchema::TableSchema(const pb::JobSpec& spec)
-    : shard_count_(spec.shard_count()), table_specs_(spec.tables().begin(), spec.tables().end()) {
+    : shard_count_(spec.shard_count()),
+      rule_version_(spec.rule_version()),
+      table_specs_(spec.tables().begin(), spec.tables().end()) {
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
-    kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size()));
+    kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size(), rule_version_));
     compact_kernels_.push_back(table.blends_updates()
                                    ? std::make_unique<CompactKernel>(table, *kernels_.back())
                                    : nullptr);

@@ -19,6 +19,7 @@ class TableSchema {
   explicit TableSchema(const pb::JobSpec& spec);
 
   uint32_t get_table_count() const { return kernels_.size(); }
+  uint32_t get_rule_version() const { return rule_version_; }
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
 
   // Returns nullptr unless the table's optimizer is windowed.
@@ -58,6 +59,7 @@ class TableSchema {
   Status validate_assigned_values(const protocol::Block& block) const;
 
   uint32_t shard_count_;
+  uint32_t rule_version_;
   std::vector<std::string> table_names_;
   std::vector<pb::TableSpec> table_specs_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;

@@ -40,9 +40,10 @@ struct MatrixView {
   }
 };
 
-void select_updated_columns(MatrixView& matrix) {
+void select_updated_columns(uint32_t rule_version, MatrixView& matrix) {
   const auto column_count = static_cast<size_t>(matrix.descriptor.column_count);
-  const size_t bias_column = column_count - (matrix.descriptor.decay_scale > 0 ? 1 : 0);
+  const bool has_bias = rule_version > 0 && matrix.descriptor.decay_scale > 0;
+  const size_t bias_column = column_count - (has_bias ? 1 : 0);
   const auto is_nonzero = [](float gradient) { return gradient != 0; };
   matrix.first_column = matrix.end_column = bias_column;
   for (size_t offset = 0; offset < matrix.gradients.size(); offset += column_count) {
@@ -55,7 +56,7 @@ void select_updated_columns(MatrixView& matrix) {
 }
 
 // Returns the matrices that have a gradient. Workers assign the descriptors, so they are checked.
-std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
+std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension, uint32_t rule_version) {
   float* const gradients = row + dimension + protocol::kRowMatrixValueCount;
   std::vector<MatrixView> matrices;
   size_t offset = 0;
@@ -66,7 +67,7 @@ std::vector<MatrixView> list_updated_matrices(float* row, size_t dimension) {
                         {row + offset, size},
                         {gradients + offset, size},
                         {gradients + dimension + offset, size}});
-    select_updated_columns(matrices.back());
+    select_updated_columns(rule_version, matrices.back());
     offset += size;
   };
   for (const protocol::RowMatrix& descriptor :
@@ -140,6 +141,7 @@ double compute_window_fraction(const pb::JobSpec& job) {
 
 WindowOptimizer::WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& table)
     : layout_(protocol::make_row_layout(table)),
+      rule_version_(job.rule_version()),
       is_adam_(table.optimizer() == pb::OPTIMIZER_ADAM),
       learning_rate_(table.column_groups(0).learning_rate()),
       weight_decay_(table.column_groups(0).weight_decay()),
@@ -161,7 +163,7 @@ void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values)
 void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
                                 int64_t window_number) const {
   const std::vector<MatrixView> matrices =
-      list_updated_matrices(reinterpret_cast<float*>(row), layout_.dimension);
+      list_updated_matrices(reinterpret_cast<float*>(row), layout_.dimension, rule_version_);
   if (matrices.empty()) return;
   if (is_adam_) {
     const std::span<float, 2> bias_corrections(

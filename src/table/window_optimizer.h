@@ -27,6 +27,7 @@ class WindowOptimizer {
 
  private:
   protocol::RowLayout layout_;
+  uint32_t rule_version_;
   bool is_adam_;
   float learning_rate_;
   float weight_decay_;

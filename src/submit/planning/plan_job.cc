@@ -6,6 +6,7 @@
 #include "data/input_files.h"
 #include "models/training/integer_trainer.h"
 #include "protocol/identifiers.h"
+#include "protocol/spec_version.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/plan_custom_job.h"
 #include "submit/planning/plan_predictive_job.h"
@@ -37,6 +38,7 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
   spec.set_server_count(options.server_count);
   spec.set_shard_count(options.shard_count.value_or(choose_shard_count(options.server_count)));
   spec.set_seed(options.seed);
+  spec.set_rule_version(protocol::kRuleVersion);
   spec.set_max_bad_row_count(options.input.max_bad_row_count);
   spec.set_compute_time_ms(options.compute_time_ms);
   spec.mutable_scheduling()->set_policy(options.policy);

@@ -26,7 +26,8 @@ std::vector<float> generate_values(size_t count, uint64_t seed) {
 // One row in a job of 400 clocks, so that muon's first step is learning_rate / 20.
 class WindowedRow {
  public:
-  explicit WindowedRow(const std::string& table) : schema_(make_spec(table)) {}
+  explicit WindowedRow(const std::string& table, uint32_t rule_version = protocol::kRuleVersion)
+      : schema_(make_spec(table, rule_version)) {}
 
   // prefix is the values, and optionally the descriptors; the remaining state is zero.
   void assign_row(std::vector<float> prefix, Operation operation = Operation::kAssign) {
@@ -51,8 +52,9 @@ class WindowedRow {
   }
 
  private:
-  static pb::JobSpec make_spec(const std::string& table) {
+  static pb::JobSpec make_spec(const std::string& table, uint32_t rule_version) {
     pb::JobSpec spec;
+    spec.set_rule_version(rule_version);
     spec.set_shard_count(1);
     spec.set_clock_count(400);
     *spec.add_tables() = *protocol::parse_table_spec(table);
@@ -156,6 +158,35 @@ TEST(AssignIfAbsentTest, TheFirstAssignmentWins) {
   row.add_gradient({4, 4});
   row.assign_row({8, 9}, Operation::kAssignIfAbsent);
   EXPECT_THAT(row.read_values(), ElementsAre(-3, -2));
+}
+
+// An unfinished job of an earlier release must replay its commits to the same bits.
+TEST(RuleVersionTest, OnlyVersion0MovesAValueWithoutAGradient) {
+  for (const uint32_t rule_version : {0U, protocol::kRuleVersion}) {
+    SCOPED_TRACE(rule_version);
+    WindowedRow ftrl_row("t:float32:2:ftrl:l1=1", rule_version);
+    ftrl_row.assign_row({1, 1});
+    ftrl_row.add_gradient({1, 0});
+    EXPECT_EQ(ftrl_row.read_values()[1] != 1, rule_version == 0);
+
+    WindowedRow adam_row("t:float32:2:adam", rule_version);
+    adam_row.assign_row({1, 1, /*row_count=*/1, /*column_count=*/2, 1, 1});
+    adam_row.add_gradient({1, 1});
+    adam_row.close_window(0);
+    const float bias = adam_row.read_values()[1];
+    adam_row.add_gradient({1, 0});
+    adam_row.close_window(1);
+    EXPECT_EQ(adam_row.read_values()[1] != bias, rule_version == 0);
+  }
+}
+
+TEST(RuleVersionTest, OnlyVersion0TakesAKeyThatIsNotAdmittedForPresent) {
+  for (const uint32_t rule_version : {0U, protocol::kRuleVersion}) {
+    WindowedRow row("t:float32:1:add:admission_count=5", rule_version);
+    row.add_gradient({1, /*occurrence_count=*/1});
+    row.assign_row({7}, Operation::kAssignIfAbsent);
+    EXPECT_THAT(row.read_values(), ElementsAre(rule_version == 0 ? 0 : 7));
+  }
 }
 
 }  // namespace
