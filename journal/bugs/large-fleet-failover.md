@@ -14,7 +14,7 @@ It was tried once on one machine: 800 workers with units of 4 s, 24 servers and 
 average of 74, with each server's writes limited to 0.6 MB/s. The active coordinator, its etcd member and one server
 were stopped. No healthy server was evicted or lost, and there was one failover. `max_reassignment_seconds` was 10.3,
 with one backup attempt and no lost worker. With 16 workers and 4 servers it was 0. The cause of the 10.3 s was not
-found, and no fix was tried. The test runs only if `SPOTPS_LARGE_FLEET` is set.
+found, and no fix was tried. The test runs only if `SPOTPS_LARGE_FLEET` is set, and passed in its one run.
 
 Not tried: saturated links, TLS handshakes in a failover during a job's first seconds, and the server with 30% packet
 loss that was once evicted only after 52 s ([degraded-fleet](../degraded-fleet.md)).
