@@ -43,7 +43,7 @@ test-etcd: build-tests
 	directory=$$(tools/unpack-etcd $(ETCD_SUITE)) && export PATH=$$directory:$$PATH && etcd --version && \
 	build/etcd_test && PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) \
 	  $(addprefix tests/cluster/,test_etcd_membership.py test_coordinator_recovery.py \
-	    test_coordinator_fault_mix.py test_credentials.py test_deployment.py)
+	    test_coordinator_fault_mix.py test_released_logs.py test_credentials.py test_deployment.py)
 
 # Installs the dependencies of the tests that are otherwise skipped.
 install-optional:
