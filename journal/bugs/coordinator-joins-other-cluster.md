@@ -17,5 +17,9 @@ serve one cluster; its log is then renamed to `retained-member-*`. The check for
 Two clusters with identical `--coordinators` cannot be told apart by a coordinator with an empty disk. Servers and
 workers do not compare this identity; they compare the job ID and the log's hash, as before.
 
-**Cost:** format: a third field in the seed key, and contents in the file `voter`. Each etcd response carries about 150
+`tests/cluster/test_coordinator_fault_mix.py` mixes this fault with restarts, late imports and empty, old and damaged disks. Its
+first version passed on 0.3.0: the other cluster had one voter, and a restart discarded the late import before it was flushed.
+
+**Cost:** a tiny job took 0.87 to 0.90 s, against 0.74 to 0.90 s with 0.3.0 (three runs each, on a loaded machine).
+The format gains a third field in the seed key, and contents in the file `voter`. Each etcd response carries about 150
 more bytes, which is on the path of `benchmarks/main_job`.

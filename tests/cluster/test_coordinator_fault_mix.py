@@ -63,23 +63,26 @@ class FaultInjector:
 
     def delay_import(self, index):
         self.group.kill(0, 1, 2)
-        self.proxy.marker = b"spotps/tail"
+        self.proxy.marker = b"spotps/base"  # A standby's last reads name only the tail.
         self.start_coordinators()
+        wait_until(lambda: self.proxy.held_requests, "the import is held")
 
     def reuse_address(self, index):
         pause_processes([client.pid for client in self.clients])  # Another cluster refuses them.
         self.group.kill(0, 1, 2)
-        address = self.group.addresses[index]
-        other = self._start_spotps(
-            "coordinator", "--listen", offset_address(address, LISTEN_PORT_OFFSET), "--advertise",
-            address, "--coordinators", address, "--data-directory", self._directory / "other")
-        wait_until(lambda: "active in term" in other.read_log())
-        peer_index = (index + 1) % 3
-        self.start_coordinators([peer_index])
-        self.group.wait_for_log_line(peer_index, "the etcd member")
-        other.kill()
+        other = CoordinatorGroup(self._start_spotps, self._directory / "other")
+        other.addresses[0] = self.group.addresses[index]
+        other.address_list = ",".join(other.addresses)
+        other.start(0, listen_address=offset_address(other.addresses[0], LISTEN_PORT_OFFSET))
+        other.start(1, 2)
+        other.wait_for_voters()
+        peer_indexes = [(index + 1) % 3, (index + 2) % 3]
+        self.start_coordinators(peer_indexes)
+        for peer_index in peer_indexes:
+            self.group.wait_for_log_line(peer_index, "the etcd member")
+        other.kill(0, 1, 2)
         shutil.rmtree(self._directory / "other")
-        self.start_coordinators([index, (index + 2) % 3])
+        self.start_coordinators([index])
         for client in self.clients:
             client.send_signal(signal.SIGCONT)
 
@@ -116,9 +119,13 @@ def test_acknowledged_commits_survive_mixed_faults(start_spotps, tmp_path):
         generator.shuffle(faults)
         wait_for_acknowledgements()
         for inject_fault in faults:
-            inject_fault(generator.randrange(3))
+            index = generator.randrange(3)
+            print(f"{inject_fault.__name__}({index})")
+            inject_fault(index)
             wait_for_acknowledgements()
-            injector.proxy.deliver_requests()
+            if injector.proxy.held_requests:
+                injector.proxy.deliver_requests()
+                wait_for_acknowledgements()
         (speed_directory / "new").write_text(f"{FULL_SPEED}\n")
         os.replace(speed_directory / "new", speed_directory / "worker-0")
         submitter.wait_for_success()
