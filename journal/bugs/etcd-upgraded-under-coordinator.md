@@ -1,11 +1,10 @@
 # A recovery fails if etcd 3.5 was installed under a running coordinator
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the commit log and the servers
 - **Test:** `tests/cluster/test_faults_after_maintenance.py::test_recovery_uses_the_version_of_the_installed_etcd`
-- **Known issue:** Restart a coordinator right after installing etcd 3.5 on its machine; until then, a recovery can lock out the members that run 3.4.
 
 - **Promise:** after the loss of two coordinators, the job continues once all three run.
 - **Trigger:** the first machine's etcd executable is replaced by 3.5, as a package upgrade does. Before its coordinator is restarted, the other
@@ -17,4 +16,5 @@
 - **Runs:** 2 of 2. **Controls:** it passes if the first coordinator is restarted after the installation. Release 0.3.0 fails too, so this
   is no regression.
 
-No fix was tried. **Cost:** none.
+The supervisor now reads the version each time its member has stopped. An installation during that stop is noticed
+only at the next one. **Cost:** one `etcd --version` for each start of a member, except under `train`.

@@ -1,11 +1,10 @@
 # A coordinator that restarts with the same addresses in another order never rejoins
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the commit log and the servers
 - **Test:** `tests/cluster/test_faults_after_maintenance.py::test_coordinator_rejoins_with_the_addresses_in_another_order`
-- **Known issue:** A restarted coordinator rejoins only if `--coordinators` has the same order as on the others.
 
 - **Promise:** a dead coordinator may restart on any disk. The manual requires identical `--coordinators` only for the first start.
 - **Trigger:** one coordinator restarts with the three addresses in reverse order.
@@ -14,4 +13,5 @@
   the lists as sequences.
 - **Runs:** 2 of 2. **Controls:** the same order passes. Release 0.3.0 passes with the trigger, so this is a regression.
 
-No fix was tried. **Cost:** none.
+The identity now compares the addresses in any order. A recovery without a quorum still requires identical lists, as in
+0.3.0. **Cost:** none.

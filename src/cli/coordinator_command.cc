@@ -126,10 +126,8 @@ Status validate_member_arguments(const CoordinatorArguments& arguments) {
 Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments,
                                            const coordinator::CoordinatorOptions& node_options) {
   ASSIGN_OR_RETURN(const std::string executable, etcd::find_etcd_executable());
-  ASSIGN_OR_RETURN(const uint32_t etcd_series, etcd::read_etcd_series(executable));
   etcd::MemberOptions options{
       .executable = executable,
-      .etcd_series = etcd_series,
       .address = node_options.address,
       .listen_address = arguments.listen_address,
       .coordinator_addresses = node_options.coordinator_addresses,

@@ -27,7 +27,8 @@ std::string describe_history(const pb::MembershipRecords& records) {
 Status check_coordinator_addresses(const std::string& endpoint,
                                    const pb::MembershipRecords& records,
                                    const std::vector<std::string>& coordinator_addresses) {
-  if (std::ranges::equal(records.coordinator_addresses(), coordinator_addresses)) return {};
+  if (std::ranges::is_permutation(records.coordinator_addresses(), coordinator_addresses))
+    return {};
   if (records.coordinator_addresses().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the etcd of {} has no valid seed record: it is damaged, or an earlier "

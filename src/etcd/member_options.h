@@ -24,7 +24,6 @@ using LogVerifier = std::function<Result<uint64_t>(const std::vector<KeyValue>&)
 // The etcd member of one coordinator. The addresses are the coordinators' own (see MemberPort).
 struct MemberOptions {
   std::string executable;
-  uint32_t etcd_series = 0;  // See read_etcd_series.
   std::string address;
   std::string listen_address;
   std::vector<std::string> coordinator_addresses;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "etcd/cluster_identity.h"
+#include "etcd/etcd_executable.h"
 #include "etcd/first_election.h"
 #include "etcd/key_transfer.h"
 #include "etcd/member_addresses.h"
@@ -155,6 +156,9 @@ Status MemberSupervisor::start_member() {
   pb::MemberReport report = make_running_report();
   report.set_is_stopped(true);
   report.set_stop_nonce(generate_nonce());
+  // A package upgrade can replace the executable under a running coordinator.
+  ASSIGN_OR_RETURN(const uint32_t etcd_series, read_etcd_series(options_.executable));
+  report.set_etcd_series(etcd_series);
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
   report.set_is_inspected(directories.empty());
   log_entries_.reset();
@@ -609,7 +613,6 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
   report.mutable_coordinator_addresses()->Assign(options_.coordinator_addresses.begin(),
                                                  options_.coordinator_addresses.end());
   report.set_has_leader(has_leader);
-  report.set_etcd_series(options_.etcd_series);
   return report;
 }
 

@@ -35,8 +35,6 @@ def test_job_starts_on_a_drained_server_while_one_machine_is_down(start_process,
                timeout_seconds=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the cluster's identity includes the order of --coordinators")
 def test_coordinator_rejoins_with_the_addresses_in_another_order(group):
     group.start(0, 1, 2)
     group.wait_for_voters()
@@ -58,8 +56,6 @@ def install_etcd_script(path, version):
     new_path.rename(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a coordinator reads etcd's version only at its own start")
 def test_recovery_uses_the_version_of_the_installed_etcd(group, tmp_path, monkeypatch):
     def start_coordinator(index):
         with monkeypatch.context() as patch:
