@@ -83,14 +83,52 @@ void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) 
   for (const pb::InputFile* file : list_stored_files(workload)) {
     locations.insert(identify_location(file->location()));
   }
+  std::vector<pb::InputFile> files;
   for (const std::string& location : input.locations) {
     const auto listing = input.listings->find(location);
-    if (listing == input.listings->end()) continue;
-    for (const pb::InputFile& file : listing->second) {
-      if (locations.insert(identify_location(file.location())).second) {
-        *workload.add_rowless_files() = file;
-      }
+    if (listing != input.listings->end())
+      std::ranges::copy(listing->second, std::back_inserter(files));
+  }
+  const auto is_stored = [&](const pb::InputFile& file) {
+    return locations.contains(identify_location(file.location()));
+  };
+  // Saves a system call for each file.
+  if (std::ranges::all_of(files, is_stored)) return;
+  data::remove_duplicate_files(files);
+  for (const pb::InputFile& file : files) {
+    if (locations.insert(identify_location(file.location())).second) {
+      *workload.add_rowless_files() = file;
     }
+  }
+}
+
+void adopt_equivalent_urls(const std::vector<std::string>& locations,
+                           const std::vector<pb::InputFile*>& files) {
+  std::set<std::string> named_identities;
+  for (const std::string& location : locations)
+    named_identities.insert(identify_location(location));
+  std::set<std::string> stored_identities;
+  std::multimap<std::string, pb::InputFile*> unnamed_files;
+  for (pb::InputFile* file : files) {
+    const std::string& identity =
+        *stored_identities.insert(identify_location(file->location())).first;
+    const bool has_entity_tag = file->version().ends_with('"');
+    if (file->location().starts_with("http") && has_entity_tag &&
+        !named_identities.contains(identity)) {
+      unnamed_files.emplace(object_store::redact_location(file->location()), file);
+    }
+  }
+  for (const std::string& location : locations) {
+    const auto [begin, end] = unnamed_files.equal_range(object_store::redact_location(location));
+    if (begin == end || stored_identities.contains(identify_location(location))) continue;
+    const Result<std::vector<pb::InputFile>> listing = data::list_input_files(location);
+    if (!listing.ok() || listing->size() != 1)
+      continue;  // The comparison of the commands reports it.
+    const auto match = std::find_if(begin, end, [&](const auto& entry) {
+      return entry.second->byte_count() == listing->front().byte_count() &&
+             entry.second->version() == listing->front().version();
+    });
+    if (match != end) unnamed_files.extract(match).mapped()->set_location(location);
   }
 }
 

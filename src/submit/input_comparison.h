@@ -9,6 +9,11 @@ namespace spotps::submit {
 // Records the listed files of --data that workload's manifest omits.
 void add_rowless_files(const data::InputOptions& input, pb::Workload& workload);
 
+// Gives each of files the URL among locations that differs from its own in the query, and answers
+// with its size and ETag. That is a signature of an unknown scheme.
+void adopt_equivalent_urls(const std::vector<std::string>& locations,
+                           const std::vector<pb::InputFile*>& files);
+
 // Returns false only if file is known to have no rows.
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest);
 

@@ -94,9 +94,29 @@ void renew_urls(const std::vector<std::string>& locations,
   }
 }
 
+std::vector<pb::InputFile*> list_source_files(pb::Manifest& manifest) {
+  std::vector<pb::InputFile*> files;
+  for (pb::InputFile& file : *manifest.mutable_files()) {
+    files.push_back(file.has_source() ? file.mutable_source() : &file);
+  }
+  return files;
+}
+
+void renew_unknown_signatures(const JobCommand& command, pb::Workload& workload) {
+  if (workload.has_validation_manifest()) {
+    adopt_equivalent_urls(command.run.validation_paths,
+                          list_source_files(*workload.mutable_validation_manifest()));
+  }
+  if (!workload.has_manifest()) return;
+  std::vector<pb::InputFile*> files = list_source_files(*workload.mutable_manifest());
+  for (pb::InputFile& file : *workload.mutable_rowless_files()) files.push_back(&file);
+  adopt_equivalent_urls(command.job.input.locations, files);
+}
+
 Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                 bool is_sealed) {
   ASSIGN_OR_RETURN(pb::Workload workload, recover_workload(command, stored_spec, is_sealed));
+  renew_unknown_signatures(command, workload);
   ASSIGN_OR_RETURN(const bool is_own_command, match_own_command(command, stored_spec, workload));
   if (is_own_command) RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec, workload));
   pb::JobSpec requested_spec;

@@ -73,7 +73,8 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
   size_t complete_inner_count = 0;
   for (; text.find('\n') != kNotFound; ++inner_count) {
     is_previous_complete = take_complete_row(text);
-    complete_inner_count += is_previous_complete;
+    // A line of a list, as in indented JSON, also ends with an empty cell.
+    complete_inner_count += is_previous_complete && (label.empty() || get_label_cell() != "");
   }
   // A cell in the first or the last column makes the last or the first line complete anyway.
   const bool has_inner_rows = complete_inner_count > std::max<size_t>(inner_count / 2, 1);

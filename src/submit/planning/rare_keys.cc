@@ -1,5 +1,7 @@
 #include "submit/planning/rare_keys.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -7,6 +9,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "base/hash.h"
 #include "models/model.h"
 #include "models/training/local_pass.h"
 
@@ -16,8 +19,9 @@ namespace {
 // A key's class is the bit width of its count minus 1, so class 0 has the keys that occur once.
 constexpr size_t kClassCount = 33;
 constexpr uint32_t kMaxRareCount = 32;
-// Neighboring rows may be copies, or one session, which the rest of the job does not repeat.
-constexpr uint32_t kMinPairRowDistance = 256;
+// Rows within this share of the sample may be one session, which the rest of the job does not
+// repeat.
+constexpr double kMinPairDistance = 1.0 / 16;
 constexpr double kStandardErrorCount = 2;
 // The extrapolation is approximate, so it must gain this share of the loss.
 constexpr double kMinRelativeGain = 0.002;
@@ -25,7 +29,7 @@ constexpr float kMaxLearningRate = 2;
 
 struct KeyTotals {
   uint32_t count = 0;
-  // Of the occurrences that are at least kMinPairRowDistance rows apart.
+  // Of the occurrences that are at least kMinPairDistance apart.
   uint32_t distant_count = 0;
   uint32_t last_row = 0;
   float gradient_sum = 0;
@@ -49,13 +53,34 @@ using AllClassTotals = std::array<ClassTotals, kClassCount>;
 
 size_t get_class_index(const KeyTotals& key) { return std::bit_width(key.count - 1); }
 
+// Omits each row that repeats an earlier one's keys, apart from those that occur once. The equal
+// residuals of a duplicate would look like the signal of its rare keys.
+std::vector<uint32_t> list_distinct_rows(const SampledRows& sample) {
+  const models::UnitExamples& examples = sample.examples;
+  absl::flat_hash_set<uint64_t> hashes(sample.input_row_count);
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < sample.input_row_count; ++row) {
+    uint64_t hash = 0;
+    for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
+         ++offset) {
+      const uint32_t index = examples.key_indexes[offset];
+      if (index >= sample.merged_key_count) hash += base::mix64(index);
+    }
+    if (hashes.insert(hash).second) rows.push_back(row);
+  }
+  return rows;
+}
+
 // A merged key stands for keys that occur once.
-std::vector<KeyTotals> count_keys(const SampledRows& sample) {
+std::vector<KeyTotals> count_keys(const SampledRows& sample, std::span<const uint32_t> rows) {
   const models::UnitExamples& examples = sample.examples;
   std::vector<KeyTotals> keys(examples.keys.size());
-  for (size_t offset = 0; offset < examples.row_offsets[sample.input_row_count]; ++offset) {
-    const uint32_t index = examples.key_indexes[offset];
-    keys[index].count = index < sample.merged_key_count ? 1 : keys[index].count + 1;
+  for (const uint32_t row : rows) {
+    for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
+         ++offset) {
+      const uint32_t index = examples.key_indexes[offset];
+      keys[index].count = index < sample.merged_key_count ? 1 : keys[index].count + 1;
+    }
   }
   return keys;
 }
@@ -93,12 +118,12 @@ void add_copy_counts(std::span<std::pair<uint32_t, size_t>> repetitions, AllClas
   }
 }
 
-AllClassTotals sum_gradients(const SampledRows& sample, const float* residuals,
-                             std::span<KeyTotals> keys) {
+AllClassTotals sum_gradients(const SampledRows& sample, std::span<const uint32_t> rows,
+                             const float* residuals, std::span<KeyTotals> keys) {
   const models::UnitExamples& examples = sample.examples;
   AllClassTotals classes;
   std::vector<std::pair<uint32_t, size_t>> repetitions;
-  for (uint32_t row = 0; row < sample.input_row_count; ++row) {
+  for (const uint32_t row : rows) {
     repetitions.clear();
     for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
          ++offset) {
@@ -111,7 +136,7 @@ AllClassTotals sum_gradients(const SampledRows& sample, const float* residuals,
       totals.squared_gradient_sum += gradient * gradient;
       if (key.count == 1 || key.count > kMaxRareCount) continue;
       if (key.distant_count > 0) {
-        if (row < key.last_row + kMinPairRowDistance) continue;
+        if (row < key.last_row + kMinPairDistance * sample.input_row_count) continue;
         repetitions.emplace_back(key.last_row, get_class_index(key));
       }
       totals.pair_count += key.distant_count++;
@@ -170,13 +195,14 @@ KeyClasses measure_key_classes(const SampledRows& sample, const pb::Workload& wo
   const auto row_count = static_cast<double>(sample.input_row_count);
   const double size_ratio =
       static_cast<double>(workload.manifest().estimated_row_count()) / row_count;
+  const std::vector<uint32_t> rows = list_distinct_rows(sample);
   const auto mean_row_length = static_cast<float>(workload.manifest().mean_feature_count());
-  std::vector<KeyTotals> keys = count_keys(sample);
+  std::vector<KeyTotals> keys = count_keys(sample, rows);
   models::LocalModel model(
       {.learning_rate = parameters.learning_rate, .mean_row_length = mean_row_length});
   KeyClasses result = {.mean_loss = train_frequent_keys(sample, workload, parameters, keys, model) /
                                     row_count};
-  const AllClassTotals classes = sum_gradients(sample, model.row_scalars, keys);
+  const AllClassTotals classes = sum_gradients(sample, rows, model.row_scalars, keys);
   for (size_t index = 0; index < kClassCount; ++index) {
     const ClassTotals& totals = classes[index];
     if (totals.squared_gradient_sum == 0) continue;
