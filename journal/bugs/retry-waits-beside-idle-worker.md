@@ -1,11 +1,10 @@
 # A killed worker's unit waits for a busy worker although a healthy one is idle
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the fixes to clients and reassignment
-- **Test:** `tests/cluster/test_retry_placement.py::test_restarted_worker_gets_the_unit_of_its_killed_predecessor`
-- **Known issue:** If a worker is killed before its first commit, its unit can wait until a busy worker ends its own, although others are idle; with long units that exceeds 10 s.
+- **Test:** `tests/cluster/test_retry_placement.py::test_restarted_worker_gets_the_unit_of_its_killed_predecessor`, `tests/unit/scheduler/faulty_workers_test.cc`: `RetryGoesToAnIdleNewWorkerWhileProvenOnesAreBusy`
 
 A regression from the fix of [crashing-workers-pause-job](crashing-workers-pause-job.md). Both cases have units of 20 s.
 
@@ -14,6 +13,10 @@ A regression from the fix of [crashing-workers-pause-job](crashing-workers-pause
    the host inherits. It is then not preferred, and `accepts_units` keeps the retry for a preferred worker, however long that is busy.
    In the test, the restarted worker's first grant is a backup of the busy worker's unit, while the lost one still has no owner.
 2. A unit's worker is killed, and then the new worker that took the retry. The unit ran again after 19.1 s, beside two idle new
-   workers; with 0.3.0 at once. `needs_proven_worker` keeps it for a worker that has committed. The test covers only the first case.
+   workers; with 0.3.0 at once. `needs_proven_worker` keeps it for a worker that has committed.
 
-Dropping both preferences once a retry has waited for some seconds is not yet tried.
+A retry that has waited 2 s while all its preferred workers are busy now goes to an idle new worker, unless that is
+excluded. Such a worker's crash still counts against no unit.
+A backup that only probes a delay waits for such a retry.
+
+**Cost:** up to 2 s for such a retry, where 0.3.0 granted it at once.

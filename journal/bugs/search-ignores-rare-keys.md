@@ -15,7 +15,7 @@ still 7% above the best.
 those with over 32 occurrences. Two rows of a rarer key then have gradients with the covariance `h² s²`, where
 `h` is the curvature of a row and `s²` the variance of the keys' true weights. The estimate is the value
 nearest to `1 / row length` within two standard errors, so a sample with few pairs does not count as evidence
-against rare keys. Pairs of neighboring rows are left out, and keys that always occur together count as one
+against rare keys. [Duplicates and pairs of nearby rows](duplicate-rows-raise-learning-rate.md) are left out, and keys that always occur together count as one
 with a multiple of the rate. Keys that occur once take `s²` from those that occur twice, and their count in
 the job from the Good-Turing estimate. With `u` the root of the accumulator and `r` the rate, the error
 variance of a weight follows `dV/du = 2r²/u - 4rV`, and costs `hV/2` in each of its rows. The rate rises to

@@ -31,7 +31,8 @@ void clear_legacy_options(pb::TableSpec& table) {
 LegacyUpdateRule::LegacyUpdateRule(const pb::JobSpec& job, const pb::TableSpec& table,
                                    uint32_t table_index)
     : table_(table),
-      kernel_(table::make_row_kernel(make_plain_table(table), job.seed(), table_index)),
+      kernel_(table::make_row_kernel(make_plain_table(table), job.seed(), table_index,
+                                     /*rule_version=*/0)),
       groups_(table::make_group_parameters(table)) {
   if (protocol::is_windowed(table.optimizer())) window_optimizer_.emplace(job, table);
 }

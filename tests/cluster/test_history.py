@@ -1,6 +1,11 @@
 """Checks the history of one short job under faults; tools/check-history runs the whole set."""
 
-from harness import SPOTPS_BINARY
+import os
+import subprocess
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY
 from history.checker import check_history
 from history.recording import Interruption, Recording, RunSpec
 
@@ -13,3 +18,12 @@ def test_history_under_faults_and_a_restart_meets_every_guarantee(tmp_path, back
     assert recording.violations + check_history(recording.history) == []
     assert {"pause", "warn", "empty_disk"} <= {fault.kind for fault in recording.history.faults}
     assert len(recording.history.attempts) > len(recording.history.commits)
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to 400 s")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="each move of a shuffled read starts its scan again")
+def test_shuffled_job_with_little_memory_finishes_under_frequent_faults(tmp_path):
+    command = [REPOSITORY_DIRECTORY / "tools" / "check-history", "--scenarios", "paused_splits",
+               "--bounds", "1", "--directory", tmp_path, "--binary", SPOTPS_BINARY]
+    assert subprocess.run(command).returncode == 0

@@ -3,8 +3,6 @@
 import contextlib
 import sys
 
-import pytest
-
 import spotps
 from harness import wait_until
 
@@ -17,9 +15,6 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-# Not strict: on a loaded machine the busy worker can fall silent, and lose its preference.
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/retry-waits-beside-idle-worker.md")
 def test_restarted_worker_gets_the_unit_of_its_killed_predecessor(tmp_path, start_process):
     job = spotps.Job([spotps.Table("table")], 2, 2, staleness_bound=0)
     with contextlib.ExitStack() as stack:

@@ -314,8 +314,14 @@ bool Scheduler::has_idle_worker() const {
          !timing_.is_slow(*worker);
 }
 
-// Returns whether a worker that could take a backup has no attempt. Searches at most once per tick.
+// Returns whether a worker that could take a backup has no attempt, and no lost unit needs it
+// first. Searches at most once per tick.
 bool Scheduler::has_unblocked_worker() {
+  const auto* lost = open_units_.get_ranges(kNoWorker).find_next(protocol::kAllUnits.begin);
+  if (lost != nullptr && lost->value.aborted_at && pause_reason_.empty() &&
+      now_ - *lost->value.aborted_at < rpc::kReassignmentDeadline) {
+    return false;
+  }
   return std::exchange(probe_searched_at_, now_) != now_ &&
          std::ranges::any_of(requires_preparation() ? read_queue_ : grant_queue_,
                              [](const auto& entry) { return entry.second->attempts.empty(); });

@@ -14,6 +14,14 @@ bool has_late_attempt(const WorkerState& worker) {
   return std::ranges::any_of(worker.attempts, &AttemptState::is_late);
 }
 
+// Returns whether the worker is new and idle. Its predecessor may have been revoked or have
+// crashed.
+bool is_untried(const WorkerState& worker) {
+  return worker.committed_unit_count == 0 && worker.attempts.empty() && worker.fault_count == 0 &&
+         !worker.has_lost_units && !worker.has_unresponsive_server &&
+         !(worker.failures && worker.failures->is_excluded);
+}
+
 }  // namespace
 
 bool Scheduler::is_eligible(const WorkerState& worker) const {
@@ -95,6 +103,16 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
     return is_candidate(candidate) && candidate->committed_unit_count > 0;
   };
   const auto find_by_id = std::bind_front(&Scheduler::find_worker, this);
+  const auto is_idle_candidate = [&](const WorkerState* candidate) {
+    return (retry.needs_proven_worker ? is_proven_candidate(candidate) : is_candidate(candidate)) &&
+           candidate->attempts.empty();
+  };
+  // Waiting for a busy worker could miss the deadline.
+  if (retry.interrupted_at && now_ - *retry.interrupted_at > rpc::kReassignmentDeadline / 5 &&
+      is_untried(worker) && !retry.avoids_worker(worker.id) &&
+      std::ranges::none_of(preferred_worker_ids_, is_idle_candidate, find_by_id)) {
+    return true;
+  }
   if (retry.needs_proven_worker &&
       std::ranges::any_of(preferred_worker_ids_, is_proven_candidate, find_by_id)) {
     return is_proven_candidate(&worker);

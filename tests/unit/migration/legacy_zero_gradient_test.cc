@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -19,8 +18,7 @@ TEST(LegacyZeroGradientTest, FtrlShrinksAValueWithoutAGradientAsItsReleaseDid) {
   rule.apply_update(reinterpret_cast<std::byte*>(row.data()),
                     reinterpret_cast<const std::byte*>(gradients.data()), /*staleness_fraction=*/0);
   EXPECT_LT(row[0], 1);
-  // Known issue: journal/bugs/conversion-replays-with-new-ftrl-rule.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(row[1], 1), "");
+  EXPECT_LT(row[1], 1);
 }
 
 }  // namespace

@@ -66,6 +66,24 @@ TEST(FaultyWorkersTest, CrashingWorkersGetNoUnitBlamed) {
   }
 }
 
+TEST(FaultyWorkersTest, RetryGoesToAnIdleNewWorkerWhileProvenOnesAreBusy) {
+  FleetSimulation fleet({.worker_count = 2,
+                         .partition_count = 2,
+                         .staleness_bound = 0,
+                         .get_unit_time = [](protocol::UnitId) { return 30s; }});
+  fleet.run_for(100s);
+  for (int count = 0; count < 3; ++count) fleet.add_worker();
+  fleet.run_for(1s);
+  std::vector<double> start_seconds;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
+    if (start_seconds.empty()) fleet.schedule(10ms, [&] { fleet.kill_worker(worker); });
+    start_seconds.push_back(fleet.get_elapsed_seconds());
+  };
+  fleet.kill_worker(fleet.get_worker(0));
+  fleet.run_for(10s);
+  EXPECT_EQ(start_seconds.size(), 2);
+}
+
 FleetOptions make_options_with_pulls(uint32_t staleness_bound, base::Duration unit_time) {
   return {.worker_count = 6,
           .partition_count = 6,
