@@ -146,7 +146,7 @@ It found one wrong comment and no wrong behavior.
 | Subject | Source | Result |
 |---|---|---|
 | Field IDs of the four page headers, `SchemaElement` and `LogicalType`; the default of `is_compressed` | parquet-format, `parquet.thrift` | Agree. `FILE` (19) and `FINITE_VECTOR` (20) count as unknown types. |
-| Levels in the deprecated `BIT_PACKED` encoding | `Encodings.md` | **Differs on purpose.** The specification packs from the most significant bit; the code's comment cites the order of Arrow and Impala. No such file was tried. |
+| Levels in the deprecated `BIT_PACKED` encoding | `Encodings.md` | Agrees since 0.4.0; see [the bug](bugs/bit-packed-levels.md). |
 | One table with nulls, lists and structs, in 30 seeded combinations of codec, page version, page size, page index, checksums, and dictionary, delta and byte-stream-split encodings | pyarrow's writer, and 0.2.0's reading of the plain file | The same 61,180 feature counts, in both orders |
 | The files of parquet-testing below 100 KB, corrupt ones included | Seeds of `tools/fuzz-input` | No finding |
 

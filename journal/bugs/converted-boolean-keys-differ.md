@@ -1,11 +1,10 @@
 # A Y/N column has other keys in a converted file that also has a third value
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_converted_files_have_one_key_for_each_boolean`
-- **Known issue:** Separately converted files give a `Y`/`N` column other keys if only one of them has a third value; convert them together or with `--model`.
 
 ## Findings
 
@@ -18,4 +17,7 @@
   `ignores_leading_zeros` are not compared either (not run). A 0/1 column has the same keys either way, and must stay accepted.
 - **Runs:** 3 of 3. **Control:** no `U`.
 
-No fix was tried. **Cost:** none.
+## Fix
+
+A column of `y`, `yes` or `t` booleans and a column of text now count as different types, so the file is refused. Differences in `has_times`
+and in leading zeros between converted files are still not compared. **Cost:** such files must be converted with `--model`.

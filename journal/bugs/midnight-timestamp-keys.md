@@ -1,11 +1,10 @@
 # A timestamp at midnight has another key when pandas writes it as a date
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_date_and_its_midnight_have_one_key`
-- **Known issue:** `2024-01-31` and `2024-01-31 00:00:00` have separate keys, and pandas writes a column of midnights as dates.
 
 ## Findings
 
@@ -16,4 +15,7 @@
 - **Cause (from reading; the control agrees):** `normalize_time` (`src/data/features/time_text.cc`) does not equate a date with its midnight, and a column of dates has no `has_times`.
 - **Runs:** 3 of 3. **Control:** each model gets the spelling of its training.
 
-No fix was tried. **Cost:** none.
+## Fix
+
+A timestamp at midnight now has the key of its date, and a column of dates is typed as times. **Cost:** reading version 3; released models and their warm starts keep the former keys.
+Cells of dates leave the shortest path of the CSV parser; not measured.

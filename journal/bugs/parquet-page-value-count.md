@@ -1,11 +1,10 @@
 # One flipped bit in a Parquet page's value count silently pairs a column with other rows' labels
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_parquet_page_with_excess_value_count_is_refused`
-- **Known issue:** A corrupt value count in a Parquet page header can shift a nullable column against the labels without an error.
 
 ## Findings
 
@@ -15,4 +14,7 @@
 - **Cause (from reading; the control agrees):** nothing checks that the pages' counts add up to the chunk's `num_values` (`src/arrow_module/seekable_pages.cc`).
 - **Runs:** 3 of 3. **Control:** the intact file.
 
-No fix was tried. **Cost:** none.
+## Fix
+
+The pages' rows must now add up to the row group's, and no data page may follow the last row. The error comes at the column chunk's last page,
+so earlier units may have been trained on, but the job cannot finish. **Cost:** none.

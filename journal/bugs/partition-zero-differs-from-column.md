@@ -1,11 +1,10 @@
 # A partition's `07` is not `7` for a model that was trained on a stored column
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_partition_number_has_the_key_of_a_stored_column`
-- **Known issue:** A partition `hour=07/` is an unknown value for a model that was trained with `hour` as a stored column.
 
 ## Findings
 
@@ -15,4 +14,7 @@
   (`infer_type`, `src/data/features/column_resolution.cc`). It belongs to the model's column, and not to the file's.
 - **Runs:** 3 of 3. **Control:** `hour=7/`.
 
-No fix was tried. **Cost:** none.
+## Fix
+
+A partition's leading zeros are now removed in every column of whole numbers, unless its training sample had leading zeros. A column that
+`--categorical-columns` names stays byte for byte. **Cost:** reading version 3; released models and their warm starts keep the former keys.

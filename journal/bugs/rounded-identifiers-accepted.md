@@ -1,11 +1,10 @@
 # `Predictor` accepts an identifier that `np.float32` has rounded, and `predict` one that pandas has
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_rounded_identifier_is_refused`
-- **Known issue:** An identifier that `np.float32` has rounded, or a rounded double written as `9007199254740996.0`, is scored as an unknown value instead of refused.
 
 ## Findings
 
@@ -16,4 +15,6 @@
   `check_exact_integer` applies 53 bits. (2) `check_exact_integer` (`src/data/features/value_changes.cc`) checks only scientific text, after `.0` has been removed.
 - **Runs:** 3 of 3. **Control:** the exact integers.
 
-No fix was tried. **Cost:** none.
+## Fix
+
+A large `np.float32` now reaches the encoder as a float, and text is checked before `.0` is removed. **Cost:** none.

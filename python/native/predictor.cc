@@ -13,7 +13,7 @@ namespace {
 class RowConverter {
  public:
   // convert_other(name, value) turns a value of any other type into a dict from column names to
-  // None, bool, int, float, str or a list of these.
+  // None, bool, int, float, np.float32, str or a list of these.
   explicit RowConverter(py::function convert_other) : convert_other_(std::move(convert_other)) {}
 
   Predictor::Row convert_row(const py::dict& cells) {
@@ -38,10 +38,15 @@ class RowConverter {
   }
 
   Predictor::Cell convert_cell(py::handle column, py::handle value) {
-    if (!py::isinstance<py::list>(value)) return {view_text(column), convert_scalar(value).value()};
+    if (!py::isinstance<py::list>(value)) return {view_text(column), convert_element(value)};
     std::vector<Predictor::Value>& elements = lists_.emplace_back();
-    for (const py::handle element : value) elements.push_back(convert_scalar(element).value());
+    for (const py::handle element : value) elements.push_back(convert_element(element));
     return {.column = view_text(column), .elements = elements};
+  }
+
+  Predictor::Value convert_element(py::handle value) {
+    const std::optional<Predictor::Value> scalar = convert_scalar(value);
+    return scalar ? *scalar : Predictor::Value(value.cast<float>());
   }
 
   std::optional<Predictor::Value> convert_scalar(py::handle value) {
@@ -94,9 +99,10 @@ void bind_predictor(py::module_& module) {
              return decode_names(predictor.list_columns(), "surrogateescape");
            })
       .def("predict", &predict_rows);
+  // Version 2 gives the text of a Parquet value. The encoder applies the model's version to it.
   module.def("normalize_time", [](std::string_view text) {
     std::string buffer;
-    return std::string(data::normalize_time(text, buffer).value_or(text));
+    return std::string(data::normalize_time(text, /*reading_version=*/2, buffer).value_or(text));
   });
 }
 

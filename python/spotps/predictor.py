@@ -17,11 +17,13 @@ from spotps.model import Model
 
 
 def convert_scalar(value: Any) -> Any:
-    """Returns value as the Parquet reader gives it: None, bool, int, float, str or bytes."""
+    """Returns value as the Parquet reader gives it: None, bool, a number, str or bytes."""
     if value is None or isinstance(value, (str, bytes, int, float)):
         return value
     if isinstance(value, (np.bool_, np.integer)):
         return value.item()
+    if isinstance(value, np.float32) and 2**24 <= abs(value) < 2**63:
+        return value  # Its type shows that an identifier may have been rounded.
     if isinstance(value, np.floating):
         return float(value) if float(value).is_integer() else str(np.float32(value))
     if type(value).__name__ in ("NAType", "NaTType"):  # pandas' nulls.

@@ -64,12 +64,9 @@ class TypedChunk final : public data::ColumnChunk {
     return catch_exceptions([&] { return decode_entries(max_count); });
   }
 
-  data::Cell get_value(size_t index, [[maybe_unused]] uint32_t reading_version) override {
-    if constexpr (std::is_same_v<Value, parquet::Int96>) {
-      return converter_.convert_int96(values_[index], reading_version);
-    } else {
-      return converter_.convert_value(values_[index]);
-    }
+  data::Cell get_value(size_t index, uint32_t reading_version) override {
+    converter_.set_reading_version(reading_version);
+    return converter_.convert_value(values_[index]);
   }
 
   bool get_texts([[maybe_unused]] size_t first_index,
@@ -105,6 +102,10 @@ class TypedChunk final : public data::ColumnChunk {
     remaining_count_ = page_.header.entry_count;
     repetition_levels_.start_page(page_.header.repetition_levels, remaining_count_, page_.bytes);
     definition_levels_.start_page(page_.header.definition_levels, remaining_count_, page_.bytes);
+    if (column_.max_repetition_level() > 0) {
+      const auto [row_count, starts_with_row] = repetition_levels_.count_rows(remaining_count_);
+      pages_.add_list_rows(row_count, starts_with_row);
+    }
     index_decoder_.reset();
     value_decoder_.reset();
     return true;

@@ -2,7 +2,6 @@
 
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/schema.h>
-#include <parquet/statistics.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
@@ -64,23 +63,6 @@ data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor,
   return column;
 }
 
-// Returns false if a row group has no readable statistics.
-bool has_only_nulls(const parquet::FileMetaData& metadata, int column_index) try {
-  if (metadata.schema()->Column(column_index)->logical_type()->is_null()) return true;
-  for (int group_index = 0; group_index < metadata.num_row_groups(); ++group_index) {
-    const auto group = metadata.RowGroup(group_index);
-    const auto chunk = group->ColumnChunk(column_index);
-    const auto statistics = chunk->statistics();
-    if (!statistics || !statistics->HasNullCount() ||
-        statistics->null_count() != chunk->num_values()) {
-      return false;
-    }
-  }
-  return true;
-} catch (const parquet::ParquetException&) {
-  return false;
-}
-
 // For an unnamed index pyarrow records a null name; fastparquet and Dask record placeholders.
 std::set<std::string> find_unnamed_indexes(const std::string& pandas_metadata) {
   std::set<std::string> unnamed_fields;
@@ -118,7 +100,8 @@ std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
     data::ParquetColumn& column = columns[index] =
         describe_column(*metadata.schema()->Column(index), footer);
     column.is_unnamed_index = index_names.contains(column.name);
-    column.has_only_nulls = has_only_nulls(metadata, index);
+    column.has_only_nulls =
+        footer.has_only_nulls[index] || metadata.schema()->Column(index)->logical_type()->is_null();
   }
   return columns;
 }

@@ -1,6 +1,8 @@
 #include "arrow_module/footer.h"
 
+#include <algorithm>
 #include <cstring>
+#include <optional>
 
 #include "arrow_module/thrift_reader.h"
 
@@ -11,6 +13,12 @@ namespace {
 constexpr int kSchemaFieldId = 2;
 constexpr int kLogicalTypeFieldId = 10;
 constexpr int kVariantFieldId = 16;
+constexpr int kRowGroupsFieldId = 4;
+constexpr int kColumnsFieldId = 1;
+constexpr int kColumnMetadataFieldId = 3;
+constexpr int kValueCountFieldId = 5;
+constexpr int kStatisticsFieldId = 12;
+constexpr int kNullCountFieldId = 3;
 
 using TypeNames = std::map<uint64_t, std::string>;  // By the index of the schema element.
 
@@ -61,6 +69,43 @@ std::string remove_new_types(Bytes bytes, TypeNames& names) {
   return result;
 }
 
+// Removes a ColumnChunk from bytes, and returns whether its statistics count only nulls.
+bool take_null_status(Bytes& bytes) {
+  int64_t value_count = 0;
+  std::optional<int64_t> null_count;
+  for (ThriftStruct chunk(bytes); chunk.next_field();) {
+    if (chunk.get_field_id() != kColumnMetadataFieldId) continue;
+    for (ThriftStruct metadata = chunk.read_struct(); metadata.next_field();) {
+      if (metadata.get_field_id() == kValueCountFieldId) value_count = metadata.read_int64();
+      if (metadata.get_field_id() != kStatisticsFieldId) continue;
+      for (ThriftStruct statistics = metadata.read_struct(); statistics.next_field();) {
+        if (statistics.get_field_id() == kNullCountFieldId) null_count = statistics.read_int64();
+      }
+    }
+  }
+  return null_count == value_count;
+}
+
+// Arrow 17's statistics() dereferences a null pointer if only one of the bounds is stored.
+std::vector<bool> find_null_columns(Bytes bytes, size_t column_count) try {
+  std::vector<bool> has_only_nulls(column_count, true);
+  for (ThriftStruct metadata(bytes); metadata.next_field();) {
+    if (metadata.get_field_id() != kRowGroupsFieldId) continue;
+    for (uint64_t group_count = metadata.read_list_size(); group_count > 0; --group_count) {
+      for (ThriftStruct group(bytes); group.next_field();) {
+        if (group.get_field_id() != kColumnsFieldId) continue;
+        for (uint64_t index = 0, count = group.read_list_size(); index < count; ++index) {
+          if (!take_null_status(bytes) && index < column_count) has_only_nulls[index] = false;
+        }
+      }
+      if (std::ranges::count(has_only_nulls, true) == 0) return has_only_nulls;
+    }
+  }
+  return has_only_nulls;
+} catch (const parquet::ParquetException&) {
+  return std::vector<bool>(column_count, false);  // Statistics are optional.
+}
+
 }  // namespace
 
 Footer read_footer(SourceFile& file) {
@@ -68,6 +113,9 @@ Footer read_footer(SourceFile& file) {
   const std::string bytes = remove_new_types(read_metadata_bytes(file), names);
   uint32_t size = bytes.size();
   Footer footer = {parquet::FileMetaData::Make(bytes.data(), &size)};
+  footer.has_only_nulls =
+      find_null_columns({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()},
+                        footer.metadata->num_columns());
   // The schema's elements are in depth-first order.
   std::vector<const parquet::schema::Node*> nodes = {footer.metadata->schema()->group_node()};
   for (uint64_t index = 0; !nodes.empty(); ++index) {

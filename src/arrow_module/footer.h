@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "arrow_module/source_file.h"
 
@@ -15,6 +16,8 @@ struct Footer {
   // The logical types that are newer than Arrow 17, which would refuse the file. metadata lacks
   // them.
   std::map<const parquet::schema::Node*, std::string> new_type_names;
+  // By column index: whether the statistics of every row group count only nulls.
+  std::vector<bool> has_only_nulls;
 };
 
 // Throws on corrupt input.

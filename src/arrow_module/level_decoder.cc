@@ -1,5 +1,7 @@
 #include "arrow_module/level_decoder.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -17,12 +19,32 @@ void LevelDecoder::start_page(const PageHeader::Levels& format, uint64_t entry_c
     std::memcpy(&size, take_bytes(bytes, sizeof(size)).data(), sizeof(size));
     decoder_ = HybridDecoder(take_bytes(bytes, size), bit_width);
   } else if (format.encoding == parquet::Encoding::BIT_PACKED) {
-    // This deprecated encoding is read in the bit order of Arrow and Impala.
-    decoder_ = HybridDecoder(take_bytes(bytes, (entry_count * bit_width + 7) / 8), bit_width);
+    // This deprecated encoding packs from the most significant bit, and the hybrid from the least.
+    const Bytes source = take_bytes(bytes, (entry_count * bit_width + 7) / 8);
+    const std::span<uint8_t> target = repacked_bytes_.resize(source.size());
+    std::ranges::fill(target, 0);
+    for (uint64_t bit = 0; bit < entry_count * bit_width; ++bit) {
+      const uint64_t target_bit = bit - bit % bit_width + (bit_width - 1 - bit % bit_width);
+      target[target_bit / 8] |= (source[bit / 8] >> (7 - bit % 8) & 1) << target_bit % 8;
+    }
+    decoder_ = HybridDecoder(target, bit_width);
     decoder_.start_final_packed_run();
   } else {
     throw parquet::ParquetException("a page's levels have the unknown encoding ", format.encoding);
   }
+}
+
+LevelDecoder::PageRows LevelDecoder::count_rows(uint64_t entry_count) const {
+  HybridDecoder decoder = decoder_;
+  std::array<uint32_t, data::kMaxEntryCount + HybridDecoder::kOutputPadding> levels{};
+  PageRows rows;
+  for (uint64_t index = 0; index < entry_count; index += data::kMaxEntryCount) {
+    const size_t count = std::min(entry_count - index, data::kMaxEntryCount);
+    decoder.decode_values(levels.data(), count);
+    if (index == 0) rows.starts_with_row = levels[0] == 0;
+    rows.row_count += std::count(levels.begin(), levels.begin() + count, 0U);
+  }
+  return rows;
 }
 
 size_t LevelDecoder::decode_levels(size_t count) {

@@ -15,6 +15,14 @@ class LevelDecoder {
   // Removes the levels from the start of bytes.
   void start_page(const PageHeader::Levels& format, uint64_t entry_count, Bytes& bytes);
 
+  struct PageRows {
+    uint64_t row_count = 0;
+    bool starts_with_row = false;
+  };
+
+  // Counts the repetition levels of 0 among the next entry_count, without consuming them.
+  PageRows count_rows(uint64_t entry_count) const;
+
   // Returns how many of the next count levels are max_level.
   size_t decode_levels(size_t count);
   // Returns null if max_level is 0.
@@ -24,6 +32,7 @@ class LevelDecoder {
   uint32_t max_level_;
   HybridDecoder decoder_;
   std::vector<uint32_t> levels_;
+  PaddedBuffer repacked_bytes_;
 };
 
 }  // namespace spotps::arrow_module

@@ -135,7 +135,35 @@ void SeekablePages::skip_page(const PageHeader& header) {
     next_.first_row += header.entry_count;
     ++next_.page_number;
   }
+  check_row_count();
+  if (next_.offset >= bytes_.end) return;
+  add_page(next_);
+  // No reader requests a page after the last row, so its header is checked here.
+  if (next_.first_row == row_count_) {
+    const PageHeader next_header = read_next_header();
+    if (next_header.is_data_page() && next_header.entry_count > 0) {
+      throw parquet::ParquetException("the page at byte ", next_.offset, " follows the last row");
+    }
+  }
+}
+
+void SeekablePages::add_list_rows(uint64_t row_count, bool starts_with_row) {
+  next_.first_row += row_count;
+  check_row_count();
+  if (!has_page_index_) return;
+  if (!starts_with_row) {
+    throw parquet::ParquetException("the indexed page before byte ", next_.offset,
+                                    " starts within a row");
+  }
   if (next_.offset < bytes_.end) add_page(next_);
+}
+
+void SeekablePages::check_row_count() const {
+  if (next_.first_row > row_count_ ||
+      (next_.offset >= bytes_.end && next_.first_row < row_count_)) {
+    throw parquet::ParquetException("the pages before byte ", next_.offset, " have ",
+                                    next_.first_row, " rows; their row group has ", row_count_);
+  }
 }
 
 Page SeekablePages::read_page(uint64_t offset, const PageHeader& header, PaddedBuffer& buffer) {

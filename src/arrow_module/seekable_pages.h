@@ -40,11 +40,16 @@ class SeekablePages {
   std::optional<Page> read_data_page();
   Page read_dictionary_page();
 
+  // Must follow read_data_page for a list, whose page headers have no row count. Throws unless the
+  // rows that start in the page agree with the page index and the row group.
+  void add_list_rows(uint64_t row_count, bool starts_with_row);
+
  private:
   std::vector<data::PageStart>::const_iterator find_page_after(uint64_t row) const;
   uint64_t estimate_end_offset(uint64_t end_row) const;
   PageHeader read_next_header() { return read_page_header(file_, {next_.offset, bytes_.end}); }
   void skip_page(const PageHeader& header);
+  void check_row_count() const;
   Page read_page(uint64_t offset, const PageHeader& header, PaddedBuffer& buffer);
 
   SourceFile& file_;

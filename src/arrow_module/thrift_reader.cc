@@ -78,6 +78,11 @@ int32_t ThriftStruct::read_int32() {
   return static_cast<int32_t>(take_zigzag(bytes_));
 }
 
+int64_t ThriftStruct::read_int64() {
+  consume_type(kInt64);
+  return take_zigzag(bytes_);
+}
+
 ThriftStruct ThriftStruct::read_struct() {
   consume_type(kStruct);
   return ThriftStruct(bytes_, depth_ + 1);

@@ -41,6 +41,7 @@ class ThriftStruct {
   // These read the current field's value.
   bool read_bool() const;
   int32_t read_int32();
+  int64_t read_int64();
   // The result must be iterated to its end.
   ThriftStruct read_struct();
   // Returns the number of structs in a list, which the caller must then remove from the bytes.

@@ -51,21 +51,23 @@ data::Cell ValueConverter::convert_value(int64_t value) {
     case LogicalType::Type::DATE:
       return format_time(value * kSecondsPerDay, "%Y-%m-%d");
     case LogicalType::Type::TIME:
+      if (reading_version_ >= 3 && value == kSecondsPerDay * ticks_per_second_) {
+        return std::string_view("24:00:00");
+      }
       return format_time(value, "%H:%M:%S");
     case LogicalType::Type::TIMESTAMP:
       return format_time(value, kTimestampFormat);
     case LogicalType::Type::DECIMAL:
-      text_ = arrow::Decimal128(value).ToString(decimal_scale_);
-      return text_;
+      return normalize_decimal(arrow::Decimal128(value).ToString(decimal_scale_));
     default:
       return is_unsigned_ ? data::Cell(static_cast<uint64_t>(value)) : data::Cell(value);
   }
 }
 
-data::Cell ValueConverter::convert_int96(const parquet::Int96& value, uint32_t reading_version) {
+data::Cell ValueConverter::convert_value(const parquet::Int96& value) {
   // 64-bit nanoseconds wrap outside the years 1678 to 2261. Older models have the keys of that
   // text.
-  if (reading_version < 2)
+  if (reading_version_ < 2)
     return format_time(parquet::Int96GetNanoSeconds(value), kTimestampFormat);
   const uint64_t nanoseconds = uint64_t{value.value[1]} << 32 | value.value[0];
   return format_time(static_cast<int64_t>(nanoseconds), kTimestampFormat,
@@ -81,13 +83,20 @@ data::Cell ValueConverter::convert_value(const parquet::ByteArray& value) {
       return text_;
     case LogicalType::Type::DECIMAL:
       if (const auto number = arrow::Decimal256::FromBigEndian(value.ptr, value.len); number.ok()) {
-        text_ = number->ToString(decimal_scale_);
-        return text_;
+        return normalize_decimal(number->ToString(decimal_scale_));
       }
       [[fallthrough]];
     default:
       return std::string_view(value);
   }
+}
+
+// Arrow writes "0.E-18" where Java and Python write "0E-18".
+std::string_view ValueConverter::normalize_decimal(std::string text) {
+  text_ = std::move(text);
+  const size_t point_index = text_.find(".E");
+  if (reading_version_ >= 3 && point_index != std::string::npos) text_.erase(point_index, 1);
+  return text_;
 }
 
 // A fraction of a second has no trailing zeros.
@@ -100,6 +109,9 @@ std::string_view ValueConverter::format_time(int64_t tick_count, const char* for
   gmtime_r(&seconds, &time);
   text_.resize(64);
   text_.resize(std::strftime(text_.data(), text_.size(), format, &time));
+  // strftime does not pad the year to 4 digits.
+  const size_t year_size = text_.find('-');
+  if (reading_version_ >= 3 && year_size > 0 && year_size < 4) text_.insert(0, 4 - year_size, '0');
   if (remainder != 0) {
     std::string fraction = std::to_string(remainder + (remainder < 0 ? 2 : 1) * ticks_per_second_);
     fraction.front() = '.';

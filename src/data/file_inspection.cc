@@ -18,6 +18,7 @@
 #include "data/text/chunk_stream.h"
 #include "data/text/compressed_reader.h"
 #include "data/text/text_samples.h"
+#include "object_store/name_order.h"
 
 namespace spotps::data {
 namespace {
@@ -31,6 +32,9 @@ constexpr int kMaxSampledChunkCount = 256;
 // and column kind.
 constexpr uint64_t kCellSampleSize = 2 << 20;
 constexpr uint64_t kCellSampleFileCount = 8;
+// Bounds the sample of an input with many layouts.
+constexpr uint64_t kMaxCellSampleSize = 4 * kCellSampleSize;
+constexpr uint64_t kMinFileSampleSize = 4 << 10;
 
 // A column may be null throughout a shorter file by chance.
 constexpr uint64_t kMinEmptyColumnRowCount = 100;
@@ -50,9 +54,13 @@ struct Candidate {
 };
 
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
+  std::vector<std::string> locations = options.locations;
+  if (!options.keeps_location_order && std::ranges::is_sorted(locations)) {
+    std::ranges::stable_sort(locations, object_store::precedes_in_name_order);
+  }
   std::vector<pb::InputFile> files;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
-    const std::string& location = options.locations[index];
+    const std::string& location = locations[index];
     if (location.starts_with(kSyntheticPrefix)) {
       return make_error(ErrorCode::kInvalidArgument, "{} cannot be combined with other inputs",
                         location);
@@ -319,7 +327,9 @@ Result<TextReservoir> read_reservoir(const Candidate& candidate, const pb::Input
 Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
                                  const InputOptions& options) {
   const std::vector<const Candidate*> selection = select_sample_files(candidates);
-  const uint64_t size = kCellSampleSize / std::min(selection.size(), kCellSampleFileCount);
+  const uint64_t size =
+      std::clamp(kMaxCellSampleSize / selection.size(), kMinFileSampleSize,
+                 kCellSampleSize / std::min(selection.size(), kCellSampleFileCount));
   TableSample sample;
   const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const Candidate& candidate = *selection[index];

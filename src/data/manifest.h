@@ -33,6 +33,8 @@ struct InputOptions {
   pb::WeightDetection weight_detection = {};
   // If not null, it may hold the files of locations that have just been listed.
   std::shared_ptr<Listings> listings = nullptr;
+  // Otherwise locations in text order, as a shell expands a pattern, are read in name order.
+  bool keeps_location_order = false;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

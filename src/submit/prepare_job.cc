@@ -55,7 +55,8 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
   return models::make_model_manifest(models::get_model_schema(workload),
                                      {.locations = options.validation_paths,
                                       .label_type = workload.manifest().label_type(),
-                                      .max_bad_row_count = spec.max_bad_row_count()},
+                                      .max_bad_row_count = spec.max_bad_row_count(),
+                                      .keeps_location_order = true},
                                      get_validation_scratch_directory(options));
 }
 

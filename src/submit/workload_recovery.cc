@@ -107,7 +107,17 @@ Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name
 
 Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::JobSpec& spec,
                                         pb::Workload workload) {
-  ASSIGN_OR_RETURN(const pb::Workload new_workload, plan_workload_again(command, spec));
+  ASSIGN_OR_RETURN(pb::Workload new_workload, plan_workload_again(command, spec));
+  const bool is_same_list =
+      describe_input(new_workload.manifest()) == spec.settings().at("data") &&
+      new_workload.manifest().position_hash() == workload.manifest().position_hash();
+  if (!is_same_list && command.job.input.locations.size() > 1) {
+    // Release 0.3.0 kept the order of an expanded pattern.
+    JobOptions job = command.job;
+    job.input.keeps_location_order = true;
+    const JobCommand unsorted_command = {job, command.run, command.scratch_directory};
+    ASSIGN_OR_RETURN(new_workload, plan_workload_again(unsorted_command, spec));
+  }
   RETURN_IF_ERROR(
       restore_file_list(spec, "data", new_workload.manifest(), *workload.mutable_manifest()));
   *workload.mutable_rowless_files() = new_workload.rowless_files();

@@ -27,8 +27,6 @@ def read_counts(output_directory):
     return sorted(read_export(output_directory / "model")["sums"].values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a boolean and a text column count as the same type")
 def test_converted_files_have_one_key_for_each_boolean(tmp_path):
     text = "label,flag\n" + "1,Y\n0,N\n" * 100
     paths = [convert_text(tmp_path / "1.csv", text),
@@ -47,8 +45,6 @@ def test_invalid_label_of_converted_file_is_skipped(tmp_path):
     assert read_counts(tmp_path / "out") == [(200, 100)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the pages' value counts are not compared with their column chunk's")
 def test_parquet_page_with_excess_value_count_is_refused(tmp_path):
     path = tmp_path / "rows.parquet"
     columns = {"site": [f"s{row % 5}" if row % 3 else None for row in range(3000)],
@@ -73,16 +69,12 @@ def model_directory(tmp_path_factory):
     return directory / "out" / "model"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only doubles and scientific text are checked")
 @pytest.mark.parametrize("cells", [{"ad": np.float32(ROW["ad"])},
                                    {"user": str(float(ROW["user"]))}], ids=["float32", "text"])
 def test_rounded_identifier_is_refused(model_directory, cells):
     assert "has lost digits" in str(predict_row(model_directory, ROW | cells))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a date and its midnight have separate keys")
 @pytest.mark.parametrize("cells", [{"hour": ROW["day"]}, {"day": np.datetime64(ROW["day"], "ns")}],
                          ids=["date", "timestamp"])
 def test_date_and_its_midnight_have_one_key(model_directory, cells):
@@ -105,8 +97,6 @@ def predict_row(model, row):
         return str(error)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="leading zeros are ignored only if training had the partition")
 def test_partition_number_has_the_key_of_a_stored_column(tmp_path):
     write_parquet_files((tmp_path / "rows" / "hour=07" / "part.parquet", {"ad": [1]}, {}))
     model = train_on_text(tmp_path, "label,hour,ad\n" + "1,7,1\n0,8,1\n" * 100)

@@ -140,7 +140,17 @@ class BinaryReader final : public FileReader {
                                              : footer_.source_location();
   }
 
-  // Delivers the rows from begin to end, or to the first with an invalid label, which is a bad row.
+  // Returns the row count if there is none. Only LIBSVM can have that key.
+  size_t find_row_with_reserved_key(const ExampleBatch& batch) const {
+    if (!file_.manifest.schema().reserves_intercept_key() ||
+        footer_.schema().format() != pb::FORMAT_LIBSVM || batch.keys.empty()) {
+      return batch.get_row_count();
+    }
+    const uint32_t key_index = std::ranges::find(batch.keys, UINT64_MAX) - batch.keys.begin();
+    return std::ranges::upper_bound(batch.row_offsets, key_index) - batch.row_offsets.begin() - 1;
+  }
+
+  // Delivers the rows from begin to end, or to the first with an invalid label or key, a bad row.
   // Returns their number. begin and end count from the start of the loaded block.
   Result<uint64_t> deliver_rows(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                                 BatchCallback callback) {
@@ -152,6 +162,17 @@ class BinaryReader final : public FileReader {
       const std::optional<float> label = convert_label(number, file_.manifest.label_type());
       if (!label) break;
       labels_.push_back(*label);
+    }
+    const size_t reserved_row = find_row_with_reserved_key(batch);
+    if (reserved_row < labels_.size()) {
+      labels_.resize(reserved_row);
+      if (bad_row_budget == 0) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}: row {} has feature index {}, which is reserved for the intercept "
+                          "(raise --max-bad-rows to skip malformed rows)",
+                          get_source_location(), block_first_row_ + begin + reserved_row + 1,
+                          UINT64_MAX);
+      }
     }
     if (labels_.size() < batch.labels.size()) {
       end = begin + labels_.size() + 1;

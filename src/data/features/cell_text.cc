@@ -1,6 +1,7 @@
 #include "data/features/cell_text.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <cmath>
@@ -43,6 +44,27 @@ std::string_view take_array_element(std::string_view& text, char separator) {
   return !is_quoted && element == "None" ? std::string_view() : element;
 }
 
+// Removes a quoted element from text, and returns it without its quotes and backslash escapes.
+std::string take_escaped_element(std::string_view& text) {
+  constexpr std::string_view kEscapes = "\\\"'nrt";
+  constexpr std::string_view kCharacters = "\\\"'\n\r\t";
+  std::string element;
+  size_t index = 1;
+  for (; index < text.size() && text[index] != text.front(); ++index) {
+    const bool is_escape = text[index] == '\\' && index + 1 < text.size();
+    const size_t escape_index = is_escape ? kEscapes.find(text[index + 1]) : kNotFound;
+    element += escape_index == kNotFound ? text[index] : kCharacters[escape_index];
+    index += escape_index != kNotFound;
+  }
+  text.remove_prefix(std::min(index + 1, text.size()));
+  return element;
+}
+
+std::string_view trim_whitespace(std::string_view text) {
+  const auto trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {trimmed.data(), trimmed.size()};
+}
+
 // A DECIMAL zero with a scale above 6, as Arrow, Java and Python write it: "0E-9".
 bool is_decimal_zero(std::string_view cell) {
   return cell.size() > 3 && cell.starts_with("0E-") &&
@@ -83,7 +105,8 @@ std::string_view normalize_category(std::string_view cell, uint32_t reading_vers
     if (equals_ignoring_case(cell, "false")) return "false";
     if (reading_version >= 2 && is_decimal_zero(cell)) return "0";
   }
-  return remove_zero_fraction(cell, cell.size());
+  cell = remove_zero_fraction(cell, cell.size());
+  return reading_version >= 3 && cell == "-0" ? "0" : cell;
 }
 
 bool is_missing_number(std::string_view cell) {
@@ -131,6 +154,24 @@ std::optional<double> parse_scientific_number(std::string_view cell) {
   return parse_double(cell);
 }
 
+std::optional<int64_t> parse_exponent_integer(std::string_view cell) {
+  const size_t letter_index = cell.find_first_of("eE");
+  if (letter_index == kNotFound) return std::nullopt;
+  std::string text(cell.substr(0, letter_index));
+  std::string_view exponent = cell.substr(letter_index + 1);
+  if (exponent.starts_with('+')) exponent.remove_prefix(exponent.starts_with("+0") ? 2 : 1);
+  const auto is_unpadded_number = [](std::string_view digits) {
+    return !digits.empty() && digits.front() != '0' && absl::c_all_of(digits, absl::ascii_isdigit);
+  };
+  if (!is_unpadded_number(std::string_view(text).substr(text.starts_with('-'))) ||
+      text.ends_with('0') || !is_unpadded_number(exponent) || exponent.size() > 2) {
+    return std::nullopt;
+  }
+  text.append(std::stoi(std::string(exponent)), '0');
+  int64_t number = 0;
+  return absl::SimpleAtoi(text, &number) ? std::optional(number) : std::nullopt;
+}
+
 std::string_view remove_leading_zeros(std::string_view cell) {
   if (!cell.starts_with('0') || !absl::c_all_of(cell, absl::ascii_isdigit)) return cell;
   return cell.substr(std::min(cell.find_first_not_of('0'), cell.size() - 1));
@@ -150,7 +191,14 @@ Status split_list(std::string_view cell, char separator, uint32_t reading_versio
       return {};
     }
     for (cell = cell.substr(1, cell.size() - 2); !cell.empty();) {
-      RETURN_IF_ERROR(callback(take_array_element(cell, separator)));
+      if (reading_version < 3) {
+        RETURN_IF_ERROR(callback(take_array_element(cell, separator)));
+        continue;
+      }
+      cell = trim_whitespace(cell);
+      RETURN_IF_ERROR(cell.starts_with('"') || cell.starts_with('\'')
+                          ? callback(take_escaped_element(cell))
+                          : callback(take_array_element(cell, separator)));
     }
     return {};
   }

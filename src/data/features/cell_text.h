@@ -54,7 +54,7 @@ inline bool is_normal_category(std::string_view cell) {
 // '.', ',' and '-' lack it, as does a letter of every text that normalize_category respells, so
 // such a cell is also a normal category. Requires !cell.empty().
 inline bool lacks_fraction_characters(std::string_view cell) {
-  if (cell.front() == '-' && cell.size() > 1) cell.remove_prefix(1);
+  if (cell.front() == '-' && cell.size() > 1 && cell[1] != '0') cell.remove_prefix(1);
   const size_t size = cell.size();
   if (size < 4) return (cell[0] & cell[size / 2] & cell[size - 1] & 0x10) != 0;
   const auto load_word = [&](size_t offset) {
@@ -89,6 +89,10 @@ std::optional<double> parse_double(std::string_view cell);
 
 // Returns nullopt unless cell is a double as exporters write a large one, such as "1.2345678E7".
 std::optional<double> parse_scientific_number(std::string_view cell);
+
+// Returns nullopt unless cell is a 64-bit integer with an exponent and without a point, in its
+// shortest form, such as "1e+05" or "15e3". Hexadecimal identifiers therefore stay distinct.
+std::optional<int64_t> parse_exponent_integer(std::string_view cell);
 
 // Returns cell unless it consists of digits.
 std::string_view remove_leading_zeros(std::string_view cell);

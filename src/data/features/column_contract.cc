@@ -90,8 +90,11 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   schema.clear_profiles();
   pb::InputSchema version_1_schema = schema;
   version_1_schema.set_reading_version(std::min(schema.reading_version(), 1U));
+  pb::InputSchema version_2_schema = schema;
+  version_2_schema.set_reading_version(std::min(schema.reading_version(), 2U));
   const FeatureEncoder encoder(schema);
   const FeatureEncoder version_1_encoder(version_1_schema);
+  const FeatureEncoder version_2_encoder(version_2_schema);
   const NameSet changed_names(schema.changed_columns());
   for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
     const Column& column = encoder.get_columns()[index];
@@ -99,8 +102,9 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     if (entry == sample.end()) continue;
     const std::vector<std::string>& cells = entry->second.cells;
     pb::ColumnProfile profile;
-    profile.set_has_version_2_keys(encode_some_cells(encoder, index, cells) !=
-                                   encode_some_cells(version_1_encoder, index, cells));
+    const std::vector<Feature> features = encode_some_cells(encoder, index, cells);
+    profile.set_has_version_2_keys(features != encode_some_cells(version_1_encoder, index, cells));
+    profile.set_has_version_3_keys(features != encode_some_cells(version_2_encoder, index, cells));
     if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {
       const uint32_t bit_count = count_significant_bits(cells);
       if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);

@@ -87,6 +87,8 @@ void apply_inferred_type(const pb::InferredColumn& inferred, uint32_t reading_ve
   column.buckets_fractions = inferred.buckets_fractions();
   column.has_times = reading_version >= 2 && inferred.has_times();
   column.ignores_leading_zeros = reading_version >= 2 && inferred.ignores_leading_zeros();
+  column.has_numbers = reading_version >= 3 && inferred.has_numbers();
+  column.ignores_partition_zeros = column.has_numbers && !inferred.has_padded_numbers();
   if (inferred.mantissa_bit_count() == 0) return;
   column.type = ColumnType::kNumeric;
   column.is_inferred = true;

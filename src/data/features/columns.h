@@ -41,6 +41,8 @@ struct Column {
   // kCategorical. See pb::InferredColumn and pb::ColumnProfile.
   bool has_times = false;
   bool ignores_leading_zeros = false;
+  bool has_numbers = false;
+  bool ignores_partition_zeros = false;
   uint32_t integer_bit_count = 0;
   std::string unused_separators = {};
 

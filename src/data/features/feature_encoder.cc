@@ -110,6 +110,7 @@ std::string_view respell_boolean(std::string_view text, const BooleanSpelling& t
 inline std::string_view get_category_text(const Column& column, std::string_view cell,
                                           uint32_t reading_version) {
   if (!is_normal_category(cell)) cell = normalize_category(trim_blanks(cell), reading_version);
+  if (column.has_numbers && is_missing_number(cell)) return {};
   return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
 }
 
@@ -360,13 +361,18 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
 uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_view text) const {
   if (column.has_times) {
     std::string buffer;
-    return make_text_key(column.seed, normalize_time(text, buffer).value_or(text));
+    return make_text_key(column.seed,
+                         normalize_time(text, reading_version_, buffer).value_or(text));
   }
   if (column.ignores_leading_zeros) text = remove_leading_zeros(text);
   if (column.buckets_fractions && !lacks_fraction_characters(text)) {
     const std::optional<float> fraction = parse_fractional_number(text, has_decimal_comma_);
     if (fraction) return make_bucket_key(column.seed, *fraction);
     if (const auto number = parse_scientific_number(text); number && reading_version_ >= 2) {
+      NumberBuffer buffer;
+      return make_text_key(column.seed, format_value(*number, buffer));
+    }
+    if (const auto number = parse_exponent_integer(text); number && reading_version_ >= 3) {
       NumberBuffer buffer;
       return make_text_key(column.seed, format_value(*number, buffer));
     }
@@ -381,12 +387,13 @@ Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
     case ColumnType::kIgnored:
       return {};
     case ColumnType::kCategorical:
+      if (column.integer_bit_count > 0) RETURN_IF_ERROR(check_exact_integer(column, text));
       text = get_category_text(column, text, reading_version_);
       if (text.empty()) return {};
-      if (column.integer_bit_count > 0) RETURN_IF_ERROR(check_exact_integer(column, text));
       features.push_back({make_category_key(column, text), 1});
       return {};
     case ColumnType::kCriteoCategorical:
+      if (reading_version_ >= 3 && normalize_category(text, reading_version_).empty()) return {};
       features.push_back({make_criteo_categorical_key(column.seed, text), 1});
       return {};
     default:

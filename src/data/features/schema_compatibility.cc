@@ -197,6 +197,20 @@ void remove_duplicates(pb::InputSchema& schema) {
   });
 }
 
+// A column of text also has the keys of 1 and of true. One without sampled text has no booleans.
+bool have_other_boolean_keys(const Column& column, const Column& other_column) {
+  if (column.boolean_spelling == nullptr) return false;
+  if (other_column.boolean_spelling)
+    return column.boolean_spelling != other_column.boolean_spelling;
+  const std::string_view true_text = column.boolean_spelling->true_text;
+  return true_text != "1" && true_text != "true" && !other_column.buckets_fractions;
+}
+
+std::string describe_booleans(const Column& column) {
+  if (column.boolean_spelling == nullptr) return " without booleans";
+  return " with true written " + quote_text(column.boolean_spelling->true_text);
+}
+
 Status check_same_column_types(const pb::InputSchema& model_schema,
                                const pb::InputSchema& input_schema) {
   const FeatureEncoder input(input_schema);
@@ -215,9 +229,9 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
     const Column& actual = input.get_columns()[*index];
     std::string actual_type = describe_type(actual);
     std::string expected_type = describe_type(expected);
-    if (actual.boolean_spelling && expected.boolean_spelling) {
-      actual_type += " with true written " + quote_text(actual.boolean_spelling->true_text);
-      expected_type += " with true written " + quote_text(expected.boolean_spelling->true_text);
+    if (have_other_boolean_keys(actual, expected) || have_other_boolean_keys(expected, actual)) {
+      actual_type += describe_booleans(actual);
+      expected_type += describe_booleans(expected);
     }
     if (actual_type == expected_type) continue;
     return make_error(ErrorCode::kInvalidArgument, "column {} is read as {}; the model expects {}",
@@ -255,8 +269,11 @@ std::vector<std::string> list_version_dependent_columns(const pb::InputSchema& s
     if (has_version_0 && column.depends_on_reading_version()) names.push_back(column.name());
   }
   for (const pb::ColumnProfile& profile : schema.profiles()) {
-    const bool spans_version_2 = std::min(schema.reading_version(), other_version) < 2;
-    if (spans_version_2 && profile.has_version_2_keys()) names.push_back(profile.name());
+    const uint32_t older_version = std::min(schema.reading_version(), other_version);
+    if ((older_version < 2 && profile.has_version_2_keys()) ||
+        (older_version < 3 && profile.has_version_3_keys())) {
+      names.push_back(profile.name());
+    }
   }
   return names;
 }

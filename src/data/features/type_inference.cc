@@ -140,8 +140,9 @@ const BooleanSpelling* infer_boolean_spelling(Cells cells) {
 
 bool are_times(Cells cells) {
   std::string buffer;
-  const size_t time_count = absl::c_count_if(
-      cells, [&](const std::string& cell) { return normalize_time(cell, buffer).has_value(); });
+  const size_t time_count = absl::c_count_if(cells, [&](const std::string& cell) {
+    return normalize_time(cell, kReadingVersion, buffer).has_value();
+  });
   return time_count > 0 && is_dominant(time_count, absl::c_count_if(cells, contains_digit));
 }
 
@@ -164,6 +165,11 @@ std::optional<pb::InferredColumn> infer_column_type(Cells cells, bool has_decima
     column.set_mantissa_bit_count(infer_mantissa_bit_count(cells, has_decimal_comma));
   }
   column.set_buckets_fractions(are_whole_numbers(cells, has_decimal_comma));
+  if (column.buckets_fractions()) {
+    column.set_has_numbers(absl::c_any_of(cells, contains_digit));
+    column.set_has_padded_numbers(absl::c_any_of(
+        cells, [](const std::string& cell) { return remove_leading_zeros(cell) != cell; }));
+  }
   column.set_has_times(are_times(cells));
   column.set_depends_on_reading_version(
       column.mantissa_bit_count() == 0 && absl::c_any_of(cells, [](const std::string& cell) {

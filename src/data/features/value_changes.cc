@@ -36,6 +36,11 @@ Status check_exact_integer(const Column& column, const Cell& cell) {
   if (const auto* number = std::get_if<double>(&cell)) return check_precision(column, *number);
   const auto* text = std::get_if<std::string_view>(&cell);
   if (text == nullptr) return {};
+  // pandas writes doubles below 1e16 as "9007199254740996.0". No double is odd from 2^53.
+  if (text->size() > 2 && text->ends_with(".0") && (*text)[text->size() - 3] % 2 == 0) {
+    const double number = parse_double(*text).value_or(0);
+    if (std::abs(number) < 1e16) return check_precision(column, number);
+  }
   return check_precision(column, parse_scientific_number(*text).value_or(0));
 }
 

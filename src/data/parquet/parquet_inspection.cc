@@ -7,6 +7,8 @@ namespace spotps::data {
 namespace {
 
 constexpr uint64_t kBytesPerCell = 8;
+// Bounds the sample of lists and long texts, in bytes for each cell that was planned.
+constexpr uint64_t kMaxBytesPerCell = 256;
 constexpr uint64_t kWindowSize = 256 << 10;
 
 NameSet get_named_columns(const pb::InputSchema& schema) {
@@ -62,12 +64,15 @@ void estimate_costs(const ParquetTable& table, uint64_t file_size, ParquetHeader
 
 Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
                    std::span<ColumnSample* const> samples) {
+  std::vector<int64_t> free_sizes(samples.size(), (end_row - begin_row) * kMaxBytesPerCell);
   while (begin_row < end_row) {
     ASSIGN_OR_RETURN(const uint64_t row_count, table.seek_rows(begin_row, end_row));
     for (size_t index = 0; index < samples.size(); ++index) {
       ColumnCursor& cursor = table.get_cursors()[index];
       RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t /*row*/, size_t value_index) {
+        if (free_sizes[index] <= 0) return;
         std::string text = format_cell(cursor.get_chunk().get_value(value_index, kReadingVersion));
+        free_sizes[index] -= static_cast<int64_t>(sizeof(std::string) + text.size());
         if (!text.empty()) samples[index]->cells.push_back(std::move(text));
       }));
     }

@@ -94,8 +94,10 @@ class ParquetReader final : public FileReader {
   }
 
   Status add_partition_column(size_t index) {
-    const std::string value = find_partition_value(
-        file_.entry.location(), encoder_.get_columns()[index].name, encoder_.get_reading_version());
+    const Column& column = encoder_.get_columns()[index];
+    std::string value =
+        find_partition_value(file_.entry.location(), column.name, encoder_.get_reading_version());
+    if (column.ignores_partition_zeros) value = std::string(remove_leading_zeros(value));
     partition_columns_.push_back({index, {}});
     const Status status = encoder_.encode_cell(index, value, partition_columns_.back().features);
     return status.ok() ? status

@@ -1,0 +1,128 @@
+"""The order, the errors and the memory of unusual input."""
+
+import gzip
+import random
+
+import pytest
+
+import spotps
+from harness import run_spotps
+from parquet_files import write_parquet_files
+from storage_server import make_environment
+from test_input_consistency import convert_text, predict_row, run_train
+from test_splits import MIB, read_peak_memory, server, start_job, wait_for_peak_memory  # noqa: F401
+from test_value_keys import train_model
+
+
+@pytest.mark.parametrize("hours, expected_hours", [([1, 10, 2], [1, 2, 10]),
+                                                   ([10, 2, 1], [10, 2, 1])])
+def test_expanded_pattern_is_read_in_name_order(tmp_path, hours, expected_hours):
+    for hour in hours:
+        (tmp_path / f"hour={hour}").write_text(f"1 {hour}:1\n")
+    run_spotps("convert", "--data", *(tmp_path / f"hour={hour}" for hour in hours),
+               "--output", tmp_path / "rows.spotps")
+    assert [key for examples in spotps.read_examples(tmp_path / "rows.spotps")
+            for key in examples.keys.tolist()] == expected_hours
+
+
+def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):
+    (tmp_path / "train.svm").write_text("1 1:1\n0 2:1\n0 2:1\n" * 100)
+    arguments = ["predict", "--model", train_model(tmp_path / "out", tmp_path / "train.svm"),
+                 "--data", convert_text(tmp_path / "rows.svm", "0 1:1\n0 -1:1 1:1\n0 1:1\n")]
+    assert "row 2 has feature index" in run_spotps(*arguments, check=False).stderr
+    first, second, third = run_spotps(*arguments, "--max-bad-rows", 1).stdout.split()
+    assert first == third and second == "nan"
+
+
+def measure_planning_memory(start_train, data):
+    train = start_train("--data", data, "--model", "integer", "--workers", 0, "--servers", 2,
+                        "--coordinator-count", 1)
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    return read_peak_memory(train)
+
+
+def test_planning_memory_does_not_follow_the_length_of_lists(start_train, tmp_path):
+    write_parquet_files((tmp_path / "rows", {"label": [0, 1] * 15_000,
+                                             "ids": [list(range(400))] * 30_000}, {}))
+    assert measure_planning_memory(start_train, tmp_path / "rows") < 600 * MIB
+
+
+def test_planning_memory_does_not_follow_the_number_of_column_orders(start_train, tmp_path):
+    names = [f"column{index}" for index in range(12)]
+    rows = "".join(f"{row % 2}" + f",{row % 10}" * len(names) + "\n" for row in range(10_000))
+    (tmp_path / "rows").mkdir()
+    for index in range(150):
+        random.Random(index).shuffle(names)
+        (tmp_path / "rows" / f"{index}.csv").write_text(f"label,{','.join(names)}\n{rows}")
+    assert measure_planning_memory(start_train, tmp_path / "rows") < 600 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="workers report only the number of malformed rows")
+def test_pause_names_the_malformed_row_beyond_the_limit(tmp_path):
+    (tmp_path / "clicks.csv").write_text("label,site\n" + "".join(
+        "7,broken-row\n" if row in (100_001, 250_003, 430_007) else f"{row % 2},s{row % 1000}\n"
+        for row in range(600_000)))
+    result = run_train(tmp_path / "out", "--model", "integer", "--data", tmp_path / "clicks.csv",
+                       "--max-bad-rows", 2, check=False)
+    assert "clicks.csv:" in result.stderr and "broken-row" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a separator that some element contains is not checked")
+def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path):
+    write_parquet_files((tmp_path / "rows", {"label": [1, 0] * 100,
+                                             "tags": [["a,b", "c"], ["d", "e"]] * 100}, {}))
+    model = train_model(tmp_path / "out", tmp_path / "rows")
+    assert "expected a list" in str(predict_row(model, {"tags": "d,e"}))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a page counts as at most 2 MiB")
+def test_large_pages_stay_within_the_input_memory(server, start_job,  # noqa: F811
+                                                  start_spotps, tmp_path):
+    """A row group has one page of 32 MiB."""
+    rows = range(16 * 32_768)
+    texts = [f"{index:01024}" for index in range(4)]
+    write_parquet_files((
+        tmp_path / "table",
+        {"label": [row % 2 for row in rows], "note": [texts[row % 4] for row in rows]},
+        {"row_group_size": 32_768, "max_rows_per_page": 32_768, "data_page_size": 100 * MIB,
+         "use_dictionary": False, "compression": "zstd"}))
+    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    worker = start_spotps("worker", "--coordinators", start_job("--epochs", 2).get_coordinators(),
+                          "--threads", 16, "--input-memory-mib", 64,
+                          environment=make_environment(server.url))
+    assert wait_for_peak_memory(worker) < 200 * MIB
+
+
+def write_burst(path, long_rows):
+    """The long rows are at an offset that the planner does not sample."""
+    short_rows = "".join(f"{row % 2},{row % 10},{row % 7}\n" for row in range(1000))
+    text = "label,a,b\n" + short_rows * 504 + "".join(long_rows) + short_rows * 494
+    path.write_bytes(gzip.compress(text.encode(), 1))
+    return ["--data", path, "--list-columns", "a,b", "--cross", "a,b", "--order", "time",
+            "--epochs", 1, "--learning-rate", 0.001]
+
+
+def make_list_text(prefix):
+    return "|".join(f"{prefix}{index}" for index in range(256))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a unit of a converted file has a fixed number of rows of any length")
+def test_burst_of_long_rows_in_compressed_text_trains(tmp_path):
+    arguments = write_burst(tmp_path / "rows.csv.gz",
+                            [f"0,{make_list_text('e')},{make_list_text('e')}\n"] * 2300)
+    result = run_train(tmp_path / "out", *arguments, check=False)
+    assert result.returncode in (0, 3), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the keys of one unit must fit in one pull and one push")
+def test_burst_of_new_keys_trains(tmp_path):
+    arguments = write_burst(tmp_path / "rows.csv.gz", [
+        f"0,{make_list_text(f'{row}e')},{make_list_text('e')}\n" for row in range(230)])
+    result = run_train(tmp_path / "out", *arguments, "--model", "fm",
+                       "--factor-learning-rate", 0.01, "--unit-size", 4096, check=False)
+    assert result.returncode in (0, 3), result.stderr

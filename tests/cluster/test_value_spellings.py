@@ -1,0 +1,97 @@
+"""The spellings that have one key from reading version 3, and separate keys in released models."""
+
+import csv
+import datetime
+import decimal
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from parquet_files import write_parquet_files
+from test_value_keys import read_keys, run_convert
+
+LIST_OPTIONS = ["--list-columns", "value"]
+SPELLINGS = [
+    ("100000", "1e+05", []), ("15000", "15e3", []), ("10000000000000000", "1e+16", []),
+    ("0", "-0.0", []), ("0", "-0", []),
+    ("2024-01-31 23:00:00", "2024-01-31T23:00Z", []),
+    ("2024-01-31 23:00:00", "2024-02-01T01:00+02:00", []),
+    ("2024-01-31", "2024-01-31 00:00:00", []), ("01:00:00", "03:00:00+02", []),
+    (json.dumps(['55" tv', "b"]), r'{"55\" tv",b}', LIST_OPTIONS),
+    (json.dumps(["men's", "b"]), r"['men\'s', b]", LIST_OPTIONS),
+    (json.dumps(["a\\b"]), str(["a\\b"]), LIST_OPTIONS),
+    (json.dumps(["a", "b"]), json.dumps(["a", "b"], indent=2), LIST_OPTIONS),
+]
+
+
+def write_values(path, values):
+    with open(path, "w", newline="") as file:
+        csv.writer(file).writerows([["label", "value"], *([1, value] for value in values)])
+    return path
+
+
+def copy_released_model(directory, **schema_fields):
+    """Returns a model of release 0.3.0 whose only column is named "value"."""
+    model = shutil.copytree(Path(__file__).parent / "reading-v2" / "model", directory / "model")
+    manifest = json.loads((model / "model.json").read_text())
+    manifest["input_schema"] |= {"feature_columns": ["dmFsdWU="], "alphabets": [], **schema_fields}
+    (model / "model.json").write_text(json.dumps(manifest))
+    return model
+
+
+@pytest.mark.parametrize("first, second, options", SPELLINGS)
+def test_two_spellings_have_one_key(tmp_path, first, second, options):
+    keys = read_keys(write_values(tmp_path / "rows.csv", [first, second]), *options)
+    assert keys[:len(keys) // 2] == keys[len(keys) // 2:]
+
+
+@pytest.mark.parametrize("first, second, options", SPELLINGS)
+def test_released_model_keeps_separate_keys(tmp_path, first, second, options):
+    column = {"name": "dmFsdWU=", "has_times" if ":" in second else "buckets_fractions": True}
+    model = copy_released_model(tmp_path, inferred_columns=[] if options else [column],
+                                list_columns=options[1:])
+    keys = read_keys(write_values(tmp_path / "rows.csv", [first, second]), "--model", model)
+    assert keys[:len(keys) // 2] != keys[len(keys) // 2:]
+
+
+@pytest.mark.parametrize("values", [
+    ["12e34567", "12e34568", "1e000005", "00001e05", "10000e01", "1000e002", "00100000"],
+    ["10:00-11:00", "09:00-12:00", "21:00:00"],
+    ["NA", "None", "EU", "N/A"], ["NA", "None"]])
+def test_distinct_values_have_distinct_keys(tmp_path, values):
+    assert len(set(read_keys(write_values(tmp_path / "rows.csv", values)))) == len(values)
+
+
+def test_missing_whole_numbers_are_no_features(tmp_path):
+    path = write_values(tmp_path / "rows.csv", [25, "NA", "N/A", "#N/A", "None", 30])
+    assert len(read_keys(path)) == 2
+    model = copy_released_model(
+        tmp_path, inferred_columns=[{"name": "dmFsdWU=", "buckets_fractions": True}])
+    assert len(read_keys(path, "--model", model)) == 6
+
+
+def test_null_criteo_tokens_are_no_features(tmp_path):
+    cells = ["1", *[""] * 13, "\\N", "NULL", "NaN", *["0123abcd"] * 23]
+    (tmp_path / "rows.tsv").write_text("\t".join(cells) + "\n")
+    assert len(read_keys(tmp_path / "rows.tsv")) == 23
+
+
+@pytest.mark.parametrize("value, text", [
+    (datetime.date(1, 1, 1), "0001-01-01"),
+    (datetime.datetime(999, 1, 1, 5), "0999-01-01 05:00:00"),
+    (decimal.Decimal("0E-18"), "0"), (decimal.Decimal("1E-9"), "1E-9")])
+def test_parquet_value_has_the_key_of_its_text(tmp_path, value, text):
+    paths = [tmp_path / "rows.parquet", write_values(tmp_path / "rows.csv", [text])]
+    write_parquet_files((paths[0], {"label": [1], "value": [value]}, {}))
+    assert len({read_keys(path, "--categorical-columns", "value")[0] for path in paths}) == 1
+    model = copy_released_model(tmp_path)
+    assert len({read_keys(path, "--model", model)[0] for path in paths}) == 2
+
+
+def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path):
+    path = write_values(tmp_path / "rows.csv", [25, "NA"])
+    run_convert(path)
+    result = run_convert(f"{path}.spotps", "--model", copy_released_model(tmp_path), check=False)
+    assert "has the keys of reading version 3" in result.stderr
