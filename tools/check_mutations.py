@@ -108,7 +108,7 @@ MUTATIONS = [
         "keeping an open window across a checkpoint or snapshot",
         "src/table/shard_rows.cc",
         "  });\n  return {};",
-        "  });\n  tables_[table].window_hashes.clear();\n  return {};",
+        "  });\n  tables_.at(table).window_hashes.clear();\n  return {};",
     ),
     Mutation(
         "fdatasync",
