@@ -173,7 +173,8 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
       ->group(kGroup);
   command
       .add_option("--max-bad-rows", options.max_bad_row_count,
-                  "Skip up to this many malformed rows instead of failing (default: 0)")
+                  "Skip up to this many malformed rows. One more is an error, which pauses a "
+                  "running job (default: 0)")
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()).description(""))
       ->group(kGroup);
   add_column_options(command, options.schema);

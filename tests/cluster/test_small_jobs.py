@@ -38,6 +38,13 @@ def test_small_units_run_one_at_a_time(tmp_path):
     assert job.read_report()["partition_count"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the limit of a sequential job counts the rows of every given epoch")
+def test_small_job_with_many_epochs_runs_one_unit_at_a_time(tmp_path):
+    job = FinishedJob(tmp_path / "out", "--data", "synthetic:rows=20000", "--epochs", 50)
+    assert job.read_report()["partition_count"] == 1
+
+
 def test_dividing_the_rows_among_files_hardly_changes_the_model(tmp_path):
     rows = draw_clicks(30_000, 1)
     path = write_csv(tmp_path / "all.csv", rows)
