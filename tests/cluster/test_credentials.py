@@ -139,7 +139,8 @@ def test_membership_port_serves_only_coordinators_and_operators(cluster):
         role = credentials and credentials.name
         refusal = f"the credentials have role {role}; expected operator".encode()
         refusal_frame = encode_frame(MEMBER_REFUSAL_TAG + bytes([len(refusal)]) + refusal)
-        assert not is_frame(reply) or reply == refusal_frame, credentials
+        is_trusted = credentials not in cluster.untrusted_credentials
+        assert not is_frame(reply) or (is_trusted and reply == refusal_frame), credentials
 
 
 @pytest.mark.parametrize("port_offset", [ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET])

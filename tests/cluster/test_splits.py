@@ -126,12 +126,14 @@ def test_memory_does_not_follow_the_size_of_a_compressed_object(server, start_jo
 
 @pytest.mark.parametrize("column_count, row_count, row_group_size", [(8, 20_000, 2),
                                                                      (2000, 300, 300)])
+@pytest.mark.parametrize("compression", ["snappy", "zstd"])
 def test_parquet_metadata_is_not_held_once_for_each_thread(
         server, start_job, write_files, tmp_path, column_count, row_count,  # noqa: F811
-        row_group_size):
+        row_group_size, compression):
     columns = {f"c{index}": [row % 5 for row in range(row_count)] for index in range(column_count)}
     columns["label"] = [row % 3 // 2 for row in range(row_count)]
-    write_files((tmp_path / "table", columns, {"row_group_size": row_group_size}))
+    write_files((tmp_path / "table", columns,
+                 {"row_group_size": row_group_size, "compression": compression}))
     server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
     train = start_job()
     assert read_peak_memory(train) < 600 * MIB

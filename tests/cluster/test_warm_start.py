@@ -87,6 +87,18 @@ def test_workers_load_every_row_once_through_faults(cluster, storage, model, tmp
     check_doubled_counts(model, tmp_path / "out")
 
 
+def test_another_worker_loads_the_unit_of_a_stalled_read(cluster, storage, model, tmp_path):
+    storage.put_model(model)
+    storage.max_read_count = SHARD_COUNT - 1  # Retries stall too, so only a backup helps.
+    submitter, _ = cluster.start_job("out", [*JOB, "--init-model", MODEL_URL])
+    cluster.wait_for_status(lambda status: status["counters"]["backup_attempt_count"] > 0)
+    storage.max_read_count = float("inf")  # The stalled reads stay unanswered.
+    submitter.wait_for_success()
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["backup_attempt_count"] > 0 and report["max_reassignment_seconds"] < 10
+    check_doubled_counts(model, tmp_path / "out")
+
+
 def test_another_worker_loads_the_unit_of_a_slow_read(cluster, storage, model, tmp_path):
     read_indexes = itertools.count(1)
 

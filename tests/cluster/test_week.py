@@ -42,6 +42,12 @@ def shuffle_labels(columns):
     return columns | {"click": np.random.default_rng(1).permutation(columns["click"]).tolist()}
 
 
+def shuffle_half_of_labels(columns):
+    clicks = list(columns["click"])
+    clicks[::2] = np.random.default_rng(1).permutation(clicks[::2]).tolist()
+    return columns | {"click": clicks}
+
+
 def lose_half_of_clicks(columns):
     return columns | {"click": [click * (row % 2) for row, click in enumerate(columns["click"])]}
 
@@ -138,7 +144,7 @@ def test_each_night_publishes_the_right_model_or_names_the_cause(week, tmp_path)
     assert 'column "ad"' in week.run_night(WEDNESDAY, 1)
     assert week.read_json(WEDNESDAY, "model/model.json") is None
 
-    for change_columns in (shuffle_labels, lose_half_of_clicks):
+    for change_columns in (shuffle_labels, shuffle_half_of_labels, lose_half_of_clicks):
         week.write_day(THURSDAY, change_columns=change_columns)
         assert f"worse than {get_model_url(TUESDAY)}" in week.run_night(THURSDAY, 3)
         assert week.read_json(THURSDAY, "model/model.json") is None

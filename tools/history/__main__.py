@@ -61,8 +61,7 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
     if scenario == "failovers":
         return replace(spec, clock_count=spec.clock_count * 3 // 2)
     if scenario == "large_updates":
-        return replace(spec, clock_count=spec.clock_count // 2,
-                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+        return replace(spec, large_update_probability=LARGE_UPDATE_PROBABILITY,
                        interruptions=(Interruption("training", True, clock_fraction=0.8),))
     if scenario == "small_disks":
         return replace(spec, clock_count=spec.clock_count // 2,

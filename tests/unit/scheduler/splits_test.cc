@@ -90,28 +90,38 @@ TEST(SplitsTest, SplitsOfAFaultyWorkerMoveInTime) {
   }
 }
 
-TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
-  // Each worker holds two splits of 20 s, whose reads are too long to subdivide them.
+// Each of two workers holds half of the splits, which take 20 s, and whose reads are too long to
+// subdivide them.
+void check_aborted_run_restarts(uint32_t split_count, bool uses_cpu, base::Duration time_limit) {
   FleetOptions options{.worker_count = 2,
-                       .partition_count = 400,
+                       .partition_count = 100 * split_count,
                        .clock_count = 1,
                        .get_unit_time = [](protocol::UnitId) { return 200ms; },
-                       .uses_cpu = false,
+                       .uses_cpu = uses_cpu,
                        .store_latency = 5s};
   options.scheduling.set_prepares_runs(true);
-  options.scheduling.mutable_split_unit_counts()->Resize(4, 100);
+  options.scheduling.mutable_split_unit_counts()->Resize(static_cast<int>(split_count), 100);
   FleetSimulation fleet(options);
-  constexpr protocol::UnitId kAbortedUnit{0, 202};
+  const protocol::UnitId aborted_unit{0, 50 * split_count + 2};
   std::vector<double> start_seconds;
   fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
-    if (unit != kAbortedUnit) return;
+    if (unit != aborted_unit) return;
     if (start_seconds.empty()) fleet.schedule(10ms, [&] { fleet.kill_worker(worker); });
     start_seconds.push_back(fleet.get_elapsed_seconds());
   };
-  fleet.run_for(120s);
+  fleet.run_for(time_limit);
   EXPECT_TRUE(fleet.is_complete());
   ASSERT_EQ(start_seconds.size(), 2);
   EXPECT_LT(start_seconds[1] - start_seconds[0], 7);
+}
+
+TEST(SplitsTest, AbortedRunPrecedesOlderUnitsThatNeverStarted) {
+  check_aborted_run_restarts(4, /*uses_cpu=*/false, 120s);
+}
+
+TEST(SplitsTest, AbortedRunPrecedesOlderUnitsOnAWorkerWhoseCpuIsBusy) {
+  check_aborted_run_restarts(2, /*uses_cpu=*/true, 60s);
+  check_aborted_run_restarts(4, /*uses_cpu=*/true, 120s);
 }
 
 TEST(SplitsTest, LateReadMovesWithoutMoveCredit) {
@@ -283,6 +293,21 @@ TEST(SplitsTest, RetryOfALostPartDoesNotTakeTheRestOfItsSplit) {
     fleet.run_for(13s);
   }
   fleet.run_for(300s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
+TEST(SplitsTest, ReadsStayShortWhileHalfOfTheFleetHangsOrIsSilent) {
+  FleetOptions options = make_heavy_model_options(1000);
+  options.compute_time_ms = 100;
+  FleetSimulation fleet(options);
+  fleet.run_for(5s);
+  fleet.on_read = [](Worker&, UnitRange units) { EXPECT_LT(units.size(), 200); };
+  for (size_t index = 0; index < 16; ++index) {
+    fleet.get_worker(index).hangs_read = [](UnitRange) { return true; };
+    fleet.get_worker(16 + index).is_silent = true;
+    fleet.run_for(1s);
+  }
+  fleet.run_for(120s);
   EXPECT_TRUE(fleet.is_complete());
 }
 

@@ -1,0 +1,43 @@
+# Loosened and changed tests
+
+A model that wrote neither the tests nor the fixes made these checks, on 4 cores of a loaded machine.
+
+## Tests that were loosened before 0.3.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_week.py` | The bad night went from shuffled labels, which were published, to half-shuffled ones (87529ab), and then to lost clicks (0db37b9). | **Restored.** All three are rejected: they lose 0.65, 0.19 and 0.66 of the gain, and the limit is 0.1. The first needed [a fix](bugs/known-K9-shuffled-labels-published.md). |
+| `RecordCodecTest.StoresOnlyTheDifferencesOfAscendingHashes` | 9.3 to 9.5 bytes per row (9465b3c) | **Kept: the old limit was wrong.** The codec that it was written for (95d1a6d) takes 9.325 bytes, as does today's, and no document promises a figure. Without differences the rows take 9.96 bytes, which exceeds the new limit. |
+| `SplitsTest.RetryOfALostPartDoesNotTakeTheRestOfItsSplit` | Another fleet, other faults, and 1,000 units instead of 200 (bf453d6) | **Stricter, and restored too.** Without the condition on retries in `find_read_end`, the new version fails with reads of up to 6,000 units, and the old one passes. The old one is back as `ReadsStayShortWhileHalfOfTheFleetHangsOrIsSilent`. |
+| `SplitsTest.AbortedRunPrecedesOlderUnitsThatNeverStarted` | Twice the splits (38bc391); then twice the time, and no CPU use (90769cf) | **Restored** as `AbortedRunPrecedesOlderUnitsOnAWorkerWhoseCpuIsBusy`: two splits in 60 s, and four in 120 s, since four are 80 s of work for the one remaining worker. Both tests fail without `find_aborted_run` (39.8 s against 7), and without the report of each range's first run (27.1 s). |
+| `test_warm_start.py`, the backup of a load unit | A stalled read became a slow one (a4c3bf5) | **Restored** beside it, with the same assertions. The original passed 9 of 9 runs, but its backup races with the read's retry after 0.4 s. So the retries now stall too, until there is a backup. |
+| `test_parquet_metadata_is_not_held_once_for_each_thread` | No zstd (23341da) | **Restored.** It passes with and without zstd, within the same limits. |
+| `test_deepfm_learns_through_revocations` | A case that requires 0.77 of the gain, not 0.9 (cfe3158) | **Kept: it was an addition.** The two earlier workloads still require 0.9. Sequential training is [recorded](dense-optimizer.md) at 0.83 on the third. With the rate from before d00f5ea it fails, at 0.72. |
+| `large_updates` of `tools/check-history` | Half the clocks | **Restored,** with faults for 105 s instead of 36, so that they cover the job. All three bounds pass, with 287 faults; the longest stall was 2.9 s. |
+| `overlaps` of `tools/check-history` | Checks no times | **Kept, by reading.** Its faults remove the quorum, without which nothing can commit. `overlaps_with_quorum` checks the times, and the rest is [an open bug](bugs/known-overlapping-faults.md) with its own test. |
+| `test_etcd_that_dies_alone_is_replaced` | Pauses the coordinator | **Kept, by reading.** The old test also required a new member ID where the member's log may rightly seed the cluster. `test_etcd_that_dies_under_a_running_coordinator_loses_no_write` has the old order with every other assertion. |
+| The simulation's `is_exit_expected` | Accepts a worker's exit at a pause for a full disk | **Kept, by reading.** That exit is documented. It is accepted only with disks below 64 KiB and a reason that names the disk space, where the pause itself was already accepted. |
+| `test_case_3_next_coordinator_acknowledges_a_durable_commit` | Tries 10 times | **Kept, by reading.** It repeats the fault until one falls between a commit and its reply. No assertion is retried: the final model and the absence of unknown outcomes cover all tries. |
+
+## Tests that changed since 0.3.0
+
+Every removed or altered line under `tests/` and `tools/` was read, from ff7886e to 1757bf9.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_membership_port_serves_only_coordinators_and_operators` | A wrong role may receive exactly its refusal | **Was weaker:** a foreign authority's certificate could receive it too. Those again must get no frame. |
+| `test_documented_s3_responses` | A 403 for a key that a listing shows to be absent gives "no file matches" | The old case asserted the bug. A new one keeps the 403 where the listing is denied too. |
+| `test_workers_wait_until_submit_converts_the_job[0.2.0]` | The archive `custom` instead of `warm-start` | The old case asserted [the bug](bugs/next-night-publishes-previous-custom-job.md): it now fails with that refusal. A half-loaded warm start is still converted by `train` for both releases, but by `submit` only for 0.1.0. |
+| `CheckpointTest.OverwritesAReplacedFileAndRefusesItsOldRecords` | 800 rows instead of 10 | With 10 it asserted that the file does not shrink, which was the bug. With 800 old records still follow the new ones, and `ReusedFileShrinksToItsRows` has the small case. |
+| `ServerNodeTest.ExportRemovesTheJobsFilesAndKeepsThoseOfUnknownJobs`, the simulation's check of deleted files | Allow the new file `ended-jobs` | As strict |
+| `ModelTest`, `ShardExportTest` | `kValueNotFinite` instead of `kFailedPrecondition` | Stricter |
+| `SeededSplitsTest` | One test for each seed | The same 200 seeds, faults and limits |
+| Simulation seeds | Every second 2,000 also draw swapped addresses and wrong names | The same checks. Seeds 1 to 2,000 draw as before, and CI adds 2,001 to 2,500. |
+| `test_week.py` | More bad nights | Stricter. Later nights draw other rows from the same generator. |
+| `FleetSimulation`, `SimulatedNetwork`, `SimulatedStore`, `CoordinatorGroup`, `StorageServer`, the preloaded disk and DNS faults, the wire fuzzer, the upgrade fixtures | New faults, options and cases | The defaults are equivalent, except that `CoordinatorGroup` now passes `--advertise`, and a completed upload has a body, as in S3 |
+| `PlacementTest`, `JobStateTest`, `EtcdTest`, `LoadUnitsTest`, `WindowedRow`, `ServerFixture`, the protocol version in `test_credentials.py` | Follow changed interfaces and formats | The same assertions |
+
+## Mutations
+
+Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed
+seeds 1 to 4,000. One, of an open window, no longer compiled, which ended the tool; it is corrected.
