@@ -15,8 +15,6 @@ def group(start_spotps, tmp_path):
     return CoordinatorGroup(start_spotps, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the first shard map counts no server that was drained in an earlier job")
 def test_job_starts_on_a_drained_server_while_one_machine_is_down(start_process, tmp_path):
     servers = ServerGroup(start_process, tmp_path)
     servers.start_servers("abc")

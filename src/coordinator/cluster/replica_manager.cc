@@ -275,14 +275,16 @@ void ReplicaManager::make_first_map() {
     }
   }
   const std::vector<ServerCapacity> capacities = list_liveness();
-  const size_t machine_count = count_usable_machines(get_map(), capacities, server_count);
-  if (machine_count < protocol::kReplicaCount) {
+  // A drained server is the last resort for one replica of a shard, so it can still be stopped.
+  pb::ShardMapChanged change = plan_first_map(get_map(), spec.shard_count(), capacities);
+  if (change.placements().empty()) {
     pause_reason_ = fmt::format("waiting for servers on {} different machines: {} have a live one",
-                                protocol::kReplicaCount, machine_count);
+                                protocol::kReplicaCount,
+                                count_usable_machines(get_map(), capacities, server_count));
     return;
   }
   pause_reason_.clear();
-  append_change(plan_first_map(get_map(), spec.shard_count(), capacities));
+  append_change(std::move(change));
 }
 
 bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const {
