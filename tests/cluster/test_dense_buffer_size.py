@@ -1,5 +1,6 @@
 """The size of the buffers that a Dense table can hold."""
 
+import numpy as np
 import pytest
 
 import spotps
@@ -7,24 +8,44 @@ from custom_jobs import run_custom_job
 
 torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
+dense_buffers = pytest.importorskip("spotps.torch.dense_buffers")
 torch.set_num_threads(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/dense-float64-buffer-size.md")
-def test_float64_buffer_that_release_0_3_stored_still_fits(tmp_path):
+def train_with_float64_buffer(directory, value_count, is_changed):
     module = torch.nn.Linear(256, 256)
-    module.register_buffer("table", torch.ones(8_000_000, dtype=torch.float64))
+    module.register_buffer("table", torch.ones(value_count, dtype=torch.float64))
     dense = spotps_torch.Dense("dense", module, optimizer="sgd")
-    errors = []
 
     def compute_gradients(unit):
-        try:
-            with spotps_torch.train_unit(dense, unit):
-                dense(torch.ones(256)).sum().backward()
-        except ValueError as error:
-            errors.append(str(error))
-        assert not errors
+        with spotps_torch.train_unit(dense, unit):
+            dense(torch.ones(256)).sum().backward()
+            module.table.add_(int(is_changed))
 
     job = spotps.Job(spotps_torch.make_tables(dense), 1, 1)
-    run_custom_job(job, tmp_path / "out", compute_gradients)
+    run_custom_job(job, directory / "out", compute_gradients)
+
+
+def test_float64_buffer_that_release_0_3_stored_still_fits(tmp_path):
+    train_with_float64_buffer(tmp_path, 8_000_000, is_changed=False)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError,
+                   reason="journal/bugs/dense-float64-buffer-size.md")
+def test_first_unit_changes_a_large_float64_buffer(tmp_path):
+    train_with_float64_buffer(tmp_path, 11_000_000, is_changed=True)
+
+
+def test_float64_groups_keep_every_bit_pattern():
+    values = np.random.default_rng(1).integers(2**64, size=100_000, dtype=np.uint64).view(float)
+    values[:6] = 0.0, -0.0, np.inf, -np.inf, np.nan, 5e-324
+    groups = dense_buffers.encode_float64_groups(values)
+    assert np.isfinite(groups).all()
+    assert dense_buffers.decode_float64_groups(groups).tobytes() == values.tobytes()
+
+
+def test_bfloat16_rounds_only_the_fraction_of_a_float64():
+    values = np.array([0, np.inf, -np.inf, np.nan, 1.9999, -3.9999, 1e300, 1e-300, np.pi])
+    groups = torch.from_numpy(dense_buffers.encode_float64_groups(values))
+    np.testing.assert_allclose(
+        dense_buffers.decode_float64_groups(groups.bfloat16().float().numpy()), values, rtol=2**-8)

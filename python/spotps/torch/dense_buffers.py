@@ -16,9 +16,15 @@ from numpy.typing import NDArray
 from spotps.torch.dense_rows import FIRST_BUFFER_KEY, Values, invert_mix, make_keys
 
 # Tables hold only finite values. A group of float32 values therefore ends with a bit mask of those
-# that are not finite, which are stored without this bit. Other types are stored byte by byte.
+# that are not finite, which are stored without this bit. Types other than float32 and float64 are
+# stored byte by byte.
 HIGHEST_EXPONENT_BIT = np.uint32(1 << 30)
 MAX_GROUP_FLOAT_COUNT = 8
+# A float64 is three normal float32 values: its sign with the high 23 bits of its fraction, the low
+# 29 bits, and its exponent. wire=bfloat16 then rounds only the fraction, as for a float32.
+FLOAT64_GROUP_SIZE = 3
+FLOAT64_FIXED_BITS = np.array([0x3f80_0000, 0x2000_0000, 0x4000_0000], np.uint32)
+SIGN_BIT = np.uint32(1 << 31)
 
 
 def convert_buffer(name: str, tensor: torch.Tensor) -> NDArray[Any]:
@@ -32,7 +38,27 @@ def convert_buffer(name: str, tensor: torch.Tensor) -> NDArray[Any]:
     return np.ascontiguousarray(array).reshape(-1)
 
 
+def encode_float64_groups(array: NDArray[np.float64]) -> Values:
+    low, high = array.view(np.uint32).reshape(-1, 2).T
+    words = np.stack([high & SIGN_BIT | (high & 0xf_ffff) << 3 | low >> 29, low & 0x1fff_ffff,
+                      (high >> 20 & 0x7ff) << 16], axis=1)
+    groups: Values = (words | FLOAT64_FIXED_BITS).view(np.float32)
+    return groups
+
+
+def decode_float64_groups(groups: Values) -> NDArray[np.float64]:
+    limit = np.nextafter(np.float32(2), np.float32(0))  # wire=bfloat16 rounds it to 2.
+    leading = groups[:, 0].clip(-limit, limit).view(np.uint32)
+    _, trailing, exponent = groups.view(np.uint32).T
+    low = leading << 29 | trailing & 0x1fff_ffff
+    high = leading & SIGN_BIT | (exponent >> 16 & 0x7ff) << 20 | leading >> 3 & 0xf_ffff
+    values: NDArray[np.float64] = np.stack([low, high], axis=1).view(np.float64)
+    return values.reshape(-1)
+
+
 def encode_groups(array: NDArray[Any], group_size: int) -> Values:
+    if array.dtype == np.float64:
+        return encode_float64_groups(array)
     if array.dtype != np.float32:
         return array.view(np.uint8).reshape(-1, group_size).astype(np.float32)
     floats = np.pad(array, (0, -len(array) % (group_size - 1))).reshape(-1, group_size - 1)
@@ -43,6 +69,8 @@ def encode_groups(array: NDArray[Any], group_size: int) -> Values:
 
 def decode_groups(groups: Values, dtype: np.dtype[Any]) -> NDArray[Any]:
     """The inverse of encode_groups, with its padding."""
+    if dtype == np.float64:
+        return decode_float64_groups(groups)
     if dtype != np.float32:
         return groups.astype(np.uint8).reshape(-1).view(dtype)
     max_float = np.finfo(np.float32).max  # wire=bfloat16 rounds it to infinity.
@@ -81,6 +109,8 @@ class BufferLayout:
             if dtype == np.float32:
                 float_count = min(max(dimension - 1, 1), MAX_GROUP_FLOAT_COUNT)
                 group_count, group_size = -(-group_count // float_count), float_count + 1
+            elif dtype == np.float64:
+                group_size = FLOAT64_GROUP_SIZE
             self._positions[name] = place_groups(group_count, group_size, offset, dimension)
             offset = int(self._positions[name].max(initial=offset - 1)) + 1
         self.keys = make_keys(FIRST_BUFFER_KEY, offset, dimension)
