@@ -68,7 +68,7 @@ def write_input(job_name, arguments):
         if job_name == "warm-start":  # Its wide table then has three load units.
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
         train_model(initial_arguments, "initial")
-    if job_name in ("text", "lr", "fm", "custom", "gzip", "sealed", "explicit-rate"):
+    if job_name in ("text", "lr", "fm", "custom", "ftrl", "gzip", "sealed", "explicit-rate"):
         write_text(directory, has_values=job_name == "lr")
     for path in directory.iterdir():
         if job_name == "gzip":

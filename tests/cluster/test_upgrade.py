@@ -133,6 +133,21 @@ def test_job_finishes_with_the_rows_of_its_release(extract_job, start_process, r
         assert {key: row[0] for key, row in train.read_export()["sums"].items()} == counts + counts
 
 
+@pytest.mark.parametrize("job_name", upgrade_jobs.describe_jobs("0.3.0"))
+def test_job_of_release_0_3_keeps_its_bits(extract_job, start_process, job_name):
+    """The replicas replay their WALs from different checkpoints."""
+    job = extract_job("0.3.0", job_name)
+    train = job.start_train(worker_count=0)
+    train.wait_until(lambda: "resuming job" in train.read_log(), "the job resumes")
+    status = train.wait_for_status(lambda status: status["under_replicated_shard_count"] == 0
+                                   and status["min_clock"] > 0)
+    assert status["min_clock"] < status["clock_count"]
+    check_replicas_are_equal(train.get_coordinators())
+    start_process(job.get_worker_command(), {"SPOTPS_COORDINATORS": train.get_coordinators()})
+    train.wait_for_success()
+    job.check_model()
+
+
 def test_rate_of_the_earlier_update_rule_is_neither_used_nor_passed_on(extract_job):
     job = extract_job("0.1.0", "explicit-rate")
     job.start_train().wait_for_success()

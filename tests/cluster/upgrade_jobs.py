@@ -10,7 +10,7 @@ from pathlib import Path
 
 import xxhash
 
-RELEASES = ("0.1.0", "0.2.0")
+RELEASES = ("0.1.0", "0.2.0")  # Their jobs are converted. Those of 0.3.0 open as they are.
 # Jobs store absolute paths. These are valid in any working directory.
 INPUT_DIRECTORY = "/proc/self/cwd/input"
 INITIAL_MODEL_DIRECTORY = "/proc/self/cwd/initial"
@@ -58,7 +58,12 @@ def describe_jobs(release):
                        "--clocks", 1, "--init-model", INITIAL_MODEL_DIRECTORY],
     }
     jobs["gzip"] = jobs["text"]
-    if release == "0.1.0":
+    if release == "0.3.0":
+        ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]
+        jobs = {"text": jobs["text"],
+                "ftrl": [*list_table_arguments(ftrl_tables), *one_pass, "--partitions", 1,
+                         "--staleness", 0]}
+    elif release == "0.1.0":
         jobs["sealed"] = ["--model", "lr", *one_pass]
         jobs["explicit-rate"] = ["--model", "lr", *one_pass, "--learning-rate", 2]
     else:

@@ -20,5 +20,7 @@ with spotps.Worker() as worker:
                 keys = np.arange(WIDE_KEYS_PER_CLOCK) + WIDE_KEYS_PER_CLOCK * unit.clock
             unit.pull(name, keys)
             values = np.repeat(keys % 5 + unit.clock % 3, table.dimension).astype(table.dtype)
+            if name == "sparse":  # Half of each row never has a gradient.
+                values[::2] = 0
             unit.update(name, keys, values.reshape(len(keys), -1))
         unit.push()
