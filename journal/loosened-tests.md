@@ -21,7 +21,7 @@ A model that wrote neither the tests nor the fixes made these checks, on 4 cores
 
 ## Tests that changed since 0.3.0
 
-Every removed or altered line under `tests/` and `tools/` was read, from ff7886e to 1757bf9.
+Every removed or altered line under `tests/` and `tools/` was read, from ff7886e to 0135c65.
 
 | Test | Change | Verdict |
 |---|---|---|
