@@ -139,6 +139,9 @@ void JobState::apply_record(const pb::LogRecord& record) {
       break;
     case pb::LogRecord::kCountersAdded:
       add_counters(record.counters_added(), *fields_.mutable_counters());
+      if (record.counters_added().has_scheduler_checkpoint() && get_phase() == pb::PHASE_RUNNING) {
+        *fields_.mutable_scheduler_checkpoint() = record.counters_added().scheduler_checkpoint();
+      }
       break;
     case pb::LogRecord::kJobSealed:
       fields_.set_phase(pb::PHASE_SEALED);
@@ -149,6 +152,7 @@ void JobState::apply_record(const pb::LogRecord& record) {
       fields_.set_phase(pb::PHASE_PAUSED);
       fields_.set_pause_change_index(log_index);
       fields_.set_failure_reason(record.job_paused().reason());
+      fields_.clear_scheduler_checkpoint();
       break;
     case pb::LogRecord::kJobResumed:
       resume_job(record.job_resumed());

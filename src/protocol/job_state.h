@@ -59,6 +59,9 @@ class JobState {
   const pb::LossTrend& get_loss_trend() const { return fields_.loss_trend(); }
   bool is_publishing() const { return fields_.is_publishing(); }
   const pb::JobCounters& get_counters() const { return fields_.counters(); }
+  const pb::SchedulerCheckpoint& get_scheduler_checkpoint() const {
+    return fields_.scheduler_checkpoint();
+  }
 
   // The lowest incomplete clock: kLoadClock during a warm start, clock_count at the end.
   Clock get_min_clock() const { return fields_.min_clock(); }

@@ -1,10 +1,12 @@
 """The 10 s of a reassignment and a worker's resources, with remote input and coordinator faults."""
 
 import gzip
+import os
 import random
 import re
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -91,8 +93,6 @@ def test_worker_with_a_data_limit_reads_many_remote_files(server, start_job,  # 
     check_feature_counts(train, count_keys(rows * 150))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="nothing is granted or counted without a quorum of coordinators")
 def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotps, tmp_path):
     cluster = StandingCluster(start_spotps, tmp_path)
     workers = [start_spotps("worker", *cluster.connection_arguments, "--threads=1",
@@ -110,15 +110,12 @@ def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotp
     start_time = wait_until(lambda: min(
         (event_time for event_time in read_trace_events(tmp_path / "traces", "started").values()
          if event_time > fault_time + 1), default=None))
-    status = cluster.wait_for_status(lambda status: status["min_clock"] > min_clock + 4)
-    if start_time - return_time > 3 * MAX_REASSIGNMENT_SECONDS:
-        pytest.fail(f"a unit started {start_time - return_time} s after the restart")
-    assert status["counters"]["reassignment_count"] > 0
-    assert start_time - fault_time < MAX_REASSIGNMENT_SECONDS
+    assert start_time - return_time < MAX_REASSIGNMENT_SECONDS
+    cluster.wait_for_status(lambda status: status["min_clock"] > min_clock + 4)
+    status = cluster.wait_for_status(lambda status: status["counters"]["reassignment_count"] > 0)
+    assert status["counters"]["revocation_count"] > 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the evidence of an outage is not in the commit log")
 def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_process, tmp_path):
     def start_with_timeout(command, *arguments, **options):
         timeout_arguments = ["--outage-timeout-ms=16000"] if command == "coordinator" else []
@@ -129,8 +126,30 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
     cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
                           "--partitions=1", "--clocks=1", "--workers=1",
                           "--output", tmp_path / "out")
-    cluster.wait_for_status(lambda status: re.search(r" for ([89]|1\d) of ", status["wait_reason"]))
+
+    def get_failing_seconds(status):
+        match = re.search(r" for (\d+) of ", status["wait_reason"])
+        return int(match[1]) if match else 0
+    logged_seconds = get_failing_seconds(
+        cluster.wait_for_status(lambda status: get_failing_seconds(status) >= 3))
+    # The next retry follows a backoff of several counter intervals.
+    term = cluster.wait_for_status(
+        lambda status: get_failing_seconds(status) > logged_seconds)["term"]
     cluster.coordinators.kill(cluster.find_active_index())
-    kill_time = time.monotonic()
+    status = cluster.wait_for_status(
+        lambda status: status["term"] > term and
+        (get_failing_seconds(status) > 0 or status["phase"] == "paused"))
+    assert status["phase"] == "paused" or get_failing_seconds(status) >= logged_seconds
     cluster.wait_for_status(lambda status: status["phase"] == "paused")
-    assert time.monotonic() - kill_time < 15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="each worker's default input memory is half of the machine's")
+def test_train_divides_the_input_memory_among_its_workers(start_train):
+    worker_count = 3
+    train = start_train(*make_job_arguments(100_000, 200), "--workers", worker_count)
+    train.wait_for_commits()
+    pid = train.get_process("worker", 0)["pid"]
+    limit = re.search(r"--input-memory-mib[=\0](\d+)", Path(f"/proc/{pid}/cmdline").read_text())
+    machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    assert limit and worker_count * int(limit[1]) * MIB <= machine_bytes

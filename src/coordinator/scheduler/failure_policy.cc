@@ -25,6 +25,7 @@ constexpr int kMinHangRatio = 20;
 // Longer than a machine takes to restart.
 constexpr base::Duration kDepartedWorkerRetention = std::chrono::minutes(5);
 constexpr int kMaxListedWorkerCount = 16;
+constexpr int kMaxCheckpointUnitCount = 16;
 
 // A worker's default name is "<host name>:<pid>".
 std::string remove_process_id(const std::string& name) {
@@ -223,6 +224,16 @@ bool FailurePolicy::has_suspect(protocol::UnitRange units) const {
   return std::any_of(
       units_.lower_bound(units.begin), units_.lower_bound(units.end),
       [](const auto& entry) { return entry.second.fault_count >= kConfirmationCount; });
+}
+
+void FailurePolicy::fill_checkpoint(pb::SchedulerCheckpoint& checkpoint) const {
+  for (const auto& [index, history] : units_) {
+    if (history.failing_time == base::Duration{0}) continue;
+    pb::SchedulerCheckpoint::FailingUnit& unit = *checkpoint.add_failing_units();
+    unit.set_unit_index(index);
+    unit.set_failing_seconds(base::to_seconds(history.failing_time));
+    if (checkpoint.failing_units_size() == kMaxCheckpointUnitCount) return;
+  }
 }
 
 std::string FailurePolicy::describe_retries() const {

@@ -77,6 +77,13 @@ class FailurePolicy {
   // workers also depart while no suspect runs.
   bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
 
+  // Continues the outage timeout of a unit that was failing under the previous coordinator.
+  void restore_failing_time(protocol::UnitIndex index, base::Duration failing_time) {
+    units_[index].failing_time = failing_time;
+  }
+  // Adds the oldest failing units.
+  void fill_checkpoint(pb::SchedulerCheckpoint& checkpoint) const;
+
   // Set once the job must pause.
   const std::optional<JobPause>& get_pause() const { return pause_; }
 

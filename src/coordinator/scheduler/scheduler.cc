@@ -89,6 +89,14 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
     }
   }
   if (spec_.policy() != pb::POLICY_REASSIGN) fixed_assignment_.emplace(partition_owners_.size());
+  const pb::SchedulerCheckpoint& checkpoint = state.get_scheduler_checkpoint();
+  missing_worker_count_ = checkpoint.worker_count();
+  previous_busy_worker_count_ = checkpoint.busy_worker_count();
+  for (const auto& unit : checkpoint.failing_units()) {
+    if (uncommitted_units_.find(unit.unit_index()) == nullptr) continue;
+    failure_policy_.restore_failing_time(unit.unit_index(),
+                                         base::from_seconds(unit.failing_seconds()));
+  }
 }
 
 void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, base::TimePoint now) {
@@ -109,6 +117,7 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
     // Emulated compute takes one run at a time, whatever a worker says before it knows the job.
     if (emulated_time_ > base::Duration{0}) worker.pipeline_depth = 1;
     ++trainer_count_;
+    if (hello.term() != 0 && missing_worker_count_ > 0) --missing_worker_count_;
     slot_count_ += worker.pipeline_depth;
     if (fixed_assignment_) {
       fixed_assignment_->add_worker(worker.id, now_);
@@ -235,7 +244,33 @@ SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
 
 pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
   advance_time(now);
+  count_missing_workers();
+  *counters_.mutable_scheduler_checkpoint() = make_checkpoint();
   return std::exchange(counters_, {});
+}
+
+// A worker that was lost while no coordinator was active never has a session with this one.
+void Scheduler::count_missing_workers() {
+  if (now_ - started_at_ < rpc::kReassignmentDeadline || min_clock_ >= clock_count_) return;
+  const uint32_t lost_count = std::exchange(missing_worker_count_, 0);
+  counters_.set_revocation_count(counters_.revocation_count() + lost_count);
+  counters_.set_reassignment_count(counters_.reassignment_count() +
+                                   std::min(lost_count, previous_busy_worker_count_));
+}
+
+pb::SchedulerCheckpoint Scheduler::make_checkpoint() const {
+  const auto busy_count =
+      static_cast<uint32_t>(std::ranges::count_if(workers_, [this](const auto& entry) {
+        const WorkerState& worker = entry.second;
+        return !worker.is_loader &&
+               (!worker.attempts.empty() || !open_units_.get_ranges(worker.id).empty());
+      }));
+  pb::SchedulerCheckpoint checkpoint;
+  checkpoint.set_worker_count(trainer_count_ + missing_worker_count_);
+  checkpoint.set_busy_worker_count(busy_count +
+                                   std::min(missing_worker_count_, previous_busy_worker_count_));
+  failure_policy_.fill_checkpoint(checkpoint);
+  return checkpoint;
 }
 
 void Scheduler::count_skipped_time(base::Duration duration) {

@@ -135,6 +135,8 @@ class Scheduler {
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
   void count_reassignment(WorkerState& worker);
+  void count_missing_workers();
+  pb::SchedulerCheckpoint make_checkpoint() const;
   void record_reassignment_time(std::optional<base::TimePoint>& interrupted_at);
   WorkerState* find_worker(WorkerId worker_id);
   bool is_loading() const { return min_clock_ == protocol::kLoadClock; }
@@ -308,6 +310,9 @@ class Scheduler {
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
   uint32_t rejoined_count_ = 0;  // trainer_count_ when that was last postponed.
+  // The previous coordinator's workers that have neither rejoined nor been counted as lost.
+  uint32_t missing_worker_count_ = 0;
+  uint32_t previous_busy_worker_count_ = 0;
 
   TimingModel timing_;
   BackupBudget backup_budget_;

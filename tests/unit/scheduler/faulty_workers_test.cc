@@ -203,6 +203,27 @@ TEST(FaultyWorkersTest, KilledUnitMovesInTimeWhileAllWorkersComputeLongUnits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
 }
 
+TEST(FaultyWorkersTest, KilledLongUnitIsTheNextToStartAndASpareStartsItAtOnce) {
+  for (const bool has_spare : {false, true}) {
+    SCOPED_TRACE(has_spare);
+    FleetSimulation fleet({.worker_count = 5,
+                           .partition_count = has_spare ? 4U : 8U,
+                           .staleness_bound = has_spare ? 0U : 3U,
+                           .get_unit_time = [](protocol::UnitId) { return 25s; }});
+    fleet.run_for(2s);
+    size_t index = 0;
+    while (fleet.get_worker(index).attempts.empty()) ++index;
+    const protocol::UnitId lost_unit = fleet.get_worker(index).attempts.front().unit;
+    std::optional<double> start_seconds;
+    fleet.on_computation = [&](FleetSimulation::Worker&, protocol::UnitId unit) {
+      if (unit == lost_unit && !start_seconds) start_seconds = fleet.get_elapsed_seconds();
+    };
+    fleet.kill_worker(fleet.get_worker(index));
+    fleet.run_for(60s);
+    EXPECT_THAT(start_seconds, ::testing::Optional(::testing::Lt(has_spare ? 2.5 : 25.5)));
+  }
+}
+
 TEST(FaultyWorkersTest, UnitsOfSecondsThatVaryWidelyAreSeldomRepeated) {
   for (const double sigma : {0.2, 1.0}) {
     for (const int scale : {12, 32}) {

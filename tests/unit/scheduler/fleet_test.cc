@@ -270,6 +270,22 @@ TEST(FleetTest, CountsAboutOneReassignmentPerRevocationAndNoneForSlowWorkers) {
   EXPECT_LE(result.counters.reassignment_count(), 18);
 }
 
+TEST(FleetTest, LargeFleetFinishesWithoutRevokingAHealthyOrSlowWorker) {
+  constexpr size_t kSlowCount = 20;
+  constexpr size_t kSilentCount = 10;
+  FleetSimulation fleet({.worker_count = 800, .partition_count = 1600, .clock_count = 50});
+  const auto result = measure_after_warm_up(fleet, 30s, [&] {
+    for (size_t index = 0; index < kSlowCount; ++index) fleet.get_worker(index).speed = 0.3;
+    for (size_t index = 0; index < kSilentCount; ++index) {
+      fleet.schedule(index * 1s,
+                     [&fleet, index] { fleet.get_worker(kSlowCount + index).is_silent = true; });
+    }
+  });
+  EXPECT_TRUE(fleet.is_complete());
+  EXPECT_EQ(result.counters.revocation_count(), kSilentCount);
+  EXPECT_EQ(result.counters.reassignment_count(), kSilentCount);
+}
+
 TEST(FleetTest, BrokenWorkersDoNotFailTheJob) {
   FleetSimulation fleet({.worker_count = 8, .partition_count = 16, .clock_count = 20});
   for (size_t index = 1; index < 8; ++index) {

@@ -1,0 +1,104 @@
+// What a scheduler takes over from the previous coordinator's.
+
+#include <gmock/gmock.h>
+
+#include "fleet_simulation.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SchedulerCheckpointTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    pb::JobSpec spec;
+    spec.set_job_id(1);
+    spec.set_partition_count(8);
+    spec.set_clock_count(10);
+    state_ = make_running_job(spec);
+    start_term(/*worker_count=*/3, /*known_term=*/0);
+  }
+
+  void start_term(WorkerId worker_count, uint64_t known_term = 1) {
+    scheduler_.emplace(state_, SchedulerOptions{.outage_timeout = 20s}, now_);
+    pb::WorkerHello hello;
+    hello.set_term(known_term);
+    for (WorkerId id = 1; id <= worker_count; ++id) scheduler_->add_worker(id, hello, now_);
+    effects_ = scheduler_->take_effects(now_);
+  }
+
+  void log_counters_after(base::Duration delay) {
+    pb::LogRecord record;
+    *record.mutable_counters_added() = scheduler_->take_counters(now_ += delay);
+    state_.apply_record(record);
+  }
+
+  // Fails worker 1's attempts for duration. Returns whether the job has paused.
+  bool fail_attempts_for(base::Duration duration) {
+    for (const base::TimePoint end_time = now_ + duration; now_ < end_time;) {
+      pb::WorkerReport report;
+      for (const auto& grant : effects_.updates[1].grants()) {
+        pb::WorkerReport::Failure& failure = *report.add_failures();
+        failure.set_attempt_id(grant.attempt_id());
+        failure.set_kind(pb::FAILURE_RETRYABLE);
+      }
+      log_counters_after(100ms);
+      scheduler_->handle_report(1, report, now_);
+      scheduler_->tick(now_);
+      effects_ = scheduler_->take_effects(now_);
+      if (effects_.job_pause) return true;
+    }
+    return false;
+  }
+
+  void pause_and_resume_job() {
+    pb::LogRecord record;
+    record.mutable_job_paused();
+    state_.apply_record(record);
+    record.mutable_job_resumed();
+    state_.apply_record(record);
+  }
+
+  base::TimePoint now_;
+  protocol::JobState state_;
+  std::optional<Scheduler> scheduler_;
+  SchedulerEffects effects_;
+};
+
+TEST_F(SchedulerCheckpointTest, CountsOnceAWorkerThatMissesTwoFailovers) {
+  for (const base::Duration delay : {1s, 1s, 10s}) {
+    EXPECT_EQ(state_.get_counters().revocation_count(), 0);
+    log_counters_after(delay);
+    start_term(/*worker_count=*/2);
+  }
+  log_counters_after(10s);
+  EXPECT_EQ(state_.get_counters().revocation_count(), 1);
+  EXPECT_EQ(state_.get_counters().reassignment_count(), 1);
+  EXPECT_FALSE(state_.get_counters().has_scheduler_checkpoint());
+}
+
+TEST_F(SchedulerCheckpointTest, CountsNoWorkerThatRejoins) {
+  log_counters_after(1s);
+  start_term(/*worker_count=*/3);
+  log_counters_after(10s);
+  EXPECT_EQ(state_.get_counters().revocation_count(), 0);
+}
+
+TEST_F(SchedulerCheckpointTest, OutageTimeoutContinuesAfterAFailover) {
+  start_term(/*worker_count=*/1);
+  ASSERT_FALSE(fail_attempts_for(15s));
+  start_term(/*worker_count=*/1);
+  EXPECT_TRUE(fail_attempts_for(15s));
+}
+
+TEST_F(SchedulerCheckpointTest, OutageTimeoutRestartsAfterAResume) {
+  start_term(/*worker_count=*/1);
+  ASSERT_TRUE(fail_attempts_for(30s));
+  pause_and_resume_job();
+  start_term(/*worker_count=*/1);
+  EXPECT_FALSE(fail_attempts_for(15s));
+}
+
+}  // namespace
+}  // namespace spotps::coordinator
