@@ -9,5 +9,12 @@
 
 A unit is granted only to a worker that is about to be free. With 25 s units and five busy workers it had no owner
 for 11 to 23 s; it is the next unit of the first free one. A backup waits in the same way. A client's computation
-cannot be interrupted, so only an idle spare could start it sooner. Giving it an owner within 10 s is not yet
-tried.
+cannot be interrupted, so only an idle spare could start it sooner.
+
+`KilledLongUnitIsTheNextToStartAndASpareStartsItAtOnce` shows both in the simulation: the unit starts as soon as the
+first 25 s unit ends, or within 0.5 s on a spare. A spare costs one worker for each simultaneous loss: 20% of five
+workers, or 0.125% of 800.
+
+Giving it an owner within 10 s is not implemented. A lease in a busy worker's queue would not start it sooner, and
+would start it later whenever another worker finishes first. It also needs exceptions to the recall and the deadline
+of queued attempts, and `max_reassignment_seconds` would have to end at the start instead of the grant.

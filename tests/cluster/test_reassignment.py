@@ -146,10 +146,10 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="each worker's default input memory is half of the machine's")
 def test_train_divides_the_input_memory_among_its_workers(start_train):
-    worker_count = 3
-    train = start_train(*make_job_arguments(100_000, 200), "--workers", worker_count)
+    train = start_train(*make_job_arguments(100_000, 200))
     train.wait_for_commits()
     pid = train.get_process("worker", 0)["pid"]
     limit = re.search(r"--input-memory-mib[=\0](\d+)", Path(f"/proc/{pid}/cmdline").read_text())
     machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    worker_count = len(train.get_processes("worker"))
     assert limit and worker_count * int(limit[1]) * MIB <= machine_bytes
