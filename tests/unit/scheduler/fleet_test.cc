@@ -277,8 +277,8 @@ TEST(FleetTest, LargeFleetFinishesWithoutRevokingAHealthyOrSlowWorker) {
   const auto result = measure_after_warm_up(fleet, 30s, [&] {
     for (size_t index = 0; index < kSlowCount; ++index) fleet.get_worker(index).speed = 0.3;
     for (size_t index = 0; index < kSilentCount; ++index) {
-      fleet.schedule(index * 1s,
-                     [&fleet, index] { fleet.get_worker(kSlowCount + index).is_silent = true; });
+      FleetSimulation::Worker& worker = fleet.get_worker(kSlowCount + index);
+      fleet.schedule(index * 1s, [&worker] { worker.is_silent = true; });
     }
   });
   EXPECT_TRUE(fleet.is_complete());
