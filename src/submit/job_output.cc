@@ -24,7 +24,15 @@ namespace {
 
 constexpr const char* kCommitHistoryName = "commits.tsv";
 constexpr const char* kReportName = "report.json";
-constexpr std::string_view kClaimedDirectoryPrefix = ".model-";
+constexpr std::string_view kClaimedDirectoryPrefix = ".spotps-export-";
+constexpr size_t kClaimedDirectoryDigitCount = 16;
+
+// Returns whether name is one that an export gives its directory. The others are the user's.
+bool is_claimed_directory_name(std::string_view name) {
+  return name.starts_with(kClaimedDirectoryPrefix) &&
+         name.size() == kClaimedDirectoryPrefix.size() + kClaimedDirectoryDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kClaimedDirectoryPrefix.size()) == name.npos;
+}
 
 Status overwrite_reports(object_store::Directory& directory, const JobReports& reports) {
   RETURN_IF_ERROR(directory.write_file(kCommitHistoryName, reports.commit_history));
@@ -53,7 +61,7 @@ class LocalOutput final : public JobOutput {
     RETURN_IF_ERROR(check_is_writable());
     ASSIGN_OR_RETURN(const std::vector<std::string> names, get_directory().list_names());
     for (const std::string& name : names) {
-      if (name != kPartialModelName && !name.starts_with(kClaimedDirectoryPrefix)) continue;
+      if (name != kPartialModelName && !is_claimed_directory_name(name)) continue;
       RETURN_IF_ERROR(files_.rename_path(get_directory().locate_file(name), get_claimed_path()));
       RETURN_IF_ERROR(files_.remove_path(get_claimed_path()));
     }
@@ -118,7 +126,8 @@ class LocalOutput final : public JobOutput {
 
   base::FileSystem& files_ = base::get_posix_file_system();
   const std::string claimed_name_ =
-      fmt::format("{}{:016x}", kClaimedDirectoryPrefix, base::generate_system_random());
+      fmt::format("{}{:0{}x}", kClaimedDirectoryPrefix, base::generate_system_random(),
+                  kClaimedDirectoryDigitCount);
   int partial_descriptor_ = -1;  // Of the directory that begin_export has created.
 };
 
