@@ -27,12 +27,22 @@ def train_model(tmp_path, start_train):
     return run_job
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a warm start of mf keeps the rates of the earlier scale")
-def test_warm_start_adapts_to_new_rating_scale(tmp_path, train_model):
-    train_model("first", "--model", "mf", "--data", write_ratings(tmp_path / "1.csv", 30_000, 1, 1))
-    arguments = ["--model", "mf", "--data", write_ratings(tmp_path / "2.csv", 30_000, 2, 20),
-                 "--validation", write_ratings(tmp_path / "validation.csv", 10_000, 3, 20)]
+def check_warm_start(directory, train_model, scale):
+    train_model("first", "--model", "mf", "--data",
+                write_ratings(directory / "1.csv", 30_000, 1, 1))
+    arguments = ["--model", "mf", "--data", write_ratings(directory / "2.csv", 30_000, 2, scale),
+                 "--validation", write_ratings(directory / "validation.csv", 10_000, 3, scale)]
     cold_report = train_model("cold", *arguments)
-    warm_report = train_model("warm", *arguments, "--init-model", tmp_path / "first" / "model")
+    warm_report = train_model("warm", *arguments, "--init-model", directory / "first" / "model")
     assert warm_report["validation_rmse"] < 1.05 * cold_report["validation_rmse"]
+
+
+@pytest.mark.parametrize("scale", [20, 100])
+def test_warm_start_adapts_to_new_rating_scale(tmp_path, train_model, scale):
+    check_warm_start(tmp_path, train_model, scale)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the model's rows are far too large for the new ratings")
+def test_warm_start_adapts_to_far_smaller_ratings(tmp_path, train_model):
+    check_warm_start(tmp_path, train_model, 0.01)

@@ -138,6 +138,14 @@ class Search {
     return trained_feature_count_ == 0 ? run_trials({best})[0].parameters : best;
   }
 
+  // Returns whether the held-out loss with parameters is clearly below that with the defaults.
+  bool is_better_than_defaults(const Hyperparameters& parameters) {
+    constexpr double kMargin = 0.02;
+    if (held_out_rows_.empty() || training_rows_.empty()) return false;
+    const std::vector<Trial> trials = run_trials({defaults_, parameters});
+    return trials[0].loss > (1 + kMargin) * trials[1].loss + kPriorStrength;
+  }
+
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   // The final rows alone show only one moment of a changing input.
@@ -462,7 +470,8 @@ Hyperparameters search_rates(const JobOptions& options, const pb::Workload& work
 
 // A warm start keeps its model's rates. With binary labels the trials start from an empty model,
 // and override those only if the input drifts, which makes the model's history obsolete, or if they
-// are clearly too low.
+// are clearly too low. With real labels they start from the model, and the rates are searched if
+// the default ones are clearly better than the model's, as after a change of the labels' scale.
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample) {
   constexpr float kMaxNoiseRateRatio = 2;
@@ -474,8 +483,11 @@ Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Work
     return is_drifting ? parameters
                        : keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
   }
-  const Hyperparameters defaults =
-      keep_rates(*table, options, workload, HUGE_VALF, make_defaults(options, workload, sample));
+  const Hyperparameters cold_defaults = make_defaults(options, workload, sample);
+  const Hyperparameters defaults = keep_rates(*table, options, workload, HUGE_VALF, cold_defaults);
+  if (Search(options, workload, sample, defaults).is_better_than_defaults(cold_defaults)) {
+    return search_rates(options, workload, sample);
+  }
   JobOptions fixed_options = options;
   fixed_options.learning_rate = defaults.learning_rate;
   fixed_options.factor_learning_rate = defaults.factor_learning_rate;
