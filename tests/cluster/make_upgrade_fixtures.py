@@ -60,6 +60,8 @@ def write_input(job_name, arguments):
     directory.mkdir()
     if job_name.startswith("parquet"):
         write_parquet(directory)
+    elif job_name == "long-list":
+        upgrade_jobs.write_long_list_input(directory)
     elif job_name == "lr":
         write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:
@@ -73,7 +75,7 @@ def write_input(job_name, arguments):
     for path in directory.iterdir():
         if job_name == "gzip":
             path.write_bytes(gzip.compress(path.read_bytes()))
-        os.utime(path, (1_700_000_000, 1_700_000_000))
+        os.utime(path, upgrade_jobs.INPUT_FILE_TIMES)
 
 
 def train_half(train):
@@ -120,6 +122,7 @@ def make_archive(release, job_name):
     arguments = upgrade_jobs.describe_jobs(release)[job_name]
     write_input(job_name, arguments)
     interrupt_job(arguments, {"warm-start": wait_for_partial_load,
+                              "long-list": TrainProcess.wait_for_commits,
                               "sealed": wait_for_seal}.get(job_name, train_half))
     fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
     assert release == "0.1.0" or fingerprint in Path("out/cluster/job.pb").read_bytes()
@@ -127,6 +130,9 @@ def make_archive(release, job_name):
     train_model(arguments, "expected")
     Path("unfinished").rename("out")
     Path("train.log").unlink()
+    if job_name == "long-list":
+        shutil.rmtree("input")
+        Path("out/cluster/job.pb").unlink()  # The copy of the list that only `train` reads.
     subprocess.run(["tar", "--sparse", "--owner=0", "--group=0", "--numeric-owner",
                     "--use-compress-program=zstd -19 --long", "-cf",
                     upgrade_jobs.get_archive_path(release, job_name), "."], check=True)

@@ -17,7 +17,8 @@ from harness import SPOTPS_BINARY, allocate_loopback_host, get_status, is_runnin
 from model_files import load_records
 
 JOBS = [(release, job_name) for release in upgrade_jobs.RELEASES
-        for job_name in upgrade_jobs.describe_jobs(release) if job_name != "sealed"]
+        for job_name in upgrade_jobs.describe_jobs(release)
+        if job_name not in ("sealed", "long-list")]
 
 
 class UnfinishedJob:

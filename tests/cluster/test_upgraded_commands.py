@@ -97,3 +97,12 @@ def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, re
     run_spotps(*start_nodes(job), "--output", "other")
     (tmp_path / "other" / "model").rename(tmp_path / "out" / "model")
     job.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="release 0.2.0 has kept the job's whole workload in the lost file")
+def test_job_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.2.0", "long-list")
+    upgrade_jobs.write_long_list_input(tmp_path / "input")
+    run_spotps(*start_nodes(job), "--output", "out")
+    job.check_model()

@@ -1,14 +1,18 @@
 """The unfinished jobs of earlier releases in upgrade/. make_upgrade_fixtures.py makes them.
 
 An archive has input/, the state of `train` in out/, and in expected/ the model with which the
-release itself finished a copy. Commands run in the archive's directory.
+release itself finished a copy. Commands run in the archive's directory. The archive of "long-list"
+lacks its input, which write_long_list_input makes, and its file list.
 """
 
+import os
 import struct
 import sys
 from pathlib import Path
 
 import xxhash
+
+from test_resume_faults import LONG_LIST_FILE_COUNT, write_files
 
 RELEASES = ("0.1.0", "0.2.0")  # Their jobs are converted. Those of 0.3.0 open as they are.
 # Jobs store absolute paths. These are valid in any working directory.
@@ -21,11 +25,18 @@ PARQUET_ROW_COUNT = 100_000
 LOCAL_KEY_OFFSET = 1000
 LOCAL_KEY_SPAN = 400
 SMALL_TABLE_COUNT = 150
+INPUT_FILE_TIMES = (1_700_000_000, 1_700_000_000)
 
 
 def list_text_keys(row_index):
     return [1 + row_index % 10, LOCAL_KEY_OFFSET + row_index // LOCAL_KEY_SPAN * LOCAL_KEY_SPAN,
             LOCAL_KEY_OFFSET + row_index // 4 * 4 + 1]
+
+
+def write_long_list_input(directory):
+    write_files(directory, LONG_LIST_FILE_COUNT, bytes)
+    for path in directory.rglob("*"):
+        os.utime(path, INPUT_FILE_TIMES)
 
 
 def get_archive_path(release, job_name):
@@ -67,6 +78,7 @@ def describe_jobs(release):
         jobs["sealed"] = ["--model", "lr", *one_pass]
         jobs["explicit-rate"] = ["--model", "lr", *one_pass, "--learning-rate", 2]
     else:
+        jobs["long-list"] = ["--model", "integer", *data, "--unit-size", 2]
         for order in ("time", "shuffle"):
             jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]
     return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]
