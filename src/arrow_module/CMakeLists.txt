@@ -14,7 +14,12 @@ else()
     message(NOTICE "Building without Parquet; to add it, install micromamba or libparquet-dev 17+")
     return()
   endif()
-  set(arrow_libraries ${arrow_prefix}/lib/libparquet.so ${arrow_prefix}/lib/libarrow.so)
+  set(arrow_libraries ${PROJECT_BINARY_DIR}/parquet/libparquet-spotps-arrow.so
+                      ${PROJECT_BINARY_DIR}/parquet/libarrow-spotps-arrow.so)
+  set(copy_script ${PROJECT_SOURCE_DIR}/tools/copy-arrow-libraries)
+  add_custom_command(OUTPUT ${arrow_libraries} VERBATIM
+                     DEPENDS ${copy_script} ${PROJECT_SOURCE_DIR}/tools/weaken_unique_symbols.py
+                     COMMAND ${copy_script} ${arrow_prefix} ${PROJECT_BINARY_DIR}/parquet)
   include_directories(SYSTEM ${arrow_prefix}/include)
 endif()
 
@@ -35,22 +40,8 @@ file(CREATE_LINK ../../parquet ${PROJECT_BINARY_DIR}/python/spotps/parquet SYMBO
 
 install(TARGETS spotps_parquet LIBRARY DESTINATION lib/spotps/parquet COMPONENT parquet)
 if(arrow_prefix)
-  # Debian's PyTorch loads libraries with these sonames that Arrow cannot share. Linking an empty
-  # library makes the module also request the environment's own, by its full file name.
-  file(CONFIGURE OUTPUT empty.cc CONTENT "")
-  foreach(name snappy gflags)
-    file(REAL_PATH ${arrow_prefix}/lib/lib${name}.so path)
-    cmake_path(GET path FILENAME file_name)
-    string(APPEND private_libraries " ${file_name}")
-    add_library(${name}_alias SHARED ${CMAKE_CURRENT_BINARY_DIR}/empty.cc)
-    set_target_properties(${name}_alias PROPERTIES PREFIX "" OUTPUT_NAME ${file_name} SUFFIX "")
-    add_dependencies(spotps_parquet ${name}_alias)
-    target_link_options(spotps_parquet PRIVATE
-                        LINKER:--push-state,--no-as-needed,$<TARGET_FILE:${name}_alias>,--pop-state)
-  endforeach()
-  install(CODE "
-    execute_process(COMMAND \"${PROJECT_SOURCE_DIR}/tools/copy-arrow-libraries\" \"${arrow_prefix}\"
-                            \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/lib/spotps/parquet\"
-                            ${private_libraries}
-                    COMMAND_ERROR_IS_FATAL ANY)" COMPONENT parquet)
+  add_custom_target(arrow_copies DEPENDS ${arrow_libraries})
+  add_dependencies(spotps_parquet arrow_copies)
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/parquet/ DESTINATION lib/spotps/parquet COMPONENT parquet
+          PATTERN libspotps_parquet.so EXCLUDE)
 endif()

@@ -58,19 +58,19 @@ def find_conda_prefix(name):
     return Path(prefix)
 
 
-# Not strict, because the conflict depends on the Arrow that the build has found.
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="both Arrows request the same sonames of the AWS SDK")
-def test_parquet_is_read_beside_the_arrow_of_conda(tmp_path):
+@pytest.mark.parametrize("is_arrow_loaded_first", [True, False])
+def test_parquet_is_read_beside_the_arrow_of_conda(tmp_path, is_arrow_loaded_first):
     if sys.version_info[:2] != (3, 11):
         pytest.skip("requires Python 3.11")
     write_parquet_files((tmp_path / "rows.parquet", {"label": [0, 1], "ad": [1, 2]}, {}))
     # The pyarrow environment has another Python version, so ctypes loads its library.
-    source = ("import ctypes, sys, spotps; ctypes.CDLL(sys.argv[1]); "
-              "print(len(next(spotps.read_examples(sys.argv[2]))))")
+    statements = ["ctypes.CDLL(sys.argv[1])", "print(len(next(spotps.read_examples(sys.argv[2]))))"]
+    if not is_arrow_loaded_first:
+        statements.reverse()
+    source = "; ".join(["import ctypes, sys, spotps", *statements])
     result = subprocess.run(
         [find_conda_prefix("numpy2") / "bin" / "python", "-c", source,
          find_conda_prefix("pyarrow") / "lib" / "libarrow.so", tmp_path / "rows.parquet"],
         env={**os.environ, "PYTHONPATH": str(Path(spotps.__file__).parents[1])},
         capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_SECONDS)
-    assert result.stdout == "2\n", result.stderr
+    assert (result.returncode, result.stdout) == (0, "2\n"), result.stderr
