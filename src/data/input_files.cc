@@ -9,6 +9,7 @@
 
 #include "base/ordered_tasks.h"
 #include "object_store/content_fingerprint.h"
+#include "object_store/local_files.h"
 #include "object_store/read_buffer.h"
 
 namespace spotps::data {
@@ -18,7 +19,10 @@ object_store::FileInfo make_file_info(const pb::InputFile& file) {
   return {.location = file.location(),
           .byte_count = file.byte_count(),
           .version = file.version(),
-          .fingerprint = {file.content_hash(), file.sample_time_ms()}};
+          .fingerprint = {file.content_hash(),
+                          file.sample_time_ms(),
+                          {file.segment_hashes().begin(), file.segment_hashes().end()},
+                          file.status_change_delay_ns()}};
 }
 
 // The size and the time guard against a file system that reuses inode numbers, as FUSE may.
@@ -88,10 +92,18 @@ Status add_fingerprints(pb::Manifest& manifest) {
   for (const pb::InputFile* entry : entries) files.push_back(make_file_info(*entry));
   RETURN_IF_ERROR(object_store::add_fingerprints(files));
   for (size_t index = 0; index < entries.size(); ++index) {
-    entries[index]->set_content_hash(files[index].fingerprint.hash);
-    entries[index]->set_sample_time_ms(files[index].fingerprint.sample_time_ms);
+    const object_store::ContentFingerprint& fingerprint = files[index].fingerprint;
+    entries[index]->set_content_hash(fingerprint.hash);
+    entries[index]->set_sample_time_ms(fingerprint.sample_time_ms);
+    entries[index]->mutable_segment_hashes()->Assign(fingerprint.segment_hashes.begin(),
+                                                     fingerprint.segment_hashes.end());
+    entries[index]->set_status_change_delay_ns(fingerprint.status_change_delay_ns);
   }
   return {};
+}
+
+Status check_local_file(const pb::InputFile& file) {
+  return object_store::check_local_range(make_file_info(file), {0, file.byte_count()});
 }
 
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(

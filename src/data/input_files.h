@@ -20,8 +20,11 @@ void remove_duplicate_files(std::vector<pb::InputFile>& files);
 // Returns the number of threads that should list or inspect locations.
 int count_listing_threads(const std::vector<std::string>& locations);
 
-// Lets readers of manifest accept copies of its local files that have other modification times.
+// Lets readers of manifest verify copies of its local files.
 Status add_fingerprints(pb::Manifest& manifest);
+
+// Returns kFailedPrecondition if any byte of the local file has changed.
+Status check_local_file(const pb::InputFile& file);
 
 // Opens the version of the file that the manifest records. A null buffer selects the shared one.
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(

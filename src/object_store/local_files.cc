@@ -19,10 +19,6 @@ namespace {
 
 constexpr int kMaxDirectoryDepth = 16;
 
-std::string format_version(const struct stat& attributes) {
-  return fmt::format("{}.{:09}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
-}
-
 Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files) {
   struct stat attributes {};
   if (::stat(path.c_str(), &attributes) != 0) return make_errno_error("open", path);
@@ -102,30 +98,13 @@ class LocalSource final : public ByteSource {
   Status read_at(uint64_t offset, std::span<char> bytes) override {
     Status status = handle_->read_at(offset, std::as_writable_bytes(bytes));
     // A write updates the modification time before the data, so the check follows the read.
-    RETURN_IF_ERROR(check_version());
+    RETURN_IF_ERROR(check_local_range(file_, {offset, offset + bytes.size()}));
     return status;
   }
 
   size_t get_preferred_read_size() const override { return 128 << 10; }
 
  private:
-  Status check_version() const {
-    struct stat attributes {};
-    if (::stat(file_.location.c_str(), &attributes) != 0) {
-      return make_errno_error("read", file_.location);
-    }
-    const std::string version = format_version(attributes);
-    if (std::cmp_equal(attributes.st_size, file_.byte_count) && version == file_.version) {
-      return {};
-    }
-    ASSIGN_OR_RETURN(const bool is_copy, matches_fingerprint(file_, attributes));
-    if (is_copy) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} changed during the job: it has {} bytes and modification time {}; "
-                      "expected {} bytes and {}",
-                      file_.location, attributes.st_size, version, file_.byte_count, file_.version);
-  }
-
   const FileInfo file_;
   std::unique_ptr<base::File> handle_;
 };
@@ -150,6 +129,26 @@ Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
   RETURN_IF_ERROR(check_table_formats(discovered_paths));
   std::ranges::sort(files, precedes_in_name_order, &FileInfo::location);
   return files;
+}
+
+Status check_local_range(const FileInfo& file, ByteRange range) {
+  struct stat attributes {};
+  if (::stat(file.location.c_str(), &attributes) != 0) {
+    return make_errno_error("read", file.location);
+  }
+  ASSIGN_OR_RETURN(const bool is_match, matches_fingerprint(file, attributes, range));
+  if (is_match) return {};
+  const std::string version = format_version(attributes);
+  if (std::cmp_equal(attributes.st_size, file.byte_count) && version == file.version) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} changed during the job: it has the expected size and modification time, "
+                      "but another checksum",
+                      file.location);
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} changed during the job: it has {} bytes and modification time {}; "
+                    "expected {} bytes and {}",
+                    file.location, attributes.st_size, version, file.byte_count, file.version);
 }
 
 Result<std::unique_ptr<ByteSource>> open_local_file(const FileInfo& file) {

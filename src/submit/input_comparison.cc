@@ -34,7 +34,7 @@ std::vector<const pb::InputFile*> list_stored_files(const pb::Workload& workload
 }
 
 // Bypasses the read buffer, which may hold the bytes that the planning has fetched.
-Status read_first_byte(const pb::InputFile& file, const std::stop_token& stop_token) {
+Status check_file_is_unchanged(const pb::InputFile& file, const std::stop_token& stop_token) {
   if (file.byte_count() == 0) return {};
   std::array<char, 1> bytes{};
   if (object_store::is_url(file.location())) {
@@ -43,7 +43,8 @@ Status read_first_byte(const pb::InputFile& file, const std::stop_token& stop_to
         ->read_at(0, bytes);
   }
   ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
-  return source->read_at(0, bytes);
+  RETURN_IF_ERROR(source->read_at(0, bytes));
+  return data::check_local_file(file);
 }
 
 Status check_is_still_rowless(const pb::InputFile& file, const pb::Manifest& manifest) {
@@ -240,7 +241,7 @@ Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& w
       return Status();
     }
     const bool has_rows = std::cmp_less(index, workload.manifest().files_size());
-    Status error = has_rows ? read_first_byte(file, options.stop_token)
+    Status error = has_rows ? check_file_is_unchanged(file, options.stop_token)
                             : check_is_still_rowless(file, workload.manifest());
     if (error.code() != ErrorCode::kNotFound && !is_expired_url(file.location(), error)) {
       return error;

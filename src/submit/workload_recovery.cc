@@ -35,7 +35,8 @@ Result<bool> is_input_deleted(const JobCommand& command) {
 bool is_lost_conversion(const pb::InputFile& file) {
   if (!file.has_source()) return false;
   const auto source = data::open_input_file(file);
-  return !source.ok() || !data::read_binary_footer(file, **source).ok();
+  return !source.ok() || !data::read_binary_footer(file, **source).ok() ||
+         !data::check_local_file(file).ok();
 }
 
 // Converts with the job's own schema, so the rows get the keys of the release that planned it.

@@ -40,10 +40,9 @@ def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, 
     assert "is a Delta Lake table" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a large file is verified by its size, modification time and samples")
-def test_copy_that_differs_outside_the_samples_is_not_trained_on(start_spotps, tmp_path):
-    """Among 500 files, one of 1.2 MB exceeds its share of the bytes that are hashed."""
+@pytest.mark.parametrize("copy_time", [1_700_000_000, 1_700_000_000.5], ids=["archive", "exact"])
+def test_copy_that_differs_outside_the_samples_is_not_trained_on(start_spotps, tmp_path, copy_time):
+    """Among 500 files, one of 1.2 MB is large enough that release 0.3.0 only sampled it."""
     (tmp_path / "input").mkdir()
     for index in range(500):
         (tmp_path / "input" / f"small-{index}").write_text("0 1:1\n")
@@ -55,6 +54,6 @@ def test_copy_that_differs_outside_the_samples_is_not_trained_on(start_spotps, t
                                         tmp_path / "out")
     cluster.wait_for_phase("running")
     path.write_text("1 1:1\n" * 5000 + "1 2:1\n" + "1 1:1\n" * 194_999)
-    os.utime(path, (0, 1_700_000_000))  # As an archive keeps it.
+    os.utime(path, (0, copy_time))
     cluster.start_worker()
-    assert submitter.wait_for_exit() != 0
+    assert submitter.wait_for_exit() == 4 and "large changed during the job" in submitter.read_log()

@@ -62,7 +62,7 @@ def test_store_error_does_not_hide_replaced_input(storage, cluster, tmp_path, ne
 
 
 def test_stale_copy_of_a_sampled_file_is_not_trained_on(start_train, start_spotps, tmp_path):
-    """Among 500 files, one of 1.2 MB exceeds its share of the bytes that are hashed."""
+    """Among 500 files, one of 1.2 MB is large enough that release 0.3.0 only sampled it."""
     (tmp_path / "input").mkdir()
     for index in range(500):
         (tmp_path / "input" / f"small-{index}").write_text("0 1:1\n")
@@ -74,7 +74,7 @@ def test_stale_copy_of_a_sampled_file_is_not_trained_on(start_train, start_spotp
     path.write_text("1 1:1\n" * 5000 + "1 2:1\n" + "1 1:1\n" * 194_999)
     os.utime(path, (0, time.time() - 86_400))
     start_spotps("worker", "--threads=2", "--coordinators", train.get_coordinators())
-    assert train.wait_for_exit() == 4 and "too large to verify" in train.read_log()
+    assert train.wait_for_exit() == 4 and "large changed during the job" in train.read_log()
 
 
 def write_files(directory, file_count, encode):

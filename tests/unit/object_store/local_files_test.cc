@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/file_system.h"
+#include "base/hash.h"
 #include "base/random.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/file_patterns.h"
@@ -103,12 +104,35 @@ TEST_F(LocalFilesTest, AFullyHashedFileIsIdentifiedByItsBytesAlone) {
   EXPECT_EQ(read_first_byte(file), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(LocalFilesTest, EverySegmentOfACopyIsVerified) {
+  constexpr uint64_t kByteCount = 96 << 20;
+  constexpr uint64_t kSegmentBytes = 97 << 18;
+  for (const uint64_t offset : {uint64_t{0}, kSegmentBytes - 1, kSegmentBytes, kByteCount - 1}) {
+    SCOPED_TRACE(offset);
+    const FileInfo file = create_fingerprinted_file(kByteCount);
+    set_file_age(file, 1h);
+    EXPECT_TRUE(check_local_range(file, {0, kByteCount}).ok());
+    overwrite_byte(file, offset);
+    set_file_age(file, 2h);
+    const auto source = *open_local_file(file);
+    char byte = 0;
+    EXPECT_EQ(source->read_at(offset, {&byte, 1}).code(), ErrorCode::kFailedPrecondition);
+    EXPECT_TRUE(source->read_at((offset + kByteCount / 2) % kByteCount, {&byte, 1}).ok());
+    EXPECT_EQ(check_local_range(file, {0, kByteCount}).code(), ErrorCode::kFailedPrecondition);
+  }
+}
+
 TEST_F(LocalFilesTest, ASampledFileNeedsItsModificationTime) {
   const std::string path = create_file("input", 1 << 30);
   const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(fs::last_write_time(path));
   fs::last_write_time(path, whole_seconds - 500ms);
   std::vector<FileInfo> files = *list_local_files(path);
-  ASSERT_TRUE(add_fingerprints(files).ok());
+  // The fingerprint that release 0.3.0 has stored for this file.
+  files[0].fingerprint.sample_time_ms = 1;
+  for (uint64_t index = 0; index < 16; ++index) {
+    files[0].fingerprint.hash += base::hash_bytes(std::string(4096, '\0'), index);
+  }
+  files[0].fingerprint.hash |= 1;
   const FileInfo& file = files[0];
   fs::last_write_time(path, whole_seconds - 1s);  // A copy that keeps only whole seconds.
   EXPECT_EQ(read_first_byte(file), ErrorCode::kOk);
