@@ -188,6 +188,14 @@ bool JobState::has_job_ended(uint64_t job_id) const {
   return std::ranges::count(fields_.ended_job_ids(), job_id) > 0;
 }
 
+pb::JobPhase JobState::get_ended_job_phase(uint64_t job_id) const {
+  const auto& job_ids = fields_.ended_job_ids();
+  const int index = fields_.ended_job_phases_size() -
+                    static_cast<int>(job_ids.end() - std::ranges::find(job_ids, job_id));
+  return index >= 0 && index < fields_.ended_job_phases_size() ? fields_.ended_job_phases(index)
+                                                               : pb::PHASE_NO_JOB;
+}
+
 uint64_t JobState::get_progress() const {
   const uint64_t example_count = get_totals().example_count();
   return get_spec().initial_example_count() +
@@ -223,6 +231,7 @@ void JobState::create_job(const pb::JobSpec& spec) {
   created.fields_.set_log_hash(get_log_hash());
   *created.fields_.mutable_term() = get_term();
   *created.fields_.mutable_ended_job_ids() = fields_.ended_job_ids();
+  *created.fields_.mutable_ended_job_phases() = fields_.ended_job_phases();
   *created.fields_.mutable_known_server_names() = fields_.known_server_names();
   *created.fields_.mutable_spec() = spec;
   created.fields_.set_phase(pb::PHASE_RUNNING);
@@ -266,6 +275,9 @@ void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {
   auto& job_ids = *fields_.mutable_ended_job_ids();
   if (job_ids.size() == kMaxEndedJobCount) job_ids.erase(job_ids.begin());
   job_ids.Add(get_spec().job_id());
+  auto& phases = *fields_.mutable_ended_job_phases();
+  if (phases.size() == kMaxEndedJobCount) phases.erase(phases.begin());
+  phases.Add(phase);
 }
 
 void JobState::commit_unit(const pb::UnitCommitted& commit) {

@@ -38,6 +38,8 @@ class JobState {
   const pb::TermStarted& get_term() const { return fields_.term(); }
   // False for an unfinished job and for an unknown one.
   bool has_job_ended(uint64_t job_id) const;
+  // PHASE_NO_JOB unless the job has ended and its final phase is recorded.
+  pb::JobPhase get_ended_job_phase(uint64_t job_id) const;
   std::span<const uint64_t> get_ended_job_ids() const {
     return {fields_.ended_job_ids().data(), static_cast<size_t>(fields_.ended_job_ids_size())};
   }

@@ -128,6 +128,31 @@ class JobRunner {
     return published_job_id.ok() && *published_job_id == job_id_;
   }
 
+  // Once another job has started, requests for this one are refused. Returns this job's outcome if
+  // that explains error, and otherwise error.
+  Status explain_refusal(const Status& error) {
+    if (job_id_ == 0 ||
+        (error.code() != ErrorCode::kFailedPrecondition && error.code() != ErrorCode::kAborted)) {
+      return error;
+    }
+    pb::Message request;
+    request.mutable_job_request()->set_ended_job_id(job_id_);
+    const Result<pb::Message> reply =
+        client_.call_coordinator(request, pb::Message::kJobReply,
+                                 std::min(options_.outage_timeout, kOptionalRequestTimeout));
+    if (!reply.ok() || reply->job_reply().spec().job_id() == job_id_) return error;
+    const pb::JobPhase phase = reply->job_reply().ended_job_phase();
+    if (phase != pb::PHASE_CANCELLED && phase != pb::PHASE_FAILED) return error;
+    pb::JobStatus status;
+    status.set_phase(phase);
+    options_.on_status(status);
+    pb::JobReply job;
+    job.set_phase(phase);
+    job.mutable_spec()->set_job_id(job_id_);
+    job.set_failure_reason("another command has rejected its model");
+    return check_job_phase(job);
+  }
+
  private:
   Status pack_workload(pb::JobSpec& spec) const {
     std::error_code ignored_error;
@@ -328,7 +353,8 @@ Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
                    client::OperatorClient::create(options.cluster, options.stop_token));
   JobRunner runner(options, *client);
   Status status = runner.run_new_or_unfinished_job(spec);
-  if (status.ok() || !runner.is_published_by_other_command(status)) return status;
+  if (status.ok()) return status;
+  if (!runner.is_published_by_other_command(status)) return runner.explain_refusal(status);
   return confirm_published_model(options).status();
 }
 

@@ -207,8 +207,6 @@ def test_cancel_refuses_a_job_id_that_names_no_job(cluster, tmp_path, job_id):
     assert get_status(cluster.address)["phase"] == "running"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the log keeps the IDs of ended jobs without their outcome")
 def test_submitter_reports_a_cancel_after_the_next_job_has_started(cluster):
     submitter = cluster.start_submitter(*make_night_arguments(1))
     cluster.wait_for_phase("running")

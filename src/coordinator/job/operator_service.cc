@@ -185,7 +185,8 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
           send_reply(connection, refusal);
         });
   }
-  log_.call_when_durable([this, connection, reply = protocol::make_reply(request)]() mutable {
+  log_.call_when_durable([this, connection, reply = protocol::make_reply(request),
+                          ended_job_id = request.job_request().ended_job_id()]() mutable {
     const protocol::JobState& state = log_.get_durable_state();
     auto& job = *reply.mutable_job_reply();
     job.set_phase(state.get_phase());
@@ -194,6 +195,7 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
     job.set_sealed_index(state.get_sealed_index());
     job.set_sealed_hash(state.get_sealed_hash());
     job.set_log_index(state.get_log_index());
+    job.set_ended_job_phase(state.get_ended_job_phase(ended_job_id));
     job.set_is_publishing(state.is_publishing());
     job.set_failure_reason(state.get_failure_reason());
     send_reply(connection, reply);
