@@ -304,4 +304,24 @@ std::unique_ptr<Directory> make_s3_directory(const std::string& url, const Retry
   return std::make_unique<S3Directory>(url, retry);
 }
 
+Status replace_s3_object(const std::string& url, const std::string& version,
+                         std::string_view contents, const RetryPolicy& retry) {
+  const S3Object object(url, retry);
+  Status status =
+      object.send_request({.method = "PUT", .headers = {"If-Match: " + version}, .body = contents})
+          .status();
+  switch (status.code()) {
+    case ErrorCode::kOk:
+    case ErrorCode::kFailedPrecondition:
+    case ErrorCode::kNotFound:
+      return {};
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kAborted:
+    case ErrorCode::kPermissionDenied:
+      return status;
+    default:
+      return object.send_request({.method = "PUT", .body = contents}).status();
+  }
+}
+
 }  // namespace spotps::object_store

@@ -15,6 +15,8 @@
 #include "base/random.h"
 #include "models/store/stored_model.h"
 #include "object_store/local_directory.h"
+#include "object_store/remote_files.h"
+#include "object_store/s3_directory.h"
 #include "object_store/s3_requests.h"
 #include "protocol/message_json.h"
 #include "table/shard_writer.h"
@@ -135,6 +137,8 @@ class LocalOutput final : public JobOutput {
 // write of a shard has names of its own.
 class BucketOutput final : public JobOutput {
  public:
+  explicit BucketOutput(object_store::RetryPolicy retry) : retry_(std::move(retry)) {}
+
   Result<bool> has_model() override {
     const Status status = get_part_directory().get_file_size(models::kManifestName).status();
     if (status.code() != ErrorCode::kNotFound) RETURN_IF_ERROR(status);
@@ -150,17 +154,43 @@ class BucketOutput final : public JobOutput {
 
   Status begin_export() override { return {}; }
 
-  // Another job may publish at any moment. So a file is replaced only if its contents are kept for
-  // restore_reports, and is otherwise created conditionally.
+  // Another job may publish at any moment, and a write may take effect after that. So only reports
+  // of this job or of a rejected one are replaced, and only in the version that was read. Otherwise
+  // the reports are stored under the job's ID, for restore_reports.
   Status write_reports(const JobReports& reports) override {
-    reports_ = reports;
-    ASSIGN_OR_RETURN(previous_reports_, read_reports());
+    // report.json shows which job owns both files, so it is read last and written first.
+    ASSIGN_OR_RETURN(const auto history_version, find_version(kCommitHistoryName));
+    ASSIGN_OR_RETURN(const auto report_version, find_version(kReportName));
+    ASSIGN_OR_RETURN(const auto previous_report, read_optional_file(kReportName));
     ASSIGN_OR_RETURN(const bool is_published, has_model());
     if (is_published) return {};
-    if (previous_reports_) return overwrite_reports(get_directory(), reports);
-    RETURN_IF_ERROR(
-        get_directory().write_file_if_absent(kCommitHistoryName, reports.commit_history));
-    return get_directory().write_file_if_absent(kReportName, reports.report);
+    bool is_stored = false;
+    if (!previous_report || is_replaceable(*previous_report, reports.job_id)) {
+      ASSIGN_OR_RETURN(is_stored, replace_version(kReportName, report_version, reports.report));
+    }
+    if (is_stored) {
+      ASSIGN_OR_RETURN(
+          is_stored, replace_version(kCommitHistoryName, history_version, reports.commit_history));
+    }
+    if (is_stored) return {};
+    const std::string report_name = get_copy_name(kReportName, reports.job_id);
+    spdlog::info("another command has written {}; this job's report is {}", kReportName,
+                 get_directory().locate_file(report_name));
+    RETURN_IF_ERROR(get_directory().write_file(get_copy_name(kCommitHistoryName, reports.job_id),
+                                               reports.commit_history));
+    return get_directory().write_file(report_name, reports.report);
+  }
+
+  Status restore_reports(uint64_t published_job_id) override {
+    for (const char* name : {kReportName, kCommitHistoryName}) {
+      ASSIGN_OR_RETURN(const auto copy, read_optional_file(get_copy_name(name, published_job_id)));
+      if (!copy) break;
+      const Result<std::string> contents = get_directory().read_file(name);
+      if (!contents.ok() || *contents != *copy) {
+        RETURN_IF_ERROR(get_directory().write_file(name, *copy));
+      }
+    }
+    return {};
   }
 
   Result<std::string> publish_model(const pb::ModelMetadata& metadata) override {
@@ -198,32 +228,45 @@ class BucketOutput final : public JobOutput {
   }
 
  private:
-  static bool describes_job(const std::optional<JobReports>& reports, uint64_t job_id) {
-    if (!reports) return false;
-    const auto report = protocol::Json::parse(reports->report, nullptr, /*allow_exceptions=*/false);
-    return report.contains("job_id") && report["job_id"] == fmt::to_string(job_id);
+  // Returns false if report may be that of another job's model.
+  static bool is_replaceable(const std::string& report, uint64_t job_id) {
+    const auto fields = protocol::Json::parse(report, nullptr, /*allow_exceptions=*/false);
+    return !fields.contains("job_id") || fields.contains("rejection_reason") ||
+           fields["job_id"] == fmt::to_string(job_id);
   }
 
-  // Returns nullopt if either file is absent.
-  Result<std::optional<JobReports>> read_reports() {
-    Result<std::string> report = get_directory().read_file(kReportName);
-    Result<std::string> history =
-        report.ok() ? get_directory().read_file(kCommitHistoryName) : report.status();
-    if (history.status().code() == ErrorCode::kNotFound) return std::optional<JobReports>();
-    RETURN_IF_ERROR(history.status());
-    return std::optional(JobReports{*std::move(history), *std::move(report)});
+  static std::string get_copy_name(std::string name, uint64_t job_id) {
+    return name.insert(name.find('.'), fmt::format("-{}", job_id));
   }
 
-  // Writes the published job's reports again, if this process has them and they were replaced.
-  Status restore_reports(uint64_t published_job_id) {
-    const auto& reports = describes_job(reports_, published_job_id) ? reports_ : previous_reports_;
-    if (!describes_job(reports, published_job_id)) return {};
-    const Result<std::optional<JobReports>> stored_reports = read_reports();
-    if (stored_reports.ok() && describes_job(*stored_reports, published_job_id) &&
-        (*stored_reports)->commit_history == reports->commit_history) {
-      return {};
-    }
-    return overwrite_reports(get_directory(), *reports);
+  // Both return nullopt if the file is absent.
+  Result<std::optional<std::string>> find_version(const std::string& name) {
+    const std::string url = get_directory().locate_file(name);
+    const auto file = object_store::describe_remote_file(url, retry_);
+    if (file.status().code() == ErrorCode::kNotFound) return std::optional<std::string>();
+    RETURN_IF_ERROR(file.status());
+    if (!file->version.empty()) return std::optional(file->version);
+    // Only a listing has the ETag of an empty object.
+    ASSIGN_OR_RETURN(const auto files, object_store::list_s3_prefix(url, retry_));
+    if (files.empty() || files.front().location != url) return std::optional<std::string>();
+    return std::optional(files.front().version);
+  }
+
+  Result<std::optional<std::string>> read_optional_file(const std::string& name) {
+    Result<std::string> contents = get_directory().read_file(name);
+    if (contents.status().code() == ErrorCode::kNotFound) return std::optional<std::string>();
+    RETURN_IF_ERROR(contents.status());
+    return std::optional(*std::move(contents));
+  }
+
+  // Writes the file if it still has version. Returns whether it is then known to have contents.
+  Result<bool> replace_version(const std::string& name, const std::optional<std::string>& version,
+                               const std::string& contents) {
+    RETURN_IF_ERROR(version ? object_store::replace_s3_object(get_directory().locate_file(name),
+                                                              *version, contents, retry_)
+                            : get_directory().write_file_if_absent(name, contents));
+    const Result<std::string> stored_contents = get_directory().read_file(name);
+    return stored_contents.ok() && *stored_contents == contents;
   }
 
   static std::string get_rejected_manifest_name(uint64_t job_id) {
@@ -246,8 +289,7 @@ class BucketOutput final : public JobOutput {
     });
   }
 
-  std::optional<JobReports> reports_;
-  std::optional<JobReports> previous_reports_;  // What the output had before write_reports.
+  const object_store::RetryPolicy retry_;
 };
 
 Result<std::string> make_default_work_directory(const std::string& url) {
@@ -286,15 +328,15 @@ Result<bool> check_path_exists(const std::string& path) {
 
 Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
   const bool is_local = options.output_url.empty();
+  const object_store::RetryPolicy retry{
+      std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
+      options.stop_token};
   std::unique_ptr<JobOutput> output;
   if (is_local) {
     output = std::make_unique<LocalOutput>();
   } else {
-    output = std::make_unique<BucketOutput>();
+    output = std::make_unique<BucketOutput>(retry);
   }
-  const object_store::RetryPolicy retry{
-      std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
-      options.stop_token};
   ASSIGN_OR_RETURN(output->directory_,
                    object_store::open_directory(options.get_output_location(), retry));
   ASSIGN_OR_RETURN(

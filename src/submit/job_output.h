@@ -15,6 +15,7 @@ inline constexpr const char* kRejectedModelName = "rejected-model";
 
 // The contents of the files that describe a model.
 struct JobReports {
+  uint64_t job_id = 0;
   std::string commit_history;
   std::string report;
 };
@@ -47,6 +48,9 @@ class JobOutput {
   // returns its location. The first never replaces a model.
   virtual Result<std::string> publish_model(const pb::ModelMetadata& metadata) = 0;
   virtual Result<std::string> keep_rejected_model(const pb::ModelMetadata& metadata) = 0;
+
+  // Completes a publication that was interrupted while the output had another job's reports.
+  virtual Status restore_reports(uint64_t /*published_job_id*/) { return {}; }
 
  private:
   std::unique_ptr<object_store::Directory> directory_;

@@ -111,7 +111,8 @@ class ResultWriter {
   }
 
   Status write_report(const protocol::Json& report, const std::string& history) {
-    RETURN_IF_ERROR(output_.write_reports({history, protocol::format_json(report)}));
+    RETURN_IF_ERROR(
+        output_.write_reports({job_.spec().job_id(), history, protocol::format_json(report)}));
     std::fputs(format_report_summary(report).c_str(), stderr);
     return base::get_posix_file_system().remove_path(get_validation_scratch_directory(options_));
   }

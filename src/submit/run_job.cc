@@ -368,6 +368,7 @@ Result<uint64_t> confirm_published_model(const RunOptions& options) {
     return make_error(status.code(), "{} already exists, and cannot be read: {}", location,
                       status.message());
   }
+  RETURN_IF_ERROR(output->restore_reports(model->metadata.job_id()));
   RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options.output_directory));
   if (!options.cluster.coordinators.empty()) {
     warn_if_unfinished(finish_job_if_sealed(options, model->metadata));

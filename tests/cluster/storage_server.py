@@ -121,9 +121,11 @@ class StorageHandler(BaseHTTPRequestHandler):
         elif self.command == "DELETE":
             self.server.objects.pop(path, None)
             self.send_body(204)
-        elif self.fault == "reject_conditions" and "If-None-Match" in self.headers:
+        elif self.fault == "reject_conditions" and (
+                "If-None-Match" in self.headers or "If-Match" in self.headers):
             self.send_body(501, b"<Error><Code>NotImplemented</Code></Error>")
-        elif self.requires_absent_object() and path in self.server.objects:
+        elif path in self.server.objects and (self.requires_absent_object() or self.headers[
+                "If-Match"] not in (None, self.server.objects[path][1])):
             self.send_body(412, b"<Error><Code>PreconditionFailed</Code></Error>")
         else:
             self.server.put_object(path, self.body)

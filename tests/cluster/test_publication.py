@@ -110,43 +110,81 @@ def test_store_that_answers_412_to_every_write_is_refused_before_training(storag
     assert cluster.get_status()["phase"] == "no_job"
 
 
-@pytest.mark.parametrize("delayed_name, has_earlier_reports, kills_loser", [
-    *itertools.product(["model.json", "commits.tsv"], [False, True], [False]),
-    pytest.param("report.json", True, True, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the loser can undo its late write"))])
-def test_reports_belong_to_the_published_job(storage, start_spotps, tmp_path, delayed_name,
-                                             has_earlier_reports, kills_loser):
-    """The winner's model.json is delayed until the loser has begun to write delayed_name."""
-    def start_train(day):
-        return start_spotps("train", *SMALL_CLUSTER, "--model", "integer", "--data",
-                            f"s3://bucket/day-{day}/", "--unit-size", 5, "--output",
-                            "s3://bucket/out", "--work-directory", tmp_path / f"work-{day}")
+REJECTED_REPORT = b'{"job_id": "1", "rejection_reason": "a regression"}'
+UNPUBLISHED_REPORT = b'{"job_id": "1"}'
 
-    if has_earlier_reports:
-        storage.put_object("/bucket/out/report.json", b'{"job_id": "1"}')
-        storage.put_object("/bucket/out/commits.tsv", b"")
-    winner_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
-    storage.select_request_fault = winner_barrier
-    winner = start_train(1)
-    winner_barrier.wait_for_request()
-    loser_barrier = RequestBarrier(lambda request: is_write_of(request, delayed_name))
-    storage.select_request_fault = loser_barrier
-    loser = start_train(3)
-    loser_barrier.wait_for_request()
-    storage.select_request_fault = lambda request: None
-    winner_barrier.release_requests()
-    winner.wait_for_success()
-    if kills_loser:
-        loser.kill()
-        report_entry = storage.objects["/bucket/out/report.json"]
-        loser_barrier.release_requests()
-        wait_until(lambda: storage.objects["/bucket/out/report.json"] is not report_entry)
-    else:
-        loser_barrier.release_requests()
-        assert loser.wait_for_exit() == 1
+
+@pytest.fixture
+def start_night(start_spotps, tmp_path):
+    """start_night(day) starts `train` with an output that all days share."""
+    return lambda day: start_spotps(
+        "train", *SMALL_CLUSTER, "--model", "integer", "--data", f"s3://bucket/day-{day}/",
+        "--unit-size", 5, "--output", "s3://bucket/out", "--work-directory",
+        tmp_path / f"work-{day}")
+
+
+def put_earlier_reports(storage, report):
+    storage.put_object("/bucket/out/report.json", report)
+    storage.put_object("/bucket/out/commits.tsv", b"")
+
+
+def check_reports_describe_model(storage):
     report = read_json_object(storage, "/bucket/out/report.json")
     assert report["job_id"] == read_json_object(storage, "/bucket/out/model/model.json")["job_id"]
     assert storage.objects["/bucket/out/commits.tsv"][0].count(b"\n") == report["unit_count"]
+
+
+@pytest.mark.parametrize("delayed_name, earlier_report, is_loser_first", list(itertools.product(
+    ["report.json", "commits.tsv", "model.json"], [None, REJECTED_REPORT, UNPUBLISHED_REPORT],
+    [False, True])))
+def test_reports_belong_to_the_published_job(storage, start_night, delayed_name, earlier_report,
+                                             is_loser_first):
+    """The loser's write of delayed_name, if it has one, takes effect after the winner's exit."""
+    def start_until_write(day, names):
+        barrier = RequestBarrier(lambda request: is_write_of(request, names))
+        storage.select_request_fault = barrier
+        train = start_night(day)
+        barrier.wait_for_request()
+        storage.select_request_fault = lambda request: None
+        return train, barrier
+
+    if earlier_report:
+        put_earlier_reports(storage, earlier_report)
+    if is_loser_first:
+        loser, loser_barrier = start_until_write(3, (delayed_name, "model.json"))
+    winner, winner_barrier = start_until_write(1, "model.json")
+    if not is_loser_first:
+        loser, loser_barrier = start_until_write(3, (delayed_name, "model.json"))
+    winner_barrier.release_requests()
+    winner.wait_for_success()
+    # The store now stays as if the loser were killed during the delayed write.
+    next_barrier = storage.select_request_fault = RequestBarrier(lambda request: True)
+    loser_barrier.release_requests()
+    next_barrier.wait_for_request()
+    try:
+        check_reports_describe_model(storage)
+    finally:
+        next_barrier.release_requests()
+    assert loser.wait_for_exit() == 1
+    check_reports_describe_model(storage)
+
+
+def test_repeated_command_replaces_the_reports_of_an_unpublished_job(storage, start_night):
+    put_earlier_reports(storage, UNPUBLISHED_REPORT)
+    storage.select_request_fault = \
+        lambda request: "deny" if is_write_of(request, "commits.tsv") else None
+    assert start_night(1).wait_for_exit() == 1
+    storage.select_request_fault = lambda request: None
+    start_night(1).wait_for_success()
+    check_reports_describe_model(storage)
+
+
+def test_store_without_if_match_replaces_a_rejected_report(storage, start_night):
+    put_earlier_reports(storage, REJECTED_REPORT)
+    storage.select_request_fault = lambda request: \
+        "reject_conditions" if is_write_of(request, ("report.json", "commits.tsv")) else None
+    start_night(1).wait_for_success()
+    check_reports_describe_model(storage)
 
 
 def test_duplicate_command_trains_once(storage, cluster, tmp_path):
