@@ -24,6 +24,8 @@ class Predictor {
     std::string_view column;  // In any letter case. For a model of LIBSVM input, a decimal index.
     Value value = {};
     std::span<const Value> elements = {};  // Of a list, in place of value.
+    // The text is that of a decimal type, and has a point whatever the model's --decimal-separator.
+    bool is_decimal = false;
   };
 
   using Row = std::vector<Cell>;

@@ -1,11 +1,10 @@
 # A model with `--decimal-separator ,` refuses a `Decimal` or `np.float32` with three decimals
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_typed_number_fits_a_column_with_decimal_commas`
-- **Known issue:** A model with `--decimal-separator ,` refuses a decimal or `np.float32` value that has three decimal places.
 
 ## Findings
 
@@ -15,4 +14,6 @@
   `parse_cell_number` (`src/data/features/cell_text.cc`) takes for digit grouping.
 - **Runs:** 3 of 3. **Control:** the Python float 1.125.
 
-No fix was tried. **Cost:** none.
+**Fix:** the Parquet reader and `Predictor` mark the text of a typed number, and `FeatureEncoder::convert_decimal` parses it with a point. The sample
+of a Parquet column has the schema's separator and no trailing zeros: `2.50` beside another file's `2.5` had made the column categorical, with two
+keys. **Cost:** `Predictor::Cell` has the field `is_decimal`, and the Parquet module's interface has version 5.

@@ -1,11 +1,10 @@
 # `predict` prints no line for an unlabeled row whose cells equal the column names
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_input_consistency.py::test_unlabeled_row_of_column_names_is_scored_or_refused`
-- **Known issue:** `predict` prints no line for a row without a label whose cells all equal their column names.
 
 ## Findings
 
@@ -15,4 +14,5 @@
 - **Cause (from reading; the control agrees):** `is_repeated_header` (`src/data/text/delimited_parser.cc`) skips the row although the file has no label cell to confirm it.
 - **Runs:** 3 of 3. **Control:** the file has labels.
 
-No fix was tried. **Cost:** none.
+**Fix:** such a row is a header only if the file has a label column or a column of numbers, booleans or times. Otherwise it is refused with both
+readings. **Cost:** concatenated unlabeled files that have only text columns need their repeated headers removed.

@@ -8,6 +8,12 @@
 namespace spotps {
 namespace {
 
+// Whether value is a DecimalText of predictor.py.
+bool is_decimal_text(py::handle value) {
+  return PyUnicode_Check(value.ptr()) && !PyUnicode_CheckExact(value.ptr()) &&
+         py::hasattr(value, "has_decimal_point");
+}
+
 // Views Python's rows as Predictor rows. It holds a reference to every text, so that the views stay
 // valid without the GIL.
 class RowConverter {
@@ -38,10 +44,18 @@ class RowConverter {
   }
 
   Predictor::Cell convert_cell(py::handle column, py::handle value) {
-    if (!py::isinstance<py::list>(value)) return {view_text(column), convert_element(value)};
+    if (!py::isinstance<py::list>(value)) {
+      return {.column = view_text(column),
+              .value = convert_element(value),
+              .is_decimal = is_decimal_text(value)};
+    }
     std::vector<Predictor::Value>& elements = lists_.emplace_back();
-    for (const py::handle element : value) elements.push_back(convert_element(element));
-    return {.column = view_text(column), .elements = elements};
+    bool is_decimal = false;
+    for (const py::handle element : value) {
+      elements.push_back(convert_element(element));
+      is_decimal = is_decimal || is_decimal_text(element);
+    }
+    return {.column = view_text(column), .elements = elements, .is_decimal = is_decimal};
   }
 
   Predictor::Value convert_element(py::handle value) {

@@ -16,6 +16,12 @@ from spotps import _native
 from spotps.model import Model
 
 
+class DecimalText(str):
+    """The text of a typed number, to which --decimal-separator does not apply."""
+
+    has_decimal_point = True
+
+
 def convert_scalar(value: Any) -> Any:
     """Returns value as the Parquet reader gives it: None, bool, a number, str or bytes."""
     if value is None or isinstance(value, (str, bytes, int, float)):
@@ -25,7 +31,7 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, np.float32) and 2**24 <= abs(value) < 2**63:
         return value  # Its type shows that an identifier may have been rounded.
     if isinstance(value, np.floating):
-        return float(value) if float(value).is_integer() else str(np.float32(value))
+        return float(value) if float(value).is_integer() else DecimalText(np.float32(value))
     if type(value).__name__ in ("NAType", "NaTType"):  # pandas' nulls.
         return None
     if isinstance(value, np.datetime64):
@@ -35,7 +41,7 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, (datetime.date, datetime.time)):
         return _native.normalize_time(str(value))
     if isinstance(value, decimal.Decimal):
-        return f"{value:f}" if "E+" in str(value) else str(value)
+        return DecimalText(f"{value:f}" if "E+" in str(value) else value)
     if isinstance(value, uuid.UUID):
         return str(value)
     raise TypeError(f"value is {value!r}; expected text, a number, a boolean, None or a list")

@@ -48,7 +48,8 @@ data::ParquetColumn describe_column(const parquet::ColumnDescriptor& descriptor,
   data::ParquetColumn column = {
       .is_list = descriptor.max_repetition_level() > 0,
       .max_definition_level = static_cast<uint32_t>(descriptor.max_definition_level()),
-      .kind = get_stored_kind(descriptor)};
+      .kind = get_stored_kind(descriptor),
+      .is_decimal = descriptor.logical_type()->is_decimal()};
   for (const Node* node = descriptor.schema_node().get(); node->parent() != nullptr;
        node = node->parent()) {
     const auto new_type = footer.new_type_names.find(node);

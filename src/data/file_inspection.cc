@@ -1,5 +1,7 @@
 #include "data/file_inspection.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -48,6 +50,10 @@ struct Candidate {
   uint64_t footer_byte_count = 0;
 
   bool has_named_columns() const { return !header.layout.column_names().empty(); }
+  bool has_known_columns() const {
+    return has_named_columns() ||
+           (result.file.format() == pb::FORMAT_CRITEO && !header.layout.separator().empty());
+  }
   bool needs_conversion() const {
     return !result.file.is_compressed() && (header.is_compressed || header.has_multiline_rows);
   }
@@ -57,6 +63,11 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<std::string> locations = options.locations;
   if (!options.keeps_location_order && std::ranges::is_sorted(locations)) {
     std::ranges::stable_sort(locations, object_store::precedes_in_name_order);
+  }
+  const auto [actual, given] = std::ranges::mismatch(locations, options.locations);
+  if (actual != locations.end() && options.label_type == pb::LABEL_IGNORED) {
+    spdlog::warn("the files are read in name order, so the rows of {} precede those of {}",
+                 object_store::redact_location(*actual), object_store::redact_location(*given));
   }
   std::vector<pb::InputFile> files;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
@@ -300,13 +311,13 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
   std::vector<uint64_t> sizes;
   for (const Candidate& candidate : candidates) {
     const pb::InputFile& file = candidate.result.file;
-    sizes.push_back(candidate.has_named_columns() || file.is_uninspected() ? file.byte_count() : 0);
+    sizes.push_back(candidate.has_known_columns() || file.is_uninspected() ? file.byte_count() : 0);
   }
   std::vector<const Candidate*> selection = select_distinct_layouts(candidates);
   select_distinct_kinds(candidates, selection);
   for (const size_t index : select_even_steps(sizes, kCellSampleFileCount)) {
     const auto candidate = std::ranges::find_if(candidates.begin() + index, candidates.end(),
-                                                &Candidate::has_named_columns);
+                                                &Candidate::has_known_columns);
     if (candidate != candidates.end()) selection.push_back(&*candidate);
   }
   std::ranges::sort(selection);
@@ -327,6 +338,7 @@ Result<TextReservoir> read_reservoir(const Candidate& candidate, const pb::Input
 Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
                                  const InputOptions& options) {
   const std::vector<const Candidate*> selection = select_sample_files(candidates);
+  if (selection.empty()) return TableSample();
   const uint64_t size =
       std::clamp(kMaxCellSampleSize / selection.size(), kMinFileSampleSize,
                  kCellSampleSize / std::min(selection.size(), kCellSampleFileCount));

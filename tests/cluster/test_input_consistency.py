@@ -104,8 +104,6 @@ def test_partition_number_has_the_key_of_a_stored_column(tmp_path):
     assert np.float32(line) == predict_row(model, {"hour": 7, "ad": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the row is taken for a repeated header")
 def test_unlabeled_row_of_column_names_is_scored_or_refused(tmp_path):
     model = train_on_text(tmp_path, "label,sports,news\n" + "1,sports,\n0,,news\n" * 100)
     result = run_spotps("predict", "--model", model, "--data", "-", check=False,
@@ -116,14 +114,37 @@ def test_unlabeled_row_of_column_names_is_scored_or_refused(tmp_path):
         assert "header" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="these types become text with a decimal point")
 @pytest.mark.parametrize("value", [np.float32(1.125), decimal.Decimal("1.125")],
                          ids=["float32", "decimal"])
 def test_typed_number_fits_a_column_with_decimal_commas(tmp_path, value):
     model = train_on_text(tmp_path, "label;price\n" + "1;1,125\n0;2,5\n" * 100,
                           "--decimal-separator", ",")
     assert str(predict_row(model, {"price": value})) == str(predict_row(model, {"price": "1,125"}))
+
+
+def test_parquet_numbers_fit_a_column_with_decimal_commas(tmp_path):
+    prices = [decimal.Decimal("1.125"), decimal.Decimal("2.5")] * 100
+    write_parquet_files(*((tmp_path / "rows" / name, {"label": [1, 0] * 100, "price": values}, {})
+                          for name, values in [("a", prices), ("b", list(map(float, prices)))]))
+    (tmp_path / "rows" / "c").write_text("label;price\n" + "1;1,125\n0;2,5\n" * 100)
+    run_train(tmp_path / "out", "--model", "integer", "--data", tmp_path / "rows",
+              "--decimal-separator", ",")
+    assert read_counts(tmp_path / "out") == [(300, 0), (300, 300)]
+
+
+def test_repeated_header_above_numbers_is_skipped_without_labels(tmp_path):
+    model = train_on_text(tmp_path, "label,site,ad\n" + "1,a,7\n0,b,8\n" * 100)
+    result = run_spotps("predict", "--model", model, "--data", "-", input="site,ad\na,7\n" * 2)
+    assert len(result.stdout.split()) == 2
+
+
+def test_unlabeled_address_with_commas_is_one_row(tmp_path):
+    model = train_on_text(tmp_path, "label,user,address\n" + "1,a,x\n0,b,y\n" * 100)
+    arguments = ["predict", "--model", model, "--data", "-"]
+    text = 'user,address\na,"Ann Lee\n12 Main St, Apt 4\nSpringfield, IL\nUSA"\nb,y\n'
+    assert len(run_spotps(*arguments, input=text).stdout.split()) == 2
+    result = run_spotps(*arguments, input=text.replace(", ", ","), check=False)
+    assert "quotes join 4 lines" in result.stderr
 
 
 def test_predictor_accepts_its_own_latin_1_column_name(tmp_path):

@@ -37,6 +37,20 @@ def test_click_weights_are_no_features_and_features_are_no_weights(tmp_path):
         predict_rows(["2:1"]).stdout == predict_rows(["0 2:1"]).stdout
 
 
+@pytest.mark.parametrize("other_row, rows", [
+    ("0:2 3:1", ["1:0.9 4:1"] * 99 + ["0:1 1:0.9 4:1"]),
+    ("0:2 3:1", ["1:0.9 4:1", "0:1 1:0.9 4:1"] * 50),
+    ("0:2 0:0.5 3:1", ["0:0.5 3:1", "1:0.9 4:1"] * 50)], ids=["rare", "frequent", "trained"])
+def test_first_feature_beside_index_0_is_not_dropped(tmp_path, other_row, rows):
+    predict_rows = train_model(tmp_path, ["1:1 1:0.9 4:1", other_row] * 500)
+    assert "may be LABEL:WEIGHT" in predict_rows(rows, check=False).stderr
+
+
+def test_weights_are_detected_if_the_model_lacks_index_0(tmp_path):
+    predict_rows = train_model(tmp_path, ["1:1 1:0.9 4:1", "0:2 3:1"] * 500)
+    assert predict_rows(["1:1 4:1", "0:2 3:1"]).stdout == predict_rows(["4:1", "3:1"]).stdout
+
+
 @pytest.mark.parametrize("rating_format", ["{}", "{}.5"])
 def test_rating_weights_are_no_features(tmp_path, rating_format):
     pairs = [(index % 20, 20 + index // 20 % 20) for index in range(4000)]

@@ -3,6 +3,7 @@
 import csv
 import datetime
 import decimal
+import gzip
 import json
 import shutil
 from pathlib import Path
@@ -95,3 +96,27 @@ def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path
     run_convert(path)
     result = run_convert(f"{path}.spotps", "--model", copy_released_model(tmp_path), check=False)
     assert "has the keys of reading version 3" in result.stderr
+
+
+@pytest.mark.parametrize("row_count", [10_000, pytest.param(2_000_000, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cell is outside the sample"))])
+def test_rare_cell_shows_the_reading_version_of_a_converted_file(tmp_path, row_count):
+    values = [25] * row_count
+    values[row_count // 2 + 1] = "NA"
+    run_convert(write_values(tmp_path / "rows.csv", values))
+    result = run_convert(tmp_path / "rows.csv.spotps", "--model", copy_released_model(tmp_path),
+                         check=False)
+    assert "has the keys of reading version 3" in result.stderr
+
+
+@pytest.mark.parametrize("encode_text", [bytes, gzip.compress], ids=["plain", "gzip"])
+@pytest.mark.parametrize("token, is_refused", [("\\N", True), ("0a0b0c0d", False)])
+def test_null_token_shows_the_reading_version_of_converted_criteo(tmp_path, encode_text, token,
+                                                                  is_refused):
+    row = "\t".join(["1"] * 14 + [token] * 26) + "\n"
+    (tmp_path / "rows").write_bytes(encode_text(row.encode() * 10))
+    run_convert(tmp_path / "rows")
+    model = copy_released_model(tmp_path, format="FORMAT_CRITEO", feature_columns=[],
+                                inferred_columns=[], profiles=[], label_column="")
+    result = run_convert(tmp_path / "rows.spotps", "--model", model, check=not is_refused)
+    assert ("has the keys of reading version 3" in result.stderr) == is_refused

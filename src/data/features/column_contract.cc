@@ -45,15 +45,18 @@ std::string find_unused_separators(const ColumnSample& sample) {
   return separators;
 }
 
-// Returns the features of some evenly spaced cells; none for a malformed one.
-std::vector<Feature> encode_some_cells(const FeatureEncoder& encoder, size_t column_index,
-                                       std::span<const std::string> cells) {
-  constexpr size_t kMaxCellCount = 256;
+// Whether the encoders give other features to some cell. A malformed cell has none.
+bool have_other_keys(const FeatureEncoder& encoder, const FeatureEncoder& other_encoder,
+                     size_t column_index, std::span<const std::string> cells) {
   std::vector<Feature> features;
-  for (size_t index = 0; index < cells.size(); index += cells.size() / kMaxCellCount + 1) {
-    static_cast<void>(encoder.encode_cell(column_index, cells[index], features));
-  }
-  return features;
+  std::vector<Feature> other_features;
+  return absl::c_any_of(cells, [&](const std::string& cell) {
+    features.clear();
+    other_features.clear();
+    static_cast<void>(encoder.encode_cell(column_index, cell, features));
+    static_cast<void>(other_encoder.encode_cell(column_index, cell, other_features));
+    return features != other_features;
+  });
 }
 
 Status check_sampled_cell(const Column& column, char list_separator, StoredKind kind,
@@ -98,13 +101,16 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   const NameSet changed_names(schema.changed_columns());
   for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
     const Column& column = encoder.get_columns()[index];
-    const auto entry = sample.find(convert_to_lowercase(column.name));
+    auto entry = sample.find(convert_to_lowercase(column.name));
+    if (entry == sample.end() && schema.format() == pb::FORMAT_CRITEO &&
+        schema.feature_columns_size() == kCriteoFieldCount) {
+      entry = sample.find(convert_to_lowercase(schema.feature_columns(column.field_index)));
+    }
     if (entry == sample.end()) continue;
     const std::vector<std::string>& cells = entry->second.cells;
     pb::ColumnProfile profile;
-    const std::vector<Feature> features = encode_some_cells(encoder, index, cells);
-    profile.set_has_version_2_keys(features != encode_some_cells(version_1_encoder, index, cells));
-    profile.set_has_version_3_keys(features != encode_some_cells(version_2_encoder, index, cells));
+    profile.set_has_version_2_keys(have_other_keys(encoder, version_1_encoder, index, cells));
+    profile.set_has_version_3_keys(have_other_keys(encoder, version_2_encoder, index, cells));
     if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {
       const uint32_t bit_count = count_significant_bits(cells);
       if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);

@@ -104,6 +104,11 @@ class ColumnResolver {
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_distinct_names(header));
     if (schema_.format() == pb::FORMAT_CRITEO) {
       for (const TableHeader& header : headers_) RETURN_IF_ERROR(resolve_criteo_header(header));
+      // A converted file records whether it has null tokens, which have keys before version 3.
+      if (!options_.is_scoring && !options_.is_read_by_workers && schema_.reading_version() >= 3) {
+        ASSIGN_OR_RETURN(const TableSample* sample, get_table_sample());
+        update_column_profiles(*sample, schema_);
+      }
     } else {
       RETURN_IF_ERROR(resolve_csv_columns());
     }

@@ -185,6 +185,21 @@ std::optional<size_t> FeatureEncoder::find_column(std::string_view name) const {
   return entry == column_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+Cell FeatureEncoder::convert_decimal(size_t column_index, const Cell& cell) const {
+  const Column& column = columns_[column_index];
+  const auto* text = std::get_if<std::string_view>(&cell);
+  if (!has_decimal_comma_ || text == nullptr || column.type == ColumnType::kCriteoCategorical) {
+    return cell;
+  }
+  if (column.type != ColumnType::kCategorical) {
+    const std::optional<float> number = parse_number(*text);
+    return number ? Cell(*number) : cell;
+  }
+  const Cell number = parse_double(*text).value_or(0);
+  return column.buckets_fractions && reading_version_ >= 3 && is_typed_fraction(number) ? number
+                                                                                        : cell;
+}
+
 void FeatureEncoder::start_row() {
   label_.reset();
   weight_.reset();

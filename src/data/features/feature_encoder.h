@@ -54,6 +54,10 @@ class FeatureEncoder {
   // Returns the index of the column with this name, in any letter case.
   std::optional<size_t> find_column(std::string_view name) const;
 
+  // Takes the text of a typed number, which has a point whatever the schema's decimal separator.
+  // Returns the cell to encode for it.
+  Cell convert_decimal(size_t column_index, const Cell& cell) const;
+
   void start_row();
 
   // Text in a list column is split into elements.

@@ -106,7 +106,8 @@ void ColumnFeatures::encode_unknown_keys(ColumnCursor& cursor, const EntryBatch&
 }
 
 Status ColumnFeatures::append_features(ColumnCursor& cursor, size_t index) {
-  const Cell value = cursor.get_chunk().get_value(index, encoder_.get_reading_version());
+  Cell value = cursor.get_chunk().get_value(index, encoder_.get_reading_version());
+  if (is_decimal_) value = encoder_.convert_decimal(column_index_, value);
   return has_elements_ ? encoder_.encode_element(column_index_, value, features_)
                        : encoder_.encode_cell(column_index_, value, features_);
 }

@@ -18,12 +18,12 @@ class ColumnFeatures {
   // No column has this key.
   static constexpr uint64_t kNoKey = 0;
 
-  // has_elements says that the file's column is a list, so that its values are not split again.
-  ColumnFeatures(const FeatureEncoder& encoder, size_t column_index, bool has_elements)
+  ColumnFeatures(const FeatureEncoder& encoder, size_t column_index, const ParquetColumn& stored)
       : encoder_(encoder),
         column_index_(column_index),
-        has_elements_(has_elements),
-        has_single_keys_(!has_elements && encoder.has_single_keys(column_index)) {}
+        has_elements_(stored.is_list),
+        is_decimal_(stored.is_decimal),
+        has_single_keys_(!stored.is_list && encoder.has_single_keys(column_index)) {}
 
   size_t get_column_index() const { return column_index_; }
 
@@ -50,7 +50,8 @@ class ColumnFeatures {
 
   const FeatureEncoder& encoder_;
   size_t column_index_;
-  bool has_elements_;
+  bool has_elements_;  // The file's column is a list, so its values are not split again.
+  bool is_decimal_;
   bool has_single_keys_;
   // The feature of each value that was found to have exactly one, else kUnknownKey. With single
   // keys, kNoKey stands for none, and dictionary_values_ is unused.

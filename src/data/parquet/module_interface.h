@@ -25,6 +25,7 @@ struct ParquetColumn {
   bool is_unnamed_index = false;  // According to pandas' metadata.
   // Omits the only field of a struct in a legacy list, as release 0.2.0 did.
   std::string version_1_name = {};
+  bool is_decimal = false;  // Its values are text with a decimal point.
 };
 
 struct ByteRange {
@@ -103,6 +104,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_4";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_5";
 
 }  // namespace spotps::data

@@ -62,7 +62,20 @@ void estimate_costs(const ParquetTable& table, uint64_t file_size, ParquetHeader
                column_count * kMaxCursorSize);
 }
 
+// Returns a value as CSV with the schema's decimal separator has it.
+std::string format_sampled_cell(const Cell& cell, bool is_decimal, bool has_decimal_comma) {
+  std::string text = format_cell(cell);
+  const bool is_number =
+      is_decimal || (has_decimal_comma && !std::holds_alternative<std::string_view>(cell));
+  if (!is_number || !parse_fractional_number(text, /*has_decimal_comma=*/false)) return text;
+  // Beside another file's 2.5, the text 2.50 would count as a version.
+  if (text.find_first_of("eE") == std::string::npos) text.erase(text.find_last_not_of('0') + 1);
+  if (has_decimal_comma) std::ranges::replace(text, '.', ',');
+  return text;
+}
+
 Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
+                   std::span<const int> column_indexes, bool has_decimal_comma,
                    std::span<ColumnSample* const> samples) {
   std::vector<int64_t> free_sizes(samples.size(), (end_row - begin_row) * kMaxBytesPerCell);
   while (begin_row < end_row) {
@@ -71,7 +84,9 @@ Status sample_rows(ParquetTable& table, uint64_t begin_row, uint64_t end_row,
       ColumnCursor& cursor = table.get_cursors()[index];
       RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t /*row*/, size_t value_index) {
         if (free_sizes[index] <= 0) return;
-        std::string text = format_cell(cursor.get_chunk().get_value(value_index, kReadingVersion));
+        std::string text = format_sampled_cell(
+            cursor.get_chunk().get_value(value_index, kReadingVersion),
+            table.get_columns()[column_indexes[index]].is_decimal, has_decimal_comma);
         free_sizes[index] -= static_cast<int64_t>(sizeof(std::string) + text.size());
         if (!text.empty()) samples[index]->cells.push_back(std::move(text));
       }));
@@ -157,7 +172,8 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
   }
   RETURN_IF_ERROR(table->explain_error(table->prefetch_rows(windows)));
   for (const auto [begin_row, end_row] : windows) {
-    RETURN_IF_ERROR(table->explain_error(sample_rows(*table, begin_row, end_row, samples)));
+    RETURN_IF_ERROR(table->explain_error(sample_rows(
+        *table, begin_row, end_row, indexes, options.schema.decimal_separator() == ",", samples)));
   }
   return sample;
 }

@@ -40,7 +40,7 @@ class ParquetReader final : public FileReader {
                                     ", which is not supported; name it in --ignore-columns");
       }
       indexes.push_back(index);
-      columns_.emplace_back(encoder_, index, stored.is_list);
+      columns_.emplace_back(encoder_, index, stored);
     }
     table_->select_columns(std::move(indexes));
     return {};

@@ -49,7 +49,7 @@ class DelimitedParser final : public RowParser {
     if (!has_quote_error && absl::c_all_of(cells, std::mem_fn(&std::string_view::empty))) {
       return is_example_without_cells(cells.size()) ? encoder_.add_text_row({}, builder) : Status();
     }
-    if (is_repeated_header(cells)) return {};
+    if (is_repeated_header(cells)) return check_header_is_no_example();
     const std::string_view label = split_status.ok() ? splitter_.get_label_cell().value_or("") : "";
     if (!contains_digit(label)) RETURN_IF_ERROR(check_row_without_number_label(cells, label));
     if (!split_status.ok()) return explain_split_error(row, split_status);
@@ -84,6 +84,21 @@ class DelimitedParser final : public RowParser {
   bool is_repeated_header(Cells cells) const {
     return cells.size() > 1 &&
            std::ranges::equal(cells, layout_.column_names(), equals_ignoring_case);
+  }
+
+  // An indicator column holds its own name, so only a label or a typed column rules out an example.
+  Status check_header_is_no_example() const {
+    const auto excludes_own_name = [&](const Column& column) {
+      return (column.is_feature() && column.type != ColumnType::kCategorical) ||
+             column.boolean_spelling != nullptr || column.has_times || column.has_numbers ||
+             (column.buckets_fractions && encoder_.get_reading_version() < 3);
+    };
+    if (splitter_.has_label_column() || absl::c_any_of(encoder_.get_columns(), excludes_own_name)) {
+      return {};
+    }
+    return {ErrorCode::kFailedPrecondition,
+            "the row may be a repeated header (remove it) or an example whose cells equal the "
+            "column names (add a label column, which may be empty)"};
   }
 
   // Concatenated files may have different headers. The rows after one must not be read by the

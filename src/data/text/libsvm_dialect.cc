@@ -66,15 +66,33 @@ bool detect_label_weights(const std::vector<Tokens>& rows, const pb::InputSchema
          (absl::c_all_of(rows, is_weighted) && vary_in_label_and_weight(rows));
 }
 
-// Whether the row's first token is no feature, or none that the model could score.
+// Whether the row's first token is no feature. As an index, the label -1 is the intercept's key.
 bool starts_with_label(const Tokens& tokens, const pb::WeightDetection& detection) {
   const std::string_view head = get_head(tokens[0]);
   const std::optional<uint64_t> index = parse_feature_index(head);
   return !has_colon(tokens[0]) || !index ||
-         absl::c_linear_search(detection.absent_indexes(), *index) ||
+         (*index == UINT64_MAX && absl::c_linear_search(detection.absent_indexes(), *index)) ||
          absl::c_any_of(std::span(tokens).subspan(1), [&](std::string_view token) {
            return get_head(token) == head || absl::c_count(token, ':') > 1;
          });
+}
+
+// Whether too many rows start with an index that the model lacks for it to be a new feature. If all
+// do, both readings give the same predictions.
+bool start_with_absent_indexes(const std::vector<Tokens>& rows,
+                               const pb::WeightDetection& detection) {
+  constexpr double kMinRowShare = 0.1;
+  const auto has_absent_index = [&](const Tokens& tokens) {
+    return absl::c_linear_search(detection.absent_indexes(),
+                                 parse_feature_index(get_head(tokens[0])));
+  };
+  // A new feature would precede the feature with which the other rows start.
+  const auto replaces_first_feature = [&](const Tokens& tokens) {
+    return has_absent_index(tokens) &&
+           (tokens.size() == 1 || !is_weighted_label(tokens[1], detection.label_type()));
+  };
+  return absl::c_all_of(rows, has_absent_index) ||
+         absl::c_count_if(rows, replaces_first_feature) >= kMinRowShare * rows.size();
 }
 
 // As detect_label_weights, for rows that need no labels. The model's input had weights, but these
@@ -87,7 +105,7 @@ Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
     return !has_colon(tokens[0]) || is_weighted_label(tokens[0], detection.label_type());
   };
   if (!absl::c_all_of(rows, may_have_label)) return false;
-  if (rows.empty() || absl::c_any_of(rows, [&](const Tokens& tokens) {
+  if (start_with_absent_indexes(rows, detection) || absl::c_any_of(rows, [&](const Tokens& tokens) {
         return starts_with_label(tokens, detection);
       })) {
     return true;
@@ -102,8 +120,10 @@ Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
       return parse_number(get_tail(token)) == 1;
     });
   };
+  // Users and items have the value 1, whereas the indexes 0 and 1 of a click may have any.
   if (!detection.is_inherited() ||
-      (vary_in_label_and_weight(rows) && absl::c_all_of(rows, has_binary_features)))
+      (detection.label_type() == pb::LABEL_REAL && vary_in_label_and_weight(rows) &&
+       absl::c_all_of(rows, has_binary_features)))
     return true;
   return make_error(
       ErrorCode::kInvalidArgument,

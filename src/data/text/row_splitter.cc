@@ -8,6 +8,20 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 
+// Whether some separator in line is directly followed by a cell's text.
+bool has_unpadded_separator(std::string_view line, char separator) {
+  line = trim_line(line);
+  return std::ranges::adjacent_find(line, [&](char left, char right) {
+           return left == separator && right != ' ';
+         }) != line.end();
+}
+
+// Whether line has separators, and a space follows each, as in an address or a sentence.
+bool has_only_padded_separators(std::string_view line, char separator) {
+  return line.find(separator) != kNotFound && !trim_line(line).ends_with(separator) &&
+         !has_unpadded_separator(line, separator);
+}
+
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -66,13 +80,20 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
     const std::string_view line = take_line(text);
     return !trim_blanks(line).empty() && is_complete_row(line, label);
   };
+  // Without a label, only the spacing tells punctuation from this file's separators.
+  const char separator = separator_.front();
+  const bool checks_spacing =
+      !has_label_column() && (has_unpadded_separator(row.substr(0, row.find('\n')), separator) ||
+                              has_unpadded_separator(row.substr(row.rfind('\n') + 1), separator));
   std::string_view text = row;
   const bool is_first_complete = take_complete_row(text);
   bool is_previous_complete = false;
   size_t inner_count = 0;
   size_t complete_inner_count = 0;
   for (; text.find('\n') != kNotFound; ++inner_count) {
-    is_previous_complete = take_complete_row(text);
+    const bool is_prose =
+        checks_spacing && has_only_padded_separators(text.substr(0, text.find('\n')), separator);
+    is_previous_complete = take_complete_row(text) && !is_prose;
     // A line of a list, as in indented JSON, also ends with an empty cell.
     complete_inner_count += is_previous_complete && (label.empty() || get_label_cell() != "");
   }

@@ -34,6 +34,8 @@ class RowSplitter {
   // lines of row look like such rows.
   Status check_joined_lines(std::string_view row);
 
+  bool has_label_column() const { return label_index_.has_value(); }
+
   // Whether an unclosed quote is literal text. Most tab-separated files are never quoted.
   bool accepts_unclosed_quotes() const { return accepts_unclosed_quotes_; }
 

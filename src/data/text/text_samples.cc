@@ -102,7 +102,10 @@ Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeade
   ASSIGN_OR_RETURN(std::vector<std::string> windows,
                    read_windows(file, *source, header, sample_size));
   std::ranges::copy(reservoir.get_windows(), std::back_inserter(windows));
-  const NameList& names = header.layout.column_names();
+  NameList names = header.layout.column_names();
+  if (names.empty()) {
+    for (const Column& column : make_columns(schema, header.layout)) *names.Add() = column.name;
+  }
   TableSample sample;
   std::vector<ColumnSample*> columns;
   for (const std::string& name : names) columns.push_back(&sample[convert_to_lowercase(name)]);

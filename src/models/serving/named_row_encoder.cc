@@ -109,10 +109,13 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
                       "its training input had",
                       data::quote_text(cell.column));
   }
+  const auto convert_value = [&](const data::Cell& value) {
+    return cell.is_decimal ? encoder_.convert_decimal(column_index, value) : value;
+  };
   for (const data::Cell& element : cell.elements) {
-    RETURN_IF_ERROR(encoder_.add_element(column_index, element, builder));
+    RETURN_IF_ERROR(encoder_.add_element(column_index, convert_value(element), builder));
   }
-  return encoder_.add_cell(column_index, cell.value, builder);
+  return encoder_.add_cell(column_index, convert_value(cell.value), builder);
 }
 
 Status NamedRowEncoder::check_no_column_is_omitted(std::span<const Cell> row,
