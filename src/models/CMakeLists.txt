@@ -1,4 +1,5 @@
-spotps_add_library(models spotps_client spotps_table spotps_data nlohmann_json::nlohmann_json)
+spotps_add_library(models spotps_client spotps_table spotps_data nlohmann_json::nlohmann_json
+                   OpenSSL::Crypto)
 # Unlike a replica's arithmetic, a worker's may depend on the instruction set.
 set_source_files_properties(training/local_model.cc PROPERTIES COMPILE_OPTIONS -ffp-contract=fast)
 # GCC vectorizes a minimum of floats only if their comparison cannot trap.

@@ -1,10 +1,11 @@
 #include "models/workload_packing.h"
 
+#include <openssl/evp.h>
+#include <openssl/sha.h>
 #include <zstd.h>
 
 #include <algorithm>
 
-#include "base/file_system.h"
 #include "base/hash.h"
 #include "data/input_files.h"
 #include "object_store/directory.h"
@@ -14,16 +15,53 @@ namespace {
 
 // Leaves room for the rest of the JobSpec.
 constexpr size_t kMaxInlineBytes = 512 << 10;
+constexpr size_t kIvBytes = 16;
 
 std::string get_file_name(const pb::PackedWorkload& packed) {
-  return fmt::format(".workload-{:016x}.zst", packed.checksum());
+  return fmt::format(".workload-{:016x}.zst{}", packed.checksum(),
+                     packed.file_key().empty() ? "" : ".aes");
+}
+
+const unsigned char* get_unsigned_bytes(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+std::string compute_sha256(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(get_unsigned_bytes(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
+  return digest;
+}
+
+// Encrypts or decrypts input with AES-256-CTR.
+Result<std::string> apply_cipher(std::string_view key, std::string_view iv,
+                                 std::string_view input) {
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(
+      EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  std::string output(input.size(), '\0');
+  int output_size = 0;
+  if (key.size() != SHA256_DIGEST_LENGTH || iv.size() != kIvBytes || !context ||
+      EVP_EncryptInit_ex(context.get(), EVP_aes_256_ctr(), nullptr, get_unsigned_bytes(key),
+                         get_unsigned_bytes(iv)) != 1 ||
+      EVP_EncryptUpdate(context.get(), reinterpret_cast<unsigned char*>(output.data()),
+                        &output_size, get_unsigned_bytes(input),
+                        static_cast<int>(input.size())) != 1) {
+    return make_error(
+        ErrorCode::kDataLoss,
+        "AES-256-CTR failed for the job's file list, with a key of {} bytes and an IV of {}",
+        key.size(), iv.size());
+  }
+  return output;
 }
 
 Result<std::string> read_workload_file(const pb::PackedWorkload& packed,
                                        const object_store::RetryPolicy& retry) {
   ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(packed.directory(), retry));
   Result<std::string> frame = directory->read_file(get_file_name(packed));
-  if (frame.ok()) return frame;
+  if (frame.ok()) {
+    if (packed.file_key().empty()) return frame;
+    const std::string iv = frame->substr(0, kIvBytes);
+    return apply_cipher(packed.file_key(), iv, std::string_view(*frame).substr(iv.size()));
+  }
   return make_error(
       frame.status().code(),
       "{}; it lists the job's input files, so every worker must be able to read --output",
@@ -75,10 +113,15 @@ Result<std::string> pack_workload(const std::string& serialized_workload,
   }
   packed.set_directory(directory);
   ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
-  const std::string name = get_file_name(packed);
-  RETURN_IF_ERROR(!object_store::is_url(directory) && has_secrets(serialized_workload)
-                      ? base::write_private_file(files->locate_file(name), frame)
-                      : files->write_file(name, frame));
+  if (has_secrets(serialized_workload)) {
+    // Workers of any user must read the file, and only they get the key. It is derived from the
+    // workload, so that a resume does not change the job's specification.
+    packed.set_file_key(compute_sha256(serialized_workload));
+    const std::string iv = compute_sha256(frame).substr(0, kIvBytes);
+    ASSIGN_OR_RETURN(const std::string ciphertext, apply_cipher(packed.file_key(), iv, frame));
+    frame = iv + ciphertext;
+  }
+  RETURN_IF_ERROR(files->write_file(get_file_name(packed), frame));
   // Concatenated messages are parsed as one.
   return summarize_workload(serialized_workload) + workload.SerializeAsString();
 }

@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import random
 import shutil
 import stat
 import sys
@@ -229,3 +230,24 @@ def test_other_users_cannot_read_the_secrets_of_a_url(storage, start_train, opti
     assert b"secret-" in (train.output_directory / "cluster" / "job.pb").read_bytes()
     assert [path for path in list_readable_files(train.output_directory)
             if b"secret-" in path.read_bytes()] == []
+
+
+def test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask(storage, cluster, tmp_path):
+    """Workers of another user must be able to open the file."""
+    generator = random.Random(1)
+    lines = ["[submit]"]
+    for index in range(200):
+        storage.put_object(f"/part-{index}", make_rows(1))
+        lines.append(
+            f"data = {storage.url}/part-{index}?Signature={generator.randbytes(3000).hex()}")
+    (tmp_path / "job.conf").write_text("\n".join(lines))
+    arguments = ["--config", tmp_path / "job.conf", "--model", "integer", "--output",
+                 tmp_path / "out"]
+    cluster.abandon_job(*arguments)
+    (list_path,) = (tmp_path / "out").glob(".workload-*")
+    assert list_path.stat().st_mode & 0o044 == (tmp_path / "job.conf").stat().st_mode & 0o044
+    zstd_magic = bytes.fromhex("28b52ffd")
+    assert zstd_magic not in list_path.read_bytes()[:32]
+    cluster.run_job(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 2000}
+    assert not list_path.exists()
