@@ -5,12 +5,19 @@
 - **Area:** Jobs
 - **Found by:** the review of the journal
 - **Test:** `tests/cluster/test_input_verification.py::test_partition_of_a_delta_table_with_an_unlistable_root_is_refused`
-- **Known issue:** A partition of a Delta Lake or Hudi table whose log may not be read, or of an Iceberg table whose root may not be listed, is read with its deleted rows.
+- **Known issue:** If its root may not be listed, a partition of a Delta Lake table whose log may not be read, or of an Iceberg table without readable metadata of a Hadoop catalog, is read with its deleted rows.
 
 Reproduced with a mock whose policy allows listing only the partition. A denied listing counted as "no table".
 
-The usual files of a Delta Lake or Hudi log are now read by name, which finds the table if only the listing is restricted. If
-reading is restricted too, the permitted responses are the same as for a plain directory, so nothing can detect it short of
-refusing every restricted bucket. That case of the test is expected to fail. Iceberg has no file of a fixed name.
+The usual files of a Delta Lake or Hudi log, and of an Iceberg table with a Hadoop catalog, are now read by name, which finds the table
+if only the listing is restricted. A Hudi partition is also recognized by its own `.hoodie_partition_metadata`, with no access to the
+root (`test_other_tables_with_an_unlistable_root_are_refused`).
 
-**Cost:** up to six more requests for each ancestor prefix that may not be listed.
+No complete fix exists for the rest. Delta Lake's `CONVERT TO DELTA` and Iceberg's `add_files` adopt a plain directory without
+changing its files, and a later deletion of a whole file writes only to the log. If the log may not be read, or has random names as in
+Iceberg's other catalogs, every permitted response is therefore the same as for a plain directory, which must be read in a bucket that
+restricts listing to a prefix. That case of the test is expected to fail. Some writers leave hints in Parquet footers; those are not
+used, since they also remain in plain copies of a table's current files.
+
+**Cost:** up to ten more requests for each ancestor prefix that may not be listed, and one more listing of each directory that is local
+or is selected by a pattern of file names. A copy of a Hudi partition that keeps the marker is refused too.

@@ -14,6 +14,10 @@ tuning. `train` ignores new files, and so does `submit` if the path of a convert
 Otherwise `submit` refuses new files, and names one. 0.1.0 did not record `--output`, so the job's own command cannot be told from
 the next night's on a growing directory, which must not get this model. The output directory's age was considered as evidence, but
 a scheduler may create it early. Moving the file away finishes the job (`test_submit_names_a_new_file_that_may_be_a_later_night`).
-`test_submit_ignores_a_new_file` is expected to fail.
+
+No fix is possible. For input without conversions, `submit` of 0.1.0 passes `--output` neither to the plan nor to the cluster, and writes
+no file there before the export. Let `a/` and `b/` be empty directories: the cluster and the disks are then the same whether the job had
+`--output a` or `--output b`. After a file is added, the command with `--output a` must get the job's model in the first case, and must not
+in the second. Any rule fails one of them, and the refusal loses nothing. `test_submit_ignores_a_new_file` is expected to fail.
 
 **Cost:** none.

@@ -55,10 +55,18 @@ class LocalMarkerLookup final : public MarkerLookup {
     return is_accessible(directory, F_OK);
   }
 
-  Result<std::vector<std::string>> list_names(const std::string& directory,
-                                              const std::string& prefix) override {
+  Result<std::vector<std::string>> list_names(
+      const std::string& directory, const std::string& prefix,
+      const std::vector<std::string>& usual_names) override {
     ASSIGN_OR_RETURN(const bool is_readable, is_accessible(directory, R_OK));
-    if (!is_readable) return std::vector<std::string>();
+    if (!is_readable) {
+      std::vector<std::string> names;
+      for (const std::string& name : usual_names) {
+        ASSIGN_OR_RETURN(const bool exists, is_accessible(directory + name, F_OK));
+        if (exists) names.push_back(name);
+      }
+      return names;
+    }
     ASSIGN_OR_RETURN(auto names, base::get_posix_file_system().list_directory(directory));
     std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
     return names;

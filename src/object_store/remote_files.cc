@@ -143,26 +143,36 @@ class S3MarkerLookup final : public MarkerLookup {
     const auto objects = list_first_page(directory);
     if (objects.ok()) return !objects->empty();
     if (objects.status().code() != ErrorCode::kPermissionDenied) return objects.status();
-    for (const std::string& name : usual_names) {
-      const Result<FileInfo> file = describe_remote_file(directory + name, retry_);
-      if (file.ok()) return true;
-      if (file.status().code() == ErrorCode::kUnavailable) return file.status();
-    }
-    return false;
+    ASSIGN_OR_RETURN(const auto names, select_readable_names(directory, usual_names));
+    return !names.empty();
   }
 
-  Result<std::vector<std::string>> list_names(const std::string& directory,
-                                              const std::string& prefix) override {
+  Result<std::vector<std::string>> list_names(
+      const std::string& directory, const std::string& prefix,
+      const std::vector<std::string>& usual_names) override {
     const std::string url = directory + prefix;
     if (url.starts_with(listed_prefix_)) return select_names(objects_, url, directory.size());
     const auto objects = prefix.empty() ? list_first_page(url) : list_s3_prefix(url, retry_);
     // A policy may allow listing only under the input's prefix.
-    if (objects.status().code() == ErrorCode::kPermissionDenied) return std::vector<std::string>();
+    if (objects.status().code() == ErrorCode::kPermissionDenied) {
+      return select_readable_names(directory, usual_names);
+    }
     RETURN_IF_ERROR(objects.status());
     return select_names(*objects, url, directory.size());
   }
 
  private:
+  Result<std::vector<std::string>> select_readable_names(
+      const std::string& directory, const std::vector<std::string>& names) const {
+    std::vector<std::string> readable_names;
+    for (const std::string& name : names) {
+      const Result<FileInfo> file = describe_remote_file(directory + name, retry_);
+      if (file.ok()) readable_names.push_back(name);
+      if (file.status().code() == ErrorCode::kUnavailable) return file.status();
+    }
+    return readable_names;
+  }
+
   Result<std::vector<FileInfo>> list_first_page(const std::string& url) const {
     ASSIGN_OR_RETURN(S3ListPage page, fetch_list_page(url, "", retry_));
     return std::move(page.files);

@@ -11,6 +11,8 @@
 namespace spotps::object_store {
 namespace {
 
+constexpr const char* kIcebergHintName = "version-hint.text";
+
 Status make_table_error(const std::string& directory, std::string_view format,
                         std::string_view marker, std::string_view listing_method) {
   return make_error(
@@ -21,9 +23,14 @@ Status make_table_error(const std::string& directory, std::string_view format,
       directory, format, marker, listing_method);
 }
 
+Status make_hudi_error(const std::string& directory, std::string_view marker) {
+  return make_table_error(directory, "a Hudi", marker,
+                          "the distinct values of _hoodie_file_name, if it is copy-on-write");
+}
+
 // Manifests can precede the table's metadata files in a listing.
 bool is_iceberg_metadata(const std::string& name) {
-  return name.find(".metadata.json") != std::string::npos ||
+  return name == kIcebergHintName || name.find(".metadata.json") != std::string::npos ||
          (name.ends_with(".avro") && (name.starts_with("snap-") || name.ends_with("-m0.avro")));
 }
 
@@ -37,13 +44,19 @@ Status check_is_not_table_root(const std::string& directory, MarkerLookup& marke
   }
   ASSIGN_OR_RETURN(const bool is_hudi,
                    markers.has_directory(directory + ".hoodie/", {"hoodie.properties"}));
-  if (!is_hudi) return {};
-  return make_table_error(directory, "a Hudi", ".hoodie/",
-                          "the distinct values of _hoodie_file_name, if it is copy-on-write");
+  return is_hudi ? make_hudi_error(directory, ".hoodie/") : Status();
+}
+
+// Needs no access to the table's root.
+Status check_is_not_hudi_partition(const std::string& directory, MarkerLookup& markers) {
+  ASSIGN_OR_RETURN(const auto names,
+                   markers.list_names(directory, ".hoodie_partition_metadata", {}));
+  return names.empty() ? Status() : make_hudi_error(directory, names.front());
 }
 
 Status check_is_not_iceberg_root(const std::string& directory, MarkerLookup& markers) {
-  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory + "metadata/", ""));
+  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory + "metadata/", "",
+                                                        {"v1.metadata.json", kIcebergHintName}));
   const auto name = std::ranges::find_if(names, is_iceberg_metadata);
   if (name == names.end()) return {};
   return make_table_error(directory, "an Iceberg", "metadata/" + *name,
@@ -102,7 +115,7 @@ Status check_databricks_commits(const std::string& directory,
                                 const std::set<std::string>& file_names, MarkerLookup& markers) {
   const std::string started_prefix = "_started_";
   const std::string committed_prefix = "_committed_";
-  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory, "_"));
+  ASSIGN_OR_RETURN(const auto names, markers.list_names(directory, "_", {}));
   const std::set<std::string> marker_names(names.begin(), names.end());
   std::set<std::string> transaction_ids;
   for (const std::string& name : file_names) transaction_ids.insert(get_transaction_id(name));
@@ -132,6 +145,7 @@ Status check_files_are_not_in_tables(const std::vector<std::string>& locations,
   std::set<std::string> checked_directories;
   for (const auto& [directory, file_names] : names_by_directory) {
     RETURN_IF_ERROR(check_ancestors(directory, markers, checked_directories));
+    RETURN_IF_ERROR(check_is_not_hudi_partition(directory, markers));
     RETURN_IF_ERROR(check_databricks_commits(directory, file_names, markers));
   }
   return {};

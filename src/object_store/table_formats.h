@@ -18,9 +18,11 @@ class MarkerLookup {
                                      const std::vector<std::string>& usual_names) = 0;
 
   // Returns the names in directory that start with prefix; for an empty prefix, possibly only the
-  // first page of a listing.
-  virtual Result<std::vector<std::string>> list_names(const std::string& directory,
-                                                      const std::string& prefix) = 0;
+  // first page of a listing. If directory may not be listed, returns those of usual_names that may
+  // be read.
+  virtual Result<std::vector<std::string>> list_names(
+      const std::string& directory, const std::string& prefix,
+      const std::vector<std::string>& usual_names) = 0;
 };
 
 // Returns kInvalidArgument if one of the files, which are absolute paths or s3:// URLs, belongs to

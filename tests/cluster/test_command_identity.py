@@ -3,7 +3,6 @@
 import gzip
 import json
 import random
-import random
 import shutil
 import stat
 import sys

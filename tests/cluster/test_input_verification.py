@@ -40,6 +40,22 @@ def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, 
     assert "is a Delta Lake table" in result.stderr
 
 
+@pytest.mark.parametrize("marker, expected_text", [
+    ("data/day=1/.hoodie_partition_metadata", "is a Hudi table"),
+    ("data/day=1/.hoodie_partition_metadata.parquet", "is a Hudi table"),
+    ("metadata/version-hint.text", "is an Iceberg table"),
+    ("metadata/v1.metadata.json", "is an Iceberg table"),
+    ("metadata/columns.json", "wrote 10 rows")])
+def test_other_tables_with_an_unlistable_root_are_refused(storage, tmp_path, marker, expected_text):
+    storage.put_object(f"/bucket/table/{marker}", b"1")
+    storage.put_object("/bucket/table/data/day=1/part", make_rows(1))
+    storage.select_request_fault = lambda request: \
+        "deny" if "list-type" in request.path and "day" not in request.path else None
+    result = run_spotps("convert", "--data", "s3://bucket/table/data/day=1/", "--output",
+                        tmp_path / "out", check=False)
+    assert expected_text in result.stderr
+
+
 @pytest.mark.parametrize("copy_time", [1_700_000_000, 1_700_000_000.5], ids=["archive", "exact"])
 def test_copy_that_differs_outside_the_samples_is_not_trained_on(start_spotps, tmp_path, copy_time):
     """Among 500 files, one of 1.2 MB is large enough that release 0.3.0 only sampled it."""
