@@ -15,7 +15,7 @@ then name both and wait, and such a disk joins a running cluster only under the 
 disks](coordinator-joins-other-cluster.md). Letting two logs outvote one was rejected, because two old disks could then
 outrank the branch.
 
-A restore of all three directories from a backup records no branch, as it cannot be told from a restart. The manual says
-to restore all three.
+A restore of all three directories from a backup records no branch, as it cannot be told from a restart. The
+[lineage](disk-from-before-restore-outranks-log.md) covers it.
 
 **Cost:** availability: diverged logs wait for an operator to empty a directory, as `recover` advises.

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace spotps::etcd {
+namespace {
+
+constexpr int kMaxLineageLength = 64;
+
+}  // namespace
 
 bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier) {
   const int shared_count = earlier.branches_size();
@@ -14,6 +19,25 @@ bool continues_history(const pb::MembershipRecords& later, const pb::MembershipR
   }
   return later.branches_size() == shared_count ||
          earlier.seed_term() < later.branches(shared_count).seed_term();
+}
+
+bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other) {
+  const auto& other_lineage = other.records().lineage();
+  const auto writer = std::find_if(
+      other_lineage.rbegin(), other_lineage.rend(),
+      [&other](const pb::SeedOrigin& seed) { return seed.write_count() < other.write_count(); });
+  return writer == other_lineage.rend() ||
+         std::ranges::count(records.lineage(), writer->nonce(), &pb::SeedOrigin::nonce) > 0;
+}
+
+void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity) {
+  auto& lineage = *identity.mutable_lineage();
+  lineage = source.records().lineage();
+  if (lineage.size() == kMaxLineageLength) lineage.erase(lineage.begin());
+  pb::SeedOrigin& seed = *lineage.Add();
+  seed.set_seed_term(identity.seed_term());
+  seed.set_nonce(identity.seed_nonce());
+  seed.set_write_count(source.write_count());
 }
 
 std::string describe_history(const pb::MembershipRecords& records) {

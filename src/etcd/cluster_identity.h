@@ -15,6 +15,13 @@ namespace spotps::etcd {
 // seed term has superseded it. Otherwise their log positions are not comparable.
 bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier);
 
+// Returns false if `other` has writes from a seed that `records` does not descend from. Seed terms
+// cannot order such logs, because a restore from a backup repeats them.
+bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other);
+
+// Sets the lineage of identity, which is that of a seed that imports source.
+void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity);
+
 // For messages.
 std::string describe_history(const pb::MembershipRecords& records);
 

@@ -102,6 +102,7 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
     RETURN_IF_ERROR(mark_as_voter(log->directory, log->summary.records()));
     if (freshest.directory.empty() ||
         !continues_history(freshest.summary.records(), log->summary.records()) ||
+        !descends_from_last_writer(freshest.summary.records(), log->summary) ||
         get_log_position(log->summary) >= get_log_position(freshest.summary)) {
       freshest = *std::move(log);
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "etcd/cluster_identity.h"
@@ -29,6 +30,8 @@ constexpr int kLeaderlessElectionCount = 6;
 // A member that serves no read is replaced, if its peers work. The count exempts a paused machine.
 constexpr base::Duration kHungMemberTimeout = 2 * rpc::kReassignmentDeadline;
 constexpr int kMaxFailedReadCount = 10;
+// etcd's errors if the cluster's version was raised before, or during, a member's start.
+constexpr std::array kVersionErrors = {"incompatible with current running cluster", "downgrade"};
 
 bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
@@ -128,8 +131,10 @@ void MemberSupervisor::set_identity(const pb::MembershipRecords& identity) {
 }
 
 Status MemberSupervisor::run() {
+  bool needs_new_cluster = false;
   for (int failure_count = 0; !stop_token_.stop_requested();) {
-    Status status = start_member();
+    Status status = start_member(needs_new_cluster);
+    needs_new_cluster = is_etcd_too_old(status);
     if (status.ok()) {
       failure_count = 0;
       monitor_member();
@@ -151,14 +156,30 @@ Status MemberSupervisor::run() {
   return {};
 }
 
-// Returns OK when the member is a voter.
-Status MemberSupervisor::start_member() {
+// etcd raises the cluster's version while it has no member of the earlier series, as happens
+// briefly in replace_member. start_status is a result of start_member.
+bool MemberSupervisor::is_etcd_too_old(const Status& start_status) const {
+  if (std::ranges::none_of(kVersionErrors, [&](const char* text) {
+        return start_status.message().find(text) != std::string::npos;
+      })) {
+    return false;
+  }
+  const Result<MemberReports> reports = collect_peer_reports();
+  return reports.ok() && std::ranges::all_of(*reports, [this](const auto& entry) {
+           return entry.second.etcd_series() > etcd_series_;
+         });
+}
+
+// Returns OK when the member is a voter. With needs_new_cluster, it waits for a new seed for up to
+// rpc::kRecoveryTimeout before it joins the running cluster.
+Status MemberSupervisor::start_member(bool needs_new_cluster) {
+  // A package upgrade can replace the executable under a running coordinator.
+  ASSIGN_OR_RETURN(etcd_series_, read_etcd_series(options_.executable));
   pb::MemberReport report = make_running_report();
   report.set_is_stopped(true);
   report.set_stop_nonce(generate_nonce());
-  // A package upgrade can replace the executable under a running coordinator.
-  ASSIGN_OR_RETURN(const uint32_t etcd_series, read_etcd_series(options_.executable));
-  report.set_etcd_series(etcd_series);
+  report.set_needs_new_cluster(needs_new_cluster);
+  const uint64_t initial_term = service_->get_seed_term();
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
   report.set_is_inspected(directories.empty());
   log_entries_.reset();
@@ -169,7 +190,9 @@ Status MemberSupervisor::start_member() {
   for (base::TimePoint warning_time = start_time + rpc::kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
-    if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok()) {
+    const bool awaits_seed = needs_new_cluster && accepted_term == initial_term &&
+                             steady_clock::now() < start_time + rpc::kRecoveryTimeout;
+    if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok() && !awaits_seed) {
       quorum->set_timeout(kMembershipChangeTimeout);
       const auto addition = replace_member(*quorum, report.stop_nonce());
       if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
@@ -218,6 +241,10 @@ void MemberSupervisor::monitor_member() {
       last_leader_time = steady_clock::now();
       if (is_superseded_seed(*client, records)) {
         spdlog::warn("a later etcd seed was proposed: stopping this member");
+        return;
+      }
+      if (records.ok() && records->has_joining_member() && does_peer_need_new_cluster()) {
+        spdlog::warn("a peer's etcd is too old to join: stopping this member, to restart etcd");
         return;
       }
       if (const Status error = verify_after_membership_change(*client, member_ids);
@@ -453,6 +480,7 @@ Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
   const pb::MemberReport& source_report = reports.at(source);
   SeedContents contents{.identity = make_seed_identity(reports, source_report, options_),
                         .entries = log_entries_};
+  extend_lineage(source_report.log(), contents.identity);
   if (source != options_.address && source_report.has_log()) {
     ASSIGN_OR_RETURN(contents.entries,
                      fetch_log_entries(source, credentials_directory_, source_report));
@@ -513,6 +541,13 @@ bool MemberSupervisor::is_superseded_seed(EtcdClient& client,
         return report.ok() && report->seed_term() > own_term &&
                std::ranges::equal(report->coordinator_addresses(), options_.coordinator_addresses);
       });
+}
+
+bool MemberSupervisor::does_peer_need_new_cluster() const {
+  const Result<MemberReports> reports = collect_peer_reports();
+  return reports.ok() && std::ranges::any_of(*reports, [](const auto& entry) {
+           return entry.second.needs_new_cluster();
+         });
 }
 
 bool MemberSupervisor::do_peers_have_leader() const {
@@ -613,6 +648,7 @@ pb::MemberReport MemberSupervisor::make_running_report(bool has_leader) const {
   report.mutable_coordinator_addresses()->Assign(options_.coordinator_addresses.begin(),
                                                  options_.coordinator_addresses.end());
   report.set_has_leader(has_leader);
+  report.set_etcd_series(etcd_series_);
   return report;
 }
 

@@ -55,7 +55,8 @@ class MemberSupervisor {
   MemberSupervisor(MemberOptions options, std::string credentials_directory);
 
   Status run();
-  Status start_member();
+  bool is_etcd_too_old(const Status& start_status) const;
+  Status start_member(bool needs_new_cluster);
   void monitor_member();
 
   Result<EtcdClient> connect_to_quorum(uint64_t min_seed_term) const;
@@ -72,6 +73,7 @@ class MemberSupervisor {
   Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
   Status start_seed(const SeedContents& contents);
   bool is_superseded_seed(EtcdClient& client, const Result<pb::MembershipRecords>& records) const;
+  bool does_peer_need_new_cluster() const;
   bool do_peers_have_leader() const;
   bool is_restart_pending() const;
   bool is_quorum_lost(EtcdClient& client) const;
@@ -91,6 +93,7 @@ class MemberSupervisor {
   std::vector<std::string> peer_addresses_;
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
+  uint32_t etcd_series_ = 0;  // At the last start_member.
   std::optional<base::TimePoint> yield_deadline_;
   SharedEntries log_entries_;  // Of the published report's log.
   mutable std::mutex identity_mutex_;

@@ -46,14 +46,16 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
   for (const auto& [address, report] : reports) {
     const pb::MembershipRecords& records = report.log().records();
     if (!report.has_log() || records.cluster_id() != seed_records.cluster_id() ||
-        continues_history(seed_records, records)) {
+        (continues_history(seed_records, records) &&
+         descends_from_last_writer(seed_records, report.log()))) {
       continue;
     }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the etcd logs have diverged: {} has {}, and {} has {}. Start each "
-                      "coordinator that the last `spotps recover` declared lost, and that has not "
-                      "rejoined since, with an empty directory",
-                      seed, describe_history(seed_records), address, describe_history(records));
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the etcd logs have diverged: {} has {}, and {} has {}. Start each "
+        "coordinator that the last `spotps recover` declared lost, and that has not "
+        "rejoined since, or whose disk is from before a restore, with an empty directory",
+        seed, describe_history(seed_records), address, describe_history(records));
   }
   return seed;
 }

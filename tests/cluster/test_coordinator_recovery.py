@@ -183,6 +183,39 @@ def test_discarded_log_does_not_outrank_a_recovery_from_one_disk(group):
     group.check_keys()
 
 
+def restart_and_write(group):
+    group.kill(0, 1, 2)
+    start_and_write(group)
+    wait_until(lambda: get_status(group.address_list))
+
+
+def test_disk_from_before_a_restore_does_not_outrank_later_writes(group, tmp_path):
+    start_and_write(group)
+    group.check_keys()
+    backup_count = group.acknowledged_count
+    for index in range(3):
+        group.save_disk(index)
+    restart_and_write(group)
+    restart_and_write(group)
+    group.kill(0, 1, 2)
+    shutil.copytree(group.data_directories[2], tmp_path / "discarded", copy_function=os.link)
+    for index in range(3):
+        group.restore_disk(index)
+    group.acknowledged_count = backup_count
+    start_and_write(group)
+    wait_until(lambda: get_status(group.address_list))
+    group.kill(0, 1, 2)
+    group.erase_disk(2)
+    os.rename(tmp_path / "discarded", group.data_directories[2])
+    group.start(0, 1, 2)
+    text = wait_for_log_text(group.processes[0], "has joined", "logs have diverged")
+    assert text != "has joined"
+    group.kill(2)
+    group.erase_disk(2)
+    group.start(2)
+    group.check_keys()
+
+
 def test_seed_has_the_earliest_etcd_version(group, tmp_path, monkeypatch):
     """Coordinator 0 has the only log. It runs etcd 3.5 if `tools/unpack-etcd trixie` has run."""
     start_and_write(group)

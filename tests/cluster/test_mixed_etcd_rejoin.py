@@ -18,8 +18,6 @@ def read_cluster_version(address):
     return json.load(connection.getresponse())["etcdcluster"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="etcd raises the cluster's version while the 3.4 member is removed")
 def test_earlier_etcd_rejoins_after_an_interrupted_replacement(start_spotps, tmp_path, monkeypatch):
     if not ETCD_35_PATH.exists() or b": 3.4." not in subprocess.check_output(["etcd", "--version"]):
         pytest.skip("requires etcd 3.4 in PATH, and `tools/unpack-etcd trixie`")
@@ -29,6 +27,7 @@ def test_earlier_etcd_rejoins_after_an_interrupted_replacement(start_spotps, tmp
         group.start(0, 1)
     group.start(2)
     member_id = group.wait_for_voters()[2]
+    group.write_keys(0)
     group.kill(2)
     # The first step of a rejoin. The coordinator dies before it adds its new member.
     wait_until(lambda: group.run_etcdctl(0, "member", "remove", f"{member_id:x}"))
@@ -36,5 +35,7 @@ def test_earlier_etcd_rejoins_after_an_interrupted_replacement(start_spotps, tmp
 
     group.start(2)
     process = group.processes[2]
-    wait_until(lambda: "has joined" in process.read_log() or not process.is_running())
+    wait_until(lambda: group.run_etcdctl(2, "get", "x", timeout_seconds=1)
+               or not process.is_running())
     assert process.is_running()
+    group.check_keys()

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "etcd/cluster_identity.h"
+
 namespace spotps::etcd {
 namespace {
 
@@ -34,10 +36,23 @@ pb::MemberReport make_branch_report(uint64_t seed_term, uint64_t branch_term, ui
   return report;
 }
 
+// Returns the log of a seed that has imported source, and then made write_count writes.
+pb::MemberReport make_seeded_report(const pb::MemberReport& source, uint64_t seed_term,
+                                    uint64_t nonce, uint64_t write_count) {
+  pb::MemberReport report = make_log_report(seed_term, 5);
+  pb::LogSummary& log = *report.mutable_log();
+  log.mutable_records()->set_seed_nonce(nonce);
+  extend_lineage(source.log(), *log.mutable_records());
+  log.set_write_count(source.log().write_count() + write_count);
+  return report;
+}
+
 TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
   const pb::MemberReport empty = make_empty_report();
   pb::MemberReport corrupt = empty;
   corrupt.set_has_corrupt_log(true);
+  const pb::MemberReport backup = make_seeded_report(empty, 0, 1, 10);
+  const pb::MemberReport restored = make_seeded_report(backup, 1, 2, 3);
   const struct {
     const char* name;
     pb::MemberReport a, b, c;
@@ -64,6 +79,13 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
       {"one branch", make_branch_report(3, 3, 1), make_branch_report(4, 3, 1), empty, "b"},
       {"a branch missed a seed", make_log_report(3, 99), empty, make_branch_report(3, 3, 1), ""},
       {"a seed missed a branch", make_log_report(4, 9), empty, make_branch_report(3, 3, 1), ""},
+      {"ancestor", make_seeded_report(empty, 0, 1, 99), restored, empty, "b"},
+      {"repeated seed term", make_seeded_report(backup, 1, 3, 99), restored, restored, ""},
+      {"higher term before a restore", make_seeded_report(backup, 5, 3, 1), restored, restored, ""},
+      {"inherited writes", make_seeded_report(backup, 5, 3, 1),
+       make_seeded_report(restored, 2, 4, 0), empty, ""},
+      {"abandoned seed", make_seeded_report(backup, 1, 3, 0), make_seeded_report(backup, 2, 4, 1),
+       empty, "b"},
       {"two branches", make_branch_report(4, 3, 2), empty, make_branch_report(3, 3, 1), ""},
   };
   for (const auto& test_case : test_cases) {
