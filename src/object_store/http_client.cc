@@ -344,7 +344,8 @@ HttpAttempt send_request_once(const HttpRequest& request) {
 }
 
 Status make_http_error(const HttpResponse& response) {
-  ErrorCode code = response.status_code == 404 ? ErrorCode::kNotFound : ErrorCode::kIoError;
+  ErrorCode code = response.status_code == 404 || response.status_code == 410 ? ErrorCode::kNotFound
+                                                                              : ErrorCode::kIoError;
   // An expired signed URL of Cloud Storage, or of S3 with temporary credentials, has status 400.
   if (response.status_code == 401 || response.status_code == 403 ||
       response.has_aws_error_code("ExpiredToken")) {

@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
@@ -101,6 +102,17 @@ void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) 
       *workload.add_rowless_files() = file;
     }
   }
+}
+
+uint64_t hash_file_lists(const pb::Workload& workload) {
+  uint64_t hash = workload.manifest().files_size();
+  for (const pb::Manifest* manifest : {&workload.manifest(), &workload.validation_manifest()}) {
+    for (const pb::InputFile& file : manifest->files()) {
+      const auto [identity, byte_count, version] = identify_version(data::get_source_file(file));
+      hash = base::hash_bytes(fmt::format("{} {} {}", identity, byte_count, version), hash);
+    }
+  }
+  return hash;
 }
 
 void adopt_equivalent_urls(const std::vector<std::string>& locations,
@@ -229,7 +241,7 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
 }
 
 Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& workload,
-                                bool is_sealed) {
+                                bool is_sealed, bool was_verified) {
   const std::vector<const pb::InputFile*> files = list_stored_files(workload);
   if (files.empty()) return {};
   ASSIGN_OR_RETURN(const std::set<FileVersion> listed_versions,
@@ -243,6 +255,11 @@ Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& w
     const bool has_rows = std::cmp_less(index, workload.manifest().files_size());
     Status error = has_rows ? check_file_is_unchanged(file, options.stop_token)
                             : check_is_still_rowless(file, workload.manifest());
+    // Servers also answer 403 or 400 for a deleted file, and HTTP has no listing that could tell.
+    if (was_verified && file.location().starts_with("http") &&
+        (error.code() == ErrorCode::kPermissionDenied || error.code() == ErrorCode::kIoError)) {
+      return Status();
+    }
     if (error.code() != ErrorCode::kNotFound && !is_expired_url(file.location(), error)) {
       return error;
     }
@@ -256,7 +273,8 @@ Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& w
 
 Status check_input_before_publishing(const RunOptions& options, const pb::JobSpec& spec,
                                      const pb::Workload& workload) {
-  const Status error = check_input_is_unchanged(options, workload, /*is_sealed=*/true);
+  const Status error =
+      check_input_is_unchanged(options, workload, /*is_sealed=*/true, /*was_verified=*/true);
   if (error.ok()) return {};
   if (error.code() != ErrorCode::kFailedPrecondition) {
     return make_unverified_input_error(spec, error);

@@ -9,6 +9,9 @@ namespace spotps::submit {
 // Records the listed files of --data that workload's manifest omits.
 void add_rowless_files(const data::InputOptions& input, pb::Workload& workload);
 
+// Returns the value of Workload.file_list_hash.
+uint64_t hash_file_lists(const pb::Workload& workload);
+
 // Gives each of files the URL among locations that differs from its own in the query, and answers
 // with its size and ETag. That is a signature of an unknown scheme.
 void adopt_equivalent_urls(const std::vector<std::string>& locations,
@@ -41,8 +44,10 @@ Status check_input_is_not_replaced(const JobCommand& command, const pb::JobSpec&
 
 // Returns kFailedPrecondition if an input file has changed. A deleted file or an
 // expired URL is no error, as the workers may have finished it; unless is_sealed, it is logged.
+// If was_verified, this command's input is known to be the job's, and a refused HTTP URL is no
+// error either.
 Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& workload,
-                                bool is_sealed);
+                                bool is_sealed, bool was_verified = false);
 
 // As check_input_is_unchanged, with advice for a job whose training has just ended.
 Status check_input_before_publishing(const RunOptions& options, const pb::JobSpec& spec,

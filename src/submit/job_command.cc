@@ -4,13 +4,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fnmatch.h>
 
+#include <cstring>
 #include <filesystem>
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
+#include "object_store/directory.h"
 #include "object_store/file_patterns.h"
 #include "submit/planning/job_settings.h"
 
@@ -36,20 +39,71 @@ std::string get_parameter_name(const std::string& parameter) {
   return absl::AsciiStrToLower(parameter.substr(0, parameter.find('=')));
 }
 
+bool is_absent(const std::string& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
+// The files that commands write in --output, as patterns of fnmatch.
+constexpr const char* kOutputFilePatterns[] = {"/converted-input/*",
+                                               "/converted-validation/*",
+                                               "/cluster/input/*.spotps*",
+                                               "/cluster/job.pb*",
+                                               "/cluster/layout.json*",
+                                               "/cluster/credentials/*",
+                                               "/cluster/coordinator-[0-9]*/*",
+                                               "/cluster/server-[0-9]*/*",
+                                               "/cluster.json",
+                                               "/logs/coordinator-[0-9]*.log",
+                                               "/logs/server-[0-9]*.log",
+                                               "/logs/worker-[0-9]*.log",
+                                               "/model/*.npy",
+                                               "/model/model.json",
+                                               "/model.partial/*",
+                                               "/rejected-model/*",
+                                               "/commits.tsv",
+                                               "/report.json"};
+
+bool is_output_file(const std::string& location, const RunOptions& run) {
+  return std::ranges::any_of(kOutputFilePatterns, [&](const char* pattern) {
+    const std::string_view prefix(pattern, std::strcspn(pattern, "*["));
+    const size_t index = location.rfind(prefix);
+    if (index == std::string::npos || ::fnmatch(pattern, location.c_str() + index, 0) != 0) {
+      return false;
+    }
+    const std::string directory = location.substr(0, index + 1);
+    // These may be the user's, unless `train` has run in the directory.
+    if ((prefix.starts_with("/logs/") || prefix.starts_with("/cluster/server-")) &&
+        is_absent(directory + "logs/coordinator-0.log")) {
+      return false;
+    }
+    std::error_code error;
+    return object_store::is_url(directory)
+               ? directory == object_store::join_location(run.output_url, "")
+               : std::filesystem::equivalent(directory, run.output_directory, error);
+  });
+}
+
+// A query that answers with the same size and ETag is a signature of an unknown scheme.
+std::string identify_query(const std::string& location, const data::InputOptions& input) {
+  std::string query = get_selecting_query(location);
+  if (query.empty()) return query;
+  const Result<std::vector<pb::InputFile>> files =
+      input.listings && input.listings->contains(location) ? input.listings->at(location)
+                                                           : list_remaining_files(location);
+  if (!files.ok() || files->size() != 1 || !files->front().version().ends_with('"')) return query;
+  return fmt::format("{} {}", files->front().byte_count(), files->front().version());
+}
+
 uint64_t compute_details_fingerprint(const JobOptions& job, const RunOptions& run,
                                      const std::string& worker_command) {
   uint64_t hash = base::hash_bytes(worker_command);
   for (const auto* locations : {&job.input.locations, &run.validation_paths}) {
     for (const std::string& location : *locations) {
-      hash = base::hash_bytes(get_selecting_query(location), hash);
+      hash = base::hash_bytes(identify_query(location, job.input), hash);
     }
   }
   return hash;
-}
-
-bool is_absent(const std::string& path) {
-  std::error_code error;
-  return !std::filesystem::exists(path, error) && !error;
 }
 
 uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
@@ -67,20 +121,28 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
                           hash);
 }
 
-Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input) {
+Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, const RunOptions& run) {
   uint64_t hash = 0;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = input.locations[index];
     auto files = list_remaining_files(location);
     if (is_expired_url(location, files.status())) files = std::vector<pb::InputFile>();
     RETURN_IF_ERROR(files.status());
-    return base::Completion([&, files = *std::move(files)]() mutable {
+    const bool has_files = !files->empty();
+    // --output may be below --data. A location that names such files itself selects them.
+    if (!is_output_file(location, run) && !is_output_file(normalize_location(location), run)) {
+      std::erase_if(*files, [&](const pb::InputFile& file) {
+        return is_output_file(file.location(), run) &&
+               normalize_location(file.location()) != normalize_location(location);
+      });
+    }
+    return base::Completion([&, has_files, files = *std::move(files)]() mutable {
       for (const pb::InputFile& file : files) {
         hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
                                             file.byte_count(), file.version()),
                                 hash);
       }
-      if (input.listings && !files.empty()) (*input.listings)[location] = std::move(files);
+      if (input.listings && has_files) (*input.listings)[location] = std::move(files);
       return Status();
     });
   };
@@ -160,7 +222,7 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
-  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input));
+  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input, run));
   return CommandIdentity{
       fmt::format("{:016x}", compute_options_fingerprint(job, run)),
       fmt::format("{:016x}", input_hash),

@@ -157,10 +157,12 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   spec.set_format_version(protocol::kJobSpecFormatVersion);
   spec.set_command_fingerprint(compute_command_fingerprint(command.job, command.run));
   mark_inherited_settings(command.job, spec);
+  ASSIGN_OR_RETURN(spec, prepare_job(command.run, std::move(spec)));
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   add_rowless_files(command.job.input, workload);
+  workload.set_file_list_hash(hash_file_lists(workload));
   spec.set_workload(workload.SerializeAsString());
-  return prepare_job(command.run, std::move(spec));
+  return spec;
 }
 
 Result<pb::JobSpec> make_new_spec(const JobCommand& command) {

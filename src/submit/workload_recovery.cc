@@ -93,10 +93,12 @@ Result<pb::Workload> plan_workload_again(const JobCommand& command, const pb::Jo
 }
 
 Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name,
-                         const pb::Manifest& new_manifest, pb::Manifest& manifest) {
+                         bool has_same_hash, const pb::Manifest& new_manifest,
+                         pb::Manifest& manifest) {
   const std::string& expected_files = spec.settings().at(option_name);
   const std::string files = describe_input(new_manifest);
-  if (files != expected_files || new_manifest.position_hash() != manifest.position_hash()) {
+  if ((!has_same_hash && files != expected_files) ||
+      new_manifest.position_hash() != manifest.position_hash()) {
     return make_error(kOtherJobUnfinished,
                       "the job's file list is lost, so --{} must name exactly its {}; it has {}",
                       option_name, expected_files, files);
@@ -109,8 +111,13 @@ Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name
 Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::JobSpec& spec,
                                         pb::Workload workload) {
   ASSIGN_OR_RETURN(pb::Workload new_workload, plan_workload_again(command, spec));
+  // Unlike the job's settings, this hash does not depend on the signatures of URLs.
+  const auto has_same_hash = [&] {
+    return workload.file_list_hash() != 0 &&
+           new_workload.file_list_hash() == workload.file_list_hash();
+  };
   const bool is_same_list =
-      describe_input(new_workload.manifest()) == spec.settings().at("data") &&
+      (has_same_hash() || describe_input(new_workload.manifest()) == spec.settings().at("data")) &&
       new_workload.manifest().position_hash() == workload.manifest().position_hash();
   if (!is_same_list && command.job.input.locations.size() > 1) {
     // Release 0.3.0 kept the order of an expanded pattern.
@@ -119,11 +126,12 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
     const JobCommand unsorted_command = {job, command.run, command.scratch_directory};
     ASSIGN_OR_RETURN(new_workload, plan_workload_again(unsorted_command, spec));
   }
-  RETURN_IF_ERROR(
-      restore_file_list(spec, "data", new_workload.manifest(), *workload.mutable_manifest()));
+  RETURN_IF_ERROR(restore_file_list(spec, "data", has_same_hash(), new_workload.manifest(),
+                                    *workload.mutable_manifest()));
   *workload.mutable_rowless_files() = new_workload.rowless_files();
   if (workload.has_validation_manifest()) {
-    RETURN_IF_ERROR(restore_file_list(spec, "validation", new_workload.validation_manifest(),
+    RETURN_IF_ERROR(restore_file_list(spec, "validation", has_same_hash(),
+                                      new_workload.validation_manifest(),
                                       *workload.mutable_validation_manifest()));
   }
   return workload;

@@ -4,6 +4,7 @@ import gzip
 import json
 import random
 import shutil
+import signal
 import stat
 import sys
 from urllib.parse import parse_qs, urlsplit
@@ -231,17 +232,21 @@ def test_other_users_cannot_read_the_secrets_of_a_url(storage, start_train, opti
             if b"secret-" in path.read_bytes()] == []
 
 
-def test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask(storage, cluster, tmp_path):
-    """Workers of another user must be able to open the file."""
-    generator = random.Random(1)
+def sign_long_list(storage, directory, seed):
+    """Returns the arguments of a job whose list of URLs is stored in --output."""
+    generator = random.Random(seed)
     lines = ["[submit]"]
     for index in range(200):
         storage.put_object(f"/part-{index}", make_rows(1))
         lines.append(
             f"data = {storage.url}/part-{index}?Signature={generator.randbytes(3000).hex()}")
-    (tmp_path / "job.conf").write_text("\n".join(lines))
-    arguments = ["--config", tmp_path / "job.conf", "--model", "integer", "--output",
-                 tmp_path / "out"]
+    (directory / "job.conf").write_text("\n".join(lines))
+    return ["--config", directory / "job.conf", "--model", "integer", "--output", directory / "out"]
+
+
+def test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask(storage, cluster, tmp_path):
+    """Workers of another user must be able to open the file."""
+    arguments = sign_long_list(storage, tmp_path, seed=1)
     cluster.abandon_job(*arguments)
     (list_path,) = (tmp_path / "out").glob(".workload-*")
     assert list_path.stat().st_mode & 0o044 == (tmp_path / "job.conf").stat().st_mode & 0o044
@@ -250,3 +255,73 @@ def test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask(storage, clus
     cluster.run_job(*arguments).wait_for_success()
     assert read_key_counts(tmp_path / "out") == {1: 2000}
     assert not list_path.exists()
+
+
+@pytest.mark.parametrize("status_code", [400, 403, 410])
+def test_running_submitter_publishes_after_its_url_is_deleted(storage, cluster, tmp_path,
+                                                              status_code):
+    storage.put_object("/day", make_rows(1))
+    submitter = cluster.start_submitter("--model", "integer", "--data", f"{storage.url}/day",
+                                        "--output", tmp_path / "out")
+    cluster.wait_for_phase("running")
+    submitter.send_signal(signal.SIGSTOP)
+    cluster.start_worker().wait_for_success()
+    storage.select_request_fault = lambda request: (status_code, None)
+    submitter.send_signal(signal.SIGCONT)
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 10}
+
+
+def test_sealed_job_finishes_if_its_url_answers_410(storage, cluster, tmp_path):
+    storage.put_object("/day", make_rows(1))
+    arguments = ["--model", "integer", "--data", f"{storage.url}/day", "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    storage.select_request_fault = lambda request: (410, None)
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+@pytest.mark.parametrize("output_name", ["day/out", "day"])
+def test_files_of_an_output_below_the_data_are_no_input(cluster, tmp_path, output_name):
+    (tmp_path / "day" / "logs").mkdir(parents=True)
+    (tmp_path / "day" / "logs" / "clicks.gz").write_bytes(gzip.compress(make_rows(1)))
+    arguments = ["--model", "integer", "--data", tmp_path / "day", "--output",
+                 tmp_path / output_name]
+    cluster.abandon_job(*arguments)
+    cluster.run_command("cancel").check_returncode()
+    assert any((tmp_path / output_name / "converted-input").iterdir())
+    cluster.run_job(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / output_name) == {1: 10}
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+def test_train_recognizes_its_model_below_the_data(tmp_path):
+    (tmp_path / "clicks").write_bytes(make_rows(1))
+    command = ["train", "--model", "integer", "--workers", 1, "--coordinator-count", 1, "--data",
+               tmp_path, "--output", tmp_path / "out"]
+    run_spotps(*command)
+    assert "already published" in run_spotps(*command).stderr
+
+
+def test_published_command_is_recognized_with_a_renewed_token(storage, cluster, tmp_path):
+    def run_with_token(token, rows):
+        storage.put_object("/day", rows)
+        return cluster.run_job("--model", "integer", "--data", f"{storage.url}/day?token={token}",
+                               "--output", tmp_path / "out").wait_for_exit()
+
+    assert run_with_token(1, make_rows(1)) == 0
+    assert run_with_token(2, make_rows(1)) == 0
+    assert run_with_token(3, make_rows(2)) == 1
+
+
+def test_lost_list_of_urls_is_made_again_with_new_signatures(storage, cluster, tmp_path):
+    cluster.abandon_job(*sign_long_list(storage, tmp_path, seed=1))
+    shutil.rmtree(tmp_path / "out")
+    arguments = sign_long_list(storage, tmp_path, seed=2)
+    storage.put_object("/part-7", make_rows(2))
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 6
+    storage.put_object("/part-7", make_rows(1))
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
+    cluster.start_worker()
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 2000}
