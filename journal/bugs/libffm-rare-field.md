@@ -1,11 +1,10 @@
 # A rare libffm field is beyond a custom job's `field_count`
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
 - **Test:** `tests/cluster/test_client_contracts.py::test_field_count_includes_a_rare_libffm_field`
-- **Known issue:** If the highest libffm field is too rare for the planning sample, a custom job's `field_count` omits it and `FieldEmbedding` raises `ValueError`.
 
 ## Findings
 
@@ -16,4 +15,7 @@
   `ExamplesBuilder` does not check it. `--validation` input and the model of a warm start do not raise it either (not run).
 - **Runs:** 3 of 3. **Control:** the field is also in the first row.
 
-No fix was tried. **Cost:** none.
+`get_field_count` now reads all libffm input, and a job's count includes the fields of `--validation` and `--init-model`.
+
+**Cost:** a custom job's submitter, and `read_examples`, read libffm input once more. That includes binary files from any LIBSVM
+text, which do not record its syntax.

@@ -3,6 +3,9 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+#include <cstring>
+
 #include "client/runtime/worker_runtime.h"
 #include "client/update_batch.h"
 #include "table/part_format.h"
@@ -88,8 +91,12 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
   for (const auto records : block.ranges) {
     for (size_t offset = 0; offset < records.size(); offset += record_bytes, ++row_index) {
       keys[row_index] = table::load_unaligned<uint64_t>(&records[offset]);
+      std::byte* const row = rows.data() + row_index * layout.row_bytes;
       protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
-                                         layout, rows.data() + row_index * layout.row_bytes);
+                                         layout, row);
+      if (spec_.init_model_scale() > 0) {
+        scale_prediction(spec_.init_model_scale(), {row, layout.dimension * sizeof(float)});
+      }
     }
   }
   client::UpdateBatch batch(runtime_->get_layout());
@@ -102,6 +109,14 @@ std::shared_ptr<void> start_worker_loader(std::shared_ptr<client::WorkerRuntime>
   SPOTPS_CHECK(spec.ParseFromString(runtime->get_layout().info.serialized_spec));
   if (spec.init_model_location().empty()) return nullptr;
   return std::make_shared<WorkerLoader>(std::move(runtime), std::move(spec));
+}
+
+void scale_prediction(float scale, std::span<std::byte> values) {
+  for (size_t offset = 0; offset < values.size(); offset += sizeof(float)) {
+    const float value =
+        table::load_unaligned<float>(&values[offset]) * (offset == 0 ? scale : std::sqrt(scale));
+    std::memcpy(&values[offset], &value, sizeof(value));
+  }
 }
 
 }  // namespace spotps::models

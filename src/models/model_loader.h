@@ -39,4 +39,8 @@ class ModelLoader {
 // ModelLoader until the returned object is destroyed. Returns null if workers load no model.
 std::shared_ptr<void> start_worker_loader(std::shared_ptr<client::WorkerRuntime> runtime);
 
+// Multiplies a row's contribution to a prediction by scale. values has its float32 weight and
+// factors.
+void scale_prediction(float scale, std::span<std::byte> values);
+
 }  // namespace spotps::models

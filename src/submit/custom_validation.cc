@@ -19,7 +19,8 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
       std::max(std::llround(manifest.estimated_row_count() / clock_row_count), 1LL));
   spec.set_clock_count(spec.clock_count() + spec.validation_clock_count());
   (*spec.mutable_settings())["validation"] = describe_input(manifest);
-  RETURN_IF_ERROR(models::get_field_count(manifest).status());
+  ASSIGN_OR_RETURN(const uint32_t field_count, models::get_field_count(manifest));
+  models::include_libffm_fields(field_count, workload);
   RETURN_IF_ERROR(data::add_fingerprints(manifest));
   *workload.mutable_validation_manifest() = std::move(manifest);
   spec.set_workload(workload.SerializeAsString());

@@ -6,6 +6,7 @@
 
 #include "data/features/schema_compatibility.h"
 #include "data/parallel_scan.h"
+#include "models/custom/custom_manifest.h"
 #include "models/model.h"
 #include "models/store/load_units.h"
 #include "models/store/model_input.h"
@@ -31,7 +32,9 @@ Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
   if (models::has_block_checksums(metadata)) {
     spec.set_init_model_location(resolve_links(model_directory));
   }
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
+  models::include_libffm_fields(metadata.model_settings().field_count(), workload);
+  spec.set_workload(workload.SerializeAsString());
   return data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
 }
 

@@ -39,15 +39,38 @@ def test_update_pulled_counts_occurrences_for_admission(tmp_path, start_process)
         assert cluster.wait(DEFAULT_TIMEOUT_SECONDS)["rows"].keys.tolist() == list(range(8))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="field_count comes from a sample of the input")
-def test_field_count_includes_a_rare_libffm_field(tmp_path):
+def write_rare_field(path):
     rows = [f"{row % 2} 0:{row % 50}:1 1:{50 + row % 49}:1\n" for row in range(500_000)]
     for row in [104_321, 205_432, 306_543, 407_654, 488_765]:
         rows[row] = "1 0:1:1 2:500:1\n"
-    (tmp_path / "clicks.ffm").write_text("".join(rows))
+    path.write_text("".join(rows))
+    return path
+
+
+def test_field_count_includes_a_rare_libffm_field(tmp_path):
+    write_rare_field(tmp_path / "clicks.ffm")
     field_counts = {batch.field_count for batch in spotps.read_examples(tmp_path / "clicks.ffm")}
     assert field_counts == {3}
+
+
+def test_job_has_the_libffm_fields_of_its_input_validation_and_initial_model(tmp_path):
+    def get_field_count(output_name, **arguments):
+        job = spotps.Job([spotps.Table("rows")], **arguments)
+        with spotps.LocalCluster(job, tmp_path / output_name) as cluster:
+            with cluster.connect_worker() as worker:
+                for unit in worker.units():
+                    assert unit.examples.fields.max() < unit.examples.field_count
+                    unit.set_loss(0.1 * len(unit.examples))
+                    unit.push()
+            cluster.wait(DEFAULT_TIMEOUT_SECONDS)
+        return worker.job.field_count
+
+    rare_path = write_rare_field(tmp_path / "rare.ffm")
+    common_path = tmp_path / "common.ffm"
+    common_path.write_text("0 0:1:1 1:2:1\n1 0:3:1 1:4:1\n" * 20_000)
+    assert get_field_count("input", data=rare_path) == 3
+    assert get_field_count("validation", data=common_path, validation=rare_path) == 3
+    assert get_field_count("warm", data=common_path, init_model=tmp_path / "input" / "model") == 3
 
 
 def find_conda_prefix(name):

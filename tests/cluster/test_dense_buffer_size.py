@@ -24,14 +24,15 @@ def train_with_float64_buffer(directory, value_count, is_changed):
 
     job = spotps.Job(spotps_torch.make_tables(dense), 1, 1)
     run_custom_job(job, directory / "out", compute_gradients)
+    module.table.zero_()
+    spotps_torch.attach_model(dense, spotps.load_model(directory / "out" / "model"))
+    assert (module.table == 1 + is_changed).all()
 
 
 def test_float64_buffer_that_release_0_3_stored_still_fits(tmp_path):
     train_with_float64_buffer(tmp_path, 8_000_000, is_changed=False)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError,
-                   reason="journal/bugs/dense-float64-buffer-size.md")
 def test_first_unit_changes_a_large_float64_buffer(tmp_path):
     train_with_float64_buffer(tmp_path, 11_000_000, is_changed=True)
 

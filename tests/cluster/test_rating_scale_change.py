@@ -37,12 +37,10 @@ def check_warm_start(directory, train_model, scale):
     assert warm_report["validation_rmse"] < 1.05 * cold_report["validation_rmse"]
 
 
-@pytest.mark.parametrize("scale", [20, 100])
+@pytest.mark.parametrize("scale", [0.05, 20, 100])
 def test_warm_start_adapts_to_new_rating_scale(tmp_path, train_model, scale):
     check_warm_start(tmp_path, train_model, scale)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the model's rows are far too large for the new ratings")
 def test_warm_start_adapts_to_far_smaller_ratings(tmp_path, train_model):
     check_warm_start(tmp_path, train_model, 0.01)

@@ -45,6 +45,8 @@ class Dense(TableModule):
         self._has_read_header = False
         self._initial_buffer_rows: Values | None = None
         self._has_loaded_model = False
+        # Set while the unit has to initialize the table. Takes the indexes of the buffer rows.
+        self._initialize_table: Callable[[NDArray[Any]], None] | None = None
 
     def forward(self, *arguments: Any, **keyword_arguments: Any) -> Any:
         self._get_source()
@@ -94,6 +96,10 @@ class Dense(TableModule):
         for parameter in self._layout.list_parameters():
             parameter.grad = None
 
+    def detach_source(self) -> None:
+        super().detach_source()
+        self._initialize_table = None
+
     def buffer_updates(self, unit: Unit) -> None:
         layout = self._layout
         changed_buffers = {name: tensor for name, tensor in layout.get_buffers().items()
@@ -106,6 +112,10 @@ class Dense(TableModule):
         unit.update(self.table, layout.parameter_keys[has_gradient], gradients[has_gradient])
         has_changed = ~np.isnan(buffer_rows).all(axis=1)
         self._assign_values(unit, layout.buffers.keys[has_changed], buffer_rows[has_changed])
+        if self._initialize_table is not None:
+            # A row whose buffers are all assigned needs no initial values.
+            self._initialize_table(
+                layout.buffers.list_row_indexes(layout.buffers.dtypes.keys() - changed_buffers))
         table = unit.job.tables[self.table]
         if table.expiry_run_count > 0 and table.initial_row_count > 0:
             # Any unit may be the job's only one that uses the module, so each renews every row.
@@ -160,9 +170,15 @@ class Dense(TableModule):
             self._initial_buffer_rows = layout.buffers.encode_rows(layout.get_buffers(), 0)
         # An earlier attempt may have changed the buffers, and may never be saved.
         layout.buffers.load_buffers(layout.get_buffers(), self._initial_buffer_rows)
-        self._initialize_rows(unit, layout.buffers.keys, self._initial_buffer_rows)
-        if version is None:
-            self._initialize_rows(unit, layout.parameter_keys, layout.encode_stored_parameters())
-            self._initialize_rows(unit, layout.header_keys, layout.encode_header_rows())
-        else:
-            self._assign_values(unit, layout.header_keys, layout.encode_header_rows())
+        buffer_rows = self._initial_buffer_rows
+        parameter_rows = layout.encode_stored_parameters() if version is None else None
+
+        def initialize_table(row_indexes: NDArray[Any]) -> None:
+            self._initialize_rows(unit, layout.buffers.keys[row_indexes], buffer_rows[row_indexes])
+            if parameter_rows is not None:
+                self._initialize_rows(unit, layout.parameter_keys, parameter_rows)
+                self._initialize_rows(unit, layout.header_keys, layout.encode_header_rows())
+            else:
+                self._assign_values(unit, layout.header_keys, layout.encode_header_rows())
+
+        self._initialize_table = initialize_table

@@ -6,7 +6,7 @@ as of different commits, so a group lies in one row, or else all the rows lie in
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -116,6 +116,13 @@ class BufferLayout:
         self.keys = make_keys(FIRST_BUFFER_KEY, offset, dimension)
         if any(positions.shape[1] > dimension for positions in self._positions.values()):
             self.keys = invert_mix(self.keys)
+
+    def list_row_indexes(self, names: Iterable[str]) -> NDArray[Any]:
+        """Returns the indexes of the rows that have values of the named buffers."""
+        has_values = np.zeros(len(self.keys), bool)
+        for name in names:
+            has_values[self._positions[name] // self._dimension] = True
+        return np.flatnonzero(has_values)
 
     def encode_rows(self, buffers: Mapping[str, torch.Tensor], fill_value: float) -> Values:
         """Returns the rows of keys, with fill_value outside the given buffers."""

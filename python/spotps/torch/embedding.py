@@ -5,7 +5,7 @@ from __future__ import annotations
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
@@ -19,6 +19,7 @@ from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
 GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
+SparseModuleT = TypeVar("SparseModuleT", bound="SparseModule")
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,8 @@ class Lookup:
 class SparseModule(TableModule):
     """dimension, optimizer and options define the table for make_tables, as in spotps.Table."""
 
+    _requires_grad = True
+
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
         super().__init__(table)
@@ -39,6 +42,12 @@ class SparseModule(TableModule):
         self._optimizer = optimizer
         self._options = options
         self._lookups: list[Lookup] = []
+
+    def requires_grad_(self: SparseModuleT, requires_grad: bool = True) -> SparseModuleT:
+        """Freezes or unfreezes the rows. They are no parameters, so a parent's call omits them."""
+        self._requires_grad = requires_grad
+        super().requires_grad_(requires_grad)
+        return self
 
     def make_table(self) -> Table:
         if self._dimension is None:
@@ -73,7 +82,7 @@ class SparseModule(TableModule):
         return source[self.table].lookup(keys)
 
     def _record_lookup(self, lookup: Lookup) -> None:
-        if isinstance(self._source, Unit) and torch.is_grad_enabled():
+        if isinstance(self._source, Unit) and torch.is_grad_enabled() and self._requires_grad:
             lookup.leaf.requires_grad_()
             self._lookups.append(lookup)
 

@@ -1,7 +1,10 @@
 #include "models/custom/custom_manifest.h"
 
 #include <algorithm>
+#include <limits>
 
+#include "data/input_files.h"
+#include "data/parallel_scan.h"
 #include "models/input_sample.h"
 
 namespace spotps::models {
@@ -22,6 +25,35 @@ Result<bool> has_real_labels(const pb::Manifest& manifest) {
   RETURN_IF_ERROR(read_probes(manifest, /*probe_count=*/32,
                               /*rows_per_probe=*/128, count_labels));
   return real_label_count > std::max<size_t>(row_count / 100, 1);
+}
+
+// A binary file does not record whether its text was libffm.
+bool may_have_libffm_rows(const pb::Manifest& manifest) {
+  return manifest.schema().format() == pb::FORMAT_LIBSVM &&
+         (!std::ranges::all_of(manifest.files(), data::is_text_file) ||
+          std::ranges::count(manifest.layouts(), pb::FEATURE_FIELD_INDEX_VALUE,
+                             &pb::TextLayout::feature_syntax) > 0);
+}
+
+Result<uint32_t> scan_field_count(pb::Manifest manifest) {
+  // The reader of the rows applies the limit.
+  manifest.set_max_bad_row_count(std::numeric_limits<uint64_t>::max());
+  uint32_t field_count = manifest.field_count();
+  const auto scan_chunk = [&](data::ChunkReader read_chunk) -> Result<base::Completion> {
+    uint32_t max_index = 0;
+    RETURN_IF_ERROR(read_chunk([&](const data::ExampleBatch& batch) {
+      for (const uint32_t index : batch.fields) max_index = std::max(max_index, index);
+      return Status();
+    }));
+    return base::Completion([&field_count, max_index] {
+      field_count = std::max(field_count, max_index + 1);
+      return Status();
+    });
+  };
+  RETURN_IF_ERROR(
+      data::scan_chunks(manifest, base::get_cpu_count(), scan_chunk, {.includes_fields = true})
+          .status());
+  return field_count;
 }
 
 }  // namespace
@@ -58,11 +90,20 @@ std::optional<pb::LabelType> find_label_type(const pb::ModelMetadata& model) {
 }
 
 Result<uint32_t> get_field_count(const pb::Manifest& manifest) {
-  if (manifest.field_count() > 0) return manifest.field_count();
+  if (manifest.field_count() > 0) {
+    return may_have_libffm_rows(manifest) ? scan_field_count(manifest) : manifest.field_count();
+  }
   return Status(
       ErrorCode::kInvalidArgument,
       "a binary input file has format version 1, which lacks the fields that a custom model "
       "gets; convert its text again");
+}
+
+void include_libffm_fields(uint32_t field_count, pb::Workload& workload) {
+  if (workload.manifest().schema().format() == pb::FORMAT_LIBSVM &&
+      field_count > workload.model().field_count()) {
+    workload.mutable_model()->set_field_count(field_count);
+  }
 }
 
 }  // namespace spotps::models

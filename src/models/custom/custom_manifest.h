@@ -22,7 +22,11 @@ void store_detected_label_type(const pb::Workload& workload, pb::ModelMetadata& 
 // detected one.
 std::optional<pb::LabelType> find_label_type(const pb::ModelMetadata& model);
 
-// Returns kInvalidArgument if a file stores no fields.
+// Reads all of a libffm input, whose rows alone define its fields. Returns kInvalidArgument if a
+// file stores no fields.
 Result<uint32_t> get_field_count(const pb::Manifest& manifest);
+
+// Raises the field count of a job on LIBSVM input to that of its validation input or initial model.
+void include_libffm_fields(uint32_t field_count, pb::Workload& workload);
 
 }  // namespace spotps::models

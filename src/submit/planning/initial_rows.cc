@@ -2,6 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cmath>
+#include <numeric>
+
+#include "models/model_loader.h"
 #include "models/store/model_scorer.h"
 #include "models/store/stored_model.h"
 #include "models/training/wire_row_codec.h"
@@ -29,6 +33,58 @@ void append_row(const pb::TableSpec& table, const pb::TrainingSettings& training
                                                 : 0);
     state_index += state_count;
   }
+}
+
+// Returns the prediction of the initial rows for each of the input's rows.
+std::vector<double> predict_sample(uint32_t factor_count, const SampledRows& sample) {
+  const models::UnitExamples& examples = sample.examples;
+  const InitialRows& rows = sample.initial_rows;
+  const std::vector<float> absent_row(1 + factor_count);
+  std::vector<const float*> key_rows(examples.keys.size(), absent_row.data());
+  for (size_t index = 0; index < rows.key_indexes.size(); ++index) {
+    key_rows[rows.key_indexes[index]] = &rows.values[index * absent_row.size()];
+  }
+  std::vector<double> predictions;
+  std::vector<double> sums;
+  for (size_t row = 0; row < sample.input_row_count; ++row) {
+    double& prediction = predictions.emplace_back(key_rows.back()[0]);
+    sums.assign(factor_count, 0);
+    for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
+         ++offset) {
+      const float* const values = key_rows[examples.key_indexes[offset]];
+      const double feature_value = examples.values.empty() ? 1 : examples.values[offset];
+      prediction += feature_value * values[0];
+      for (size_t factor = 0; factor < factor_count; ++factor) {
+        const double term = feature_value * values[1 + factor];
+        prediction += term * sums[factor];
+        sums[factor] += term;
+      }
+    }
+  }
+  return predictions;
+}
+
+// Returns the slope of the labels' regression on the predictions, if they are clearly correlated
+// and the labels are far smaller. Labels that are only constant or shuffled give 1.
+double estimate_label_ratio(std::span<const float> labels, std::span<const double> predictions) {
+  constexpr double kMaxRatio = 1.0 / 8;
+  constexpr double kMinStandardErrorCount = 5;
+  const auto count = static_cast<double>(predictions.size());
+  const double label_mean = std::accumulate(labels.begin(), labels.end(), 0.0) / count;
+  const double prediction_mean =
+      std::accumulate(predictions.begin(), predictions.end(), 0.0) / count;
+  double label_variance = 0;
+  double prediction_variance = 0;
+  double covariance = 0;
+  for (size_t row = 0; row < predictions.size(); ++row) {
+    label_variance += std::pow(labels[row] - label_mean, 2) / count;
+    prediction_variance += std::pow(predictions[row] - prediction_mean, 2) / count;
+    covariance += (labels[row] - label_mean) * (predictions[row] - prediction_mean) / count;
+  }
+  const bool is_correlated =
+      covariance > kMinStandardErrorCount * std::sqrt(label_variance * prediction_variance / count);
+  const bool is_smaller = label_variance < kMaxRatio * kMaxRatio * prediction_variance;
+  return is_correlated && is_smaller ? covariance / prediction_variance : 1;
 }
 
 }  // namespace
@@ -64,6 +120,18 @@ Result<InitialRows> read_initial_rows(const std::string& location, const pb::Wor
     }
   }
   return rows;
+}
+
+float shrink_initial_rows(uint32_t factor_count, SampledRows& sample) {
+  const auto scale = static_cast<float>(
+      estimate_label_ratio(std::span(sample.examples.labels).first(sample.input_row_count),
+                           predict_sample(factor_count, sample)));
+  const std::span values(sample.initial_rows.values);
+  for (size_t offset = 0; offset < values.size(); offset += 1 + factor_count) {
+    models::scale_prediction(scale,
+                             std::as_writable_bytes(values.subspan(offset, 1 + factor_count)));
+  }
+  return scale;
 }
 
 }  // namespace spotps::submit

@@ -13,4 +13,8 @@ Result<InitialRows> read_initial_rows(const std::string& location, const pb::Wor
                                       std::span<const uint64_t> keys,
                                       std::span<const float> key_scales);
 
+// If the sample's labels follow the predictions of its initial rows on a far smaller scale,
+// rescales those rows to it. Returns the multiplier of their predictions, or else 1.
+float shrink_initial_rows(uint32_t factor_count, SampledRows& sample);
+
 }  // namespace spotps::submit

@@ -55,8 +55,7 @@ double choose_in_flight_fraction(const pb::Workload& workload, double second_hal
 }
 
 bool is_small_job(const JobOptions& options, const pb::Workload& workload) {
-  const double row_count = static_cast<double>(workload.manifest().estimated_row_count()) *
-                           options.epoch_count.value_or(1);
+  const auto row_count = static_cast<double>(workload.manifest().estimated_row_count());
   return models::get_model(workload.model().kind()).is_predictive() && !options.unit_size &&
          row_count * kMinInFlightFraction < kMaxSequentialRowCount;
 }

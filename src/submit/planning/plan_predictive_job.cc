@@ -100,14 +100,21 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   const bool has_one_epoch = options.epoch_count
                                  ? options.epoch_count == 1
                                  : workload.manifest().label_type() != pb::LABEL_REAL;
+  JobOptions search_options = options;
   if (options.initial_model && workload.manifest().label_type() == pb::LABEL_REAL) {
     add_initial_rows(*options.initial_model, workload, key_scales, sample);
+    if (const float scale = shrink_initial_rows(workload.model().factor_count(), sample);
+        scale < 1) {
+      spdlog::info("the ratings are {:.3g} times those of --init-model, which is rescaled", scale);
+      spec.set_init_model_scale(scale);
+      search_options.initial_model.reset();  // Its rates are for the former scale.
+    }
   } else if (has_one_epoch) {
     merge_singleton_keys(sample);
   }
   std::future<double> coupling =
       std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
-  const Hyperparameters parameters = search_hyperparameters(options, workload, sample);
+  const Hyperparameters parameters = search_hyperparameters(search_options, workload, sample);
   plan_damping(options, sample, coupling.get(), workload);
   workload.mutable_layout()->set_epoch_count(parameters.epoch_count);
   workload.mutable_training()->set_in_flight_fraction(
