@@ -16,4 +16,4 @@
 
 **Fix:** the Parquet reader and `Predictor` mark the text of a typed number, and `FeatureEncoder::convert_decimal` parses it with a point. The sample
 of a Parquet column has the schema's separator and no trailing zeros: `2.50` beside another file's `2.5` had made the column categorical, with two
-keys. **Cost:** `Predictor::Cell` has the field `is_decimal`, and the Parquet module's interface has version 5.
+keys. **Cost:** `Predictor::Cell` has the field `is_decimal`, and the Parquet module's interface has changed.

@@ -88,6 +88,32 @@ std::set<std::string> find_unnamed_indexes(const std::string& pandas_metadata) {
   return names;
 }
 
+// A footer need not count the pages. DuckDB's does not, and its pages have up to 100 MB.
+uint64_t estimate_page_size(const parquet::FileMetaData& metadata, int group_index,
+                            int column_index) try {
+  constexpr int64_t kDuckDbPageSize = 100'000'000;
+  const auto chunk = metadata.RowGroup(group_index)->ColumnChunk(column_index);
+  const int64_t size = std::max<int64_t>(chunk->total_uncompressed_size(), 0);
+  int64_t page_count = 0;
+  for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
+    if (pages.page_type != parquet::PageType::DICTIONARY_PAGE) page_count += pages.count;
+  }
+  if (page_count > 0) return std::min<int64_t>(size / page_count, INT32_MAX);
+  return metadata.created_by().starts_with("DuckDB") ? std::min(size, kDuckDbPageSize) : 0;
+} catch (const parquet::ParquetException&) {
+  return 0;  // Reading the column reports the error.
+}
+
+// Returns 0 if there is no row group.
+int find_largest_group(const parquet::FileMetaData& metadata) {
+  int largest_index = 0;
+  for (int index = 1; index < metadata.num_row_groups(); ++index) {
+    if (metadata.RowGroup(index)->num_rows() > metadata.RowGroup(largest_index)->num_rows())
+      largest_index = index;
+  }
+  return largest_index;
+}
+
 }  // namespace
 
 std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
@@ -96,10 +122,12 @@ std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
   const int entry_index = entries ? entries->FindKey("pandas") : -1;
   const std::set<std::string> index_names =
       entry_index < 0 ? std::set<std::string>() : find_unnamed_indexes(entries->value(entry_index));
+  const int group_index = find_largest_group(metadata);
   std::vector<data::ParquetColumn> columns(metadata.num_columns());
   for (int index = 0; index < metadata.num_columns(); ++index) {
     data::ParquetColumn& column = columns[index] =
         describe_column(*metadata.schema()->Column(index), footer);
+    column.page_size = estimate_page_size(metadata, group_index, index);
     column.is_unnamed_index = index_names.contains(column.name);
     column.has_only_nulls =
         footer.has_only_nulls[index] || metadata.schema()->Column(index)->logical_type()->is_null();

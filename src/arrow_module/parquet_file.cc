@@ -80,6 +80,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_5 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_6 = {open_file};
 
 }  // namespace spotps::arrow_module

@@ -77,8 +77,6 @@ def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path)
     assert "expected a list" in str(predict_row(model, {"tags": "d,e"}))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a page counts as at most 2 MiB")
 def test_large_pages_stay_within_the_input_memory(server, start_job,  # noqa: F811
                                                   start_spotps, tmp_path):
     """A row group has one page of 32 MiB."""

@@ -26,6 +26,7 @@ struct ParquetColumn {
   // Omits the only field of a struct in a legacy list, as release 0.2.0 did.
   std::string version_1_name = {};
   bool is_decimal = false;  // Its values are text with a decimal point.
+  uint64_t page_size = 0;   // The mean in the largest row group, uncompressed; 0 if unknown.
 };
 
 struct ByteRange {
@@ -104,6 +105,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_5";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_6";
 
 }  // namespace spotps::data

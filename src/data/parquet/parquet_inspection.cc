@@ -11,6 +11,12 @@ constexpr uint64_t kBytesPerCell = 8;
 constexpr uint64_t kMaxBytesPerCell = 256;
 constexpr uint64_t kWindowSize = 256 << 10;
 
+NameSet get_ignored_names(const pb::InputSchema& schema) {
+  NameSet names(schema.ignored_columns());
+  names.insert_all(schema.unused_columns());
+  return names;
+}
+
 NameSet get_named_columns(const pb::InputSchema& schema) {
   NameSet names;
   for (const NameList* list :
@@ -34,7 +40,8 @@ std::string choose_column_name(const ParquetColumn& column, const NameSet& named
   return column.is_unnamed_index ? "" : column.name;
 }
 
-void estimate_costs(const ParquetTable& table, uint64_t file_size, ParquetHeader& header) {
+void estimate_costs(const ParquetTable& table, uint64_t file_size, const pb::InputSchema& schema,
+                    ParquetHeader& header) {
   // Of a column chunk's metadata, in the file and in memory.
   constexpr double kStoredMetadataSize = 128;
   constexpr double kParsedMetadataSize = 1024;
@@ -60,6 +67,13 @@ void estimate_costs(const ParquetTable& table, uint64_t file_size, ParquetHeader
       header.footer_byte_count +
       std::min(column_count * kMinCursorSize + kCompressionRatio * group_row_count * row_size,
                column_count * kMaxCursorSize);
+  const NameSet ignored_names = get_ignored_names(schema);
+  const NameSet named_columns = get_named_columns(schema);
+  for (const ParquetColumn& column : table.get_columns()) {
+    const bool is_read = !ignored_names.contains(column.name) &&
+                         (schema.selected_columns().empty() || named_columns.contains(column.name));
+    if (is_read && column.page_size > kMaxCursorSize) header.reader_byte_count += column.page_size;
+  }
 }
 
 // Returns a value as CSV with the schema's decimal separator has it.
@@ -107,7 +121,7 @@ Result<ParquetHeader> read_parquet_header(const pb::InputFile& file,
                                           std::span<const HivePartition> selecting_partitions) {
   ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file, source));
   ParquetHeader header = {{}, table->get_row_count()};
-  estimate_costs(*table, file.byte_count(), header);
+  estimate_costs(*table, file.byte_count(), schema, header);
   pb::TextLayout& layout = header.layout;
   NameSet names;
   const NameSet named_columns = get_named_columns(schema);
@@ -136,8 +150,7 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
   ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   ASSIGN_OR_RETURN(const auto table, ParquetTable::open(file, *source));
   const std::vector<ParquetColumn>& columns = table->get_columns();
-  NameSet ignored_names(options.schema.ignored_columns());
-  ignored_names.insert_all(options.schema.unused_columns());
+  const NameSet ignored_names = get_ignored_names(options.schema);
   const NameSet model_names = get_named_columns(options.schema);
   const bool needs_only_model_columns = options.is_scoring && options.model_schema;
   TableSample sample;

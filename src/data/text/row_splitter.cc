@@ -48,7 +48,14 @@ Status RowSplitter::split_row(std::string_view row) {
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {
-    if (has_escaped_quote(row) && try_syntax(row, QuoteSyntax::kBackslash)) return {};
+    if (has_escaped_quote(row)) {
+      Status escaped_status = splitter_.split_row(row, QuoteSyntax::kBackslash);
+      if (fit_cells() && escaped_status.ok()) return {};
+      // The row may be the first line of a cell with backslash escapes.
+      if (escaped_status.code() == ErrorCode::kFailedPrecondition && !accepts_unclosed_quotes_) {
+        status = std::move(escaped_status);
+      }
+    }
     const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
     if ((!is_unclosed || accepts_unclosed_quotes_) && row.find('\n') == kNotFound &&
         try_literal_quotes(row)) {
