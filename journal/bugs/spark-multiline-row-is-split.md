@@ -11,3 +11,4 @@ Only RFC 4180 decided whether a quote was unclosed. After `\"` it often is not, 
 
 **Fix:** a row that fits neither syntax, and has an unclosed quote in either, is never skipped. **Cost:** skipping a malformed RFC 4180 row with a
 cell such as `"C:\"` takes `--quoting double`.
+`predict` also took such a first line for a title; it now leaves a line with an unclosed quote to the parser.

@@ -72,6 +72,21 @@ Status check_rows(const pb::Manifest& manifest) {
       .status();
 }
 
+std::string describe_first_bad_row(pb::Manifest manifest, absl::FunctionRef<bool()> should_stop) {
+  if (manifest.files().empty()) return "";
+  manifest.set_max_bad_row_count(0);
+  const auto check_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
+    RETURN_IF_ERROR(read_chunk([](const ExampleBatch&) { return Status(); }));
+    return base::Completion([should_stop] {
+      return should_stop() ? Status(ErrorCode::kAborted, "the search was stopped") : Status();
+    });
+  };
+  const int thread_count =
+      count_sampling_threads(manifest.reader_byte_count(), base::get_cpu_count());
+  const Status error = scan_chunks(manifest, thread_count, check_chunk).status();
+  return error.code() == ErrorCode::kInvalidArgument ? error.message() : "";
+}
+
 Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                                BatchCallback callback, ReaderOptions options) {
   RowCounts totals;

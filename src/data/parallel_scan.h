@@ -33,6 +33,10 @@ Result<RowCounts> scan_samples(const pb::Manifest& manifest, std::span<const Pos
 // Fails if the input is unreadable, or has more bad rows than the manifest allows.
 Status check_rows(const pb::Manifest& manifest);
 
+// Returns the error that names the first malformed row. Returns an empty string if there is none,
+// if the input is unreadable, or once should_stop, which any thread may call, returns true.
+std::string describe_first_bad_row(pb::Manifest manifest, absl::FunctionRef<bool()> should_stop);
+
 // Processes every row in parallel and delivers the results in input order. Each chunk of some
 // thousand rows gets a default-constructed Output. accumulate runs concurrently for different
 // chunks; consume runs for one chunk at a time, in order, on any thread.

@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "client/job_status.h"
+#include "data/parallel_scan.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
@@ -37,6 +38,7 @@ constexpr base::Duration kWorkerLoaderTimeout = 1s;
 constexpr base::Duration kMaxTrainingDelay = 20s;
 // Every status request renews it, so the training also starts if this process is lost.
 constexpr uint32_t kTrainingDelayMs = 2000;
+constexpr base::Duration kBadRowSearchTimeout = 30s;
 
 // Returns whether spec is a second job of the command, and on the input, that metadata records.
 bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
@@ -306,9 +308,24 @@ class JobRunner {
       measurements_.timeline.add_status(get_seconds_since(options_.start_time), status);
       if (status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_SEALED) return status;
       // A deposed coordinator may report a pause that has ended, but it cannot answer this request.
-      ASSIGN_OR_RETURN(const pb::JobReply job, client_.fetch_job(job_id, options_.outage_timeout));
+      ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(job_id, options_.outage_timeout));
+      if (job.phase() == pb::PHASE_PAUSED &&
+          status.totals().bad_row_count() > job.spec().max_bad_row_count()) {
+        job.mutable_failure_reason()->append(locate_bad_row());
+      }
       RETURN_IF_ERROR(check_job_phase(job));
     }
+  }
+
+  // Workers report only the number of rows that they skip.
+  std::string locate_bad_row() const {
+    spdlog::info("the job has exceeded --max-bad-rows; searching for the first malformed row");
+    const base::TimePoint deadline = std::chrono::steady_clock::now() + kBadRowSearchTimeout;
+    const std::string description = data::describe_first_bad_row(workload_.manifest(), [&] {
+      return options_.stop_token.stop_requested() || std::chrono::steady_clock::now() > deadline;
+    });
+    return description.empty() ? "; `spotps convert` with the same input options names one"
+                               : "; the first is " + description;
   }
 
   Status check_job_phase(const pb::JobReply& job) const {

@@ -25,6 +25,15 @@ def test_expanded_pattern_is_read_in_name_order(tmp_path, hours, expected_hours)
             for key in examples.keys.tolist()] == expected_hours
 
 
+def test_predict_warns_if_it_reorders_files(tmp_path):
+    paths = [tmp_path / "part-10", tmp_path / "part-2"]
+    for path in paths:
+        path.write_text("1 1:1\n0 2:1\n" * 100)
+    arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
+    assert "part-2 precede" in run_spotps(*arguments, *paths).stderr
+    assert "precede" not in run_spotps(*arguments, *reversed(paths)).stderr
+
+
 def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):
     (tmp_path / "train.svm").write_text("1 1:1\n0 2:1\n0 2:1\n" * 100)
     arguments = ["predict", "--model", train_model(tmp_path / "out", tmp_path / "train.svm"),
@@ -32,6 +41,13 @@ def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):
     assert "row 2 has feature index" in run_spotps(*arguments, check=False).stderr
     first, second, third = run_spotps(*arguments, "--max-bad-rows", 1).stdout.split()
     assert first == third and second == "nan"
+
+
+def test_header_beyond_the_column_limit_is_refused(tmp_path):
+    (tmp_path / "rows").write_text("label,site" + "," * 2**21 + "\n1,2\n0,3\n")
+    result = run_spotps("convert", "--data", tmp_path / "rows", "--output", tmp_path / "out",
+                        check=False)
+    assert "limit of 2097152 columns" in result.stderr
 
 
 def measure_planning_memory(start_train, data):
@@ -57,8 +73,6 @@ def test_planning_memory_does_not_follow_the_number_of_column_orders(start_train
     assert measure_planning_memory(start_train, tmp_path / "rows") < 600 * MIB
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="workers report only the number of malformed rows")
 def test_pause_names_the_malformed_row_beyond_the_limit(tmp_path):
     (tmp_path / "clicks.csv").write_text("label,site\n" + "".join(
         "7,broken-row\n" if row in (100_001, 250_003, 430_007) else f"{row % 2},s{row % 1000}\n"
@@ -68,13 +82,14 @@ def test_pause_names_the_malformed_row_beyond_the_limit(tmp_path):
     assert "clicks.csv:" in result.stderr and "broken-row" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a separator that some element contains is not checked")
 def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path):
     write_parquet_files((tmp_path / "rows", {"label": [1, 0] * 100,
                                              "tags": [["a,b", "c"], ["d", "e"]] * 100}, {}))
     model = train_model(tmp_path / "out", tmp_path / "rows")
     assert "expected a list" in str(predict_row(model, {"tags": "d,e"}))
+    for elements in (["a,b"], ["a,b", "c"], ["d,new"]):
+        assert predict_row(model, {"tags": "|".join(elements)}) == \
+            predict_row(model, {"tags": elements})
 
 
 def test_large_pages_stay_within_the_input_memory(server, start_job,  # noqa: F811

@@ -15,6 +15,10 @@ namespace {
 
 // A sparser column may well be null throughout one file.
 constexpr float kMinDenseFraction = 0.5F;
+constexpr std::string_view kCustomarySeparators = "|,; \t\x02";
+// For each column, and for all together, since a job's specification holds them.
+constexpr size_t kMaxElementHashCount = 256;
+constexpr size_t kMaxTotalElementHashCount = 8192;
 
 // Returns 0 unless every cell with a digit is a number.
 uint32_t count_significant_bits(std::span<const std::string> cells) {
@@ -34,7 +38,7 @@ uint32_t count_significant_bits(std::span<const std::string> cells) {
 // Returns "" if no file stores the column as a list.
 std::string find_unused_separators(const ColumnSample& sample) {
   if (!sample.is_list()) return "";
-  std::string separators = "|,; \t\x02";
+  std::string separators(kCustomarySeparators);
   sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
     if (!file.is_list()) return;
     std::erase_if(separators, [&](char separator) {
@@ -43,6 +47,44 @@ std::string find_unused_separators(const ColumnSample& sample) {
     });
   });
   return separators;
+}
+
+// Returns the ascending hashes of up to max_count of the most frequent elements.
+std::vector<uint32_t> hash_frequent_elements(std::span<const std::string_view> elements,
+                                             size_t max_count) {
+  absl::flat_hash_map<uint32_t, size_t> counts;
+  for (const std::string_view element : elements) ++counts[hash_element(element)];
+  std::vector<std::pair<size_t, uint32_t>> ranking;
+  ranking.reserve(counts.size());
+  for (const auto& [hash, count] : counts) ranking.emplace_back(count, hash);
+  absl::c_sort(ranking, std::greater());
+  std::vector<uint32_t> hashes(std::min(ranking.size(), max_count));
+  for (size_t index = 0; index < hashes.size(); ++index) hashes[index] = ranking[index].second;
+  absl::c_sort(hashes);
+  return hashes;
+}
+
+// A separator that elements contain shows joined text only between known elements.
+void add_contained_separators(const ColumnSample& sample, size_t max_hash_count,
+                              pb::ColumnProfile& profile) {
+  if (profile.unused_separators() == kCustomarySeparators) return;
+  std::vector<std::string_view> elements;
+  sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+    if (file.is_list()) elements.insert(elements.end(), cells.begin(), cells.end());
+  });
+  const std::vector<uint32_t> hashes = hash_frequent_elements(elements, max_hash_count);
+  if (hashes.empty()) return;
+  for (const char separator : kCustomarySeparators) {
+    const auto is_compound = [&](std::string_view element) {
+      return joins_known_elements(element, separator, hashes);
+    };
+    if (!absl::StrContains(profile.unused_separators(), separator) &&
+        absl::c_none_of(elements, is_compound)) {
+      profile.mutable_contained_separators()->push_back(separator);
+    }
+  }
+  if (!profile.contained_separators().empty())
+    profile.mutable_element_hashes()->Assign(hashes.begin(), hashes.end());
 }
 
 // Whether the encoders give other features to some cell. A malformed cell has none.
@@ -98,6 +140,10 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   const FeatureEncoder encoder(schema);
   const FeatureEncoder version_1_encoder(version_1_schema);
   const FeatureEncoder version_2_encoder(version_2_schema);
+  const size_t list_count =
+      absl::c_count_if(sample, [](const auto& entry) { return entry.second.is_list(); });
+  const size_t max_hash_count =
+      std::min(kMaxElementHashCount, kMaxTotalElementHashCount / (list_count + 1));
   const NameSet changed_names(schema.changed_columns());
   for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
     const Column& column = encoder.get_columns()[index];
@@ -115,6 +161,7 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
       const uint32_t bit_count = count_significant_bits(cells);
       if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);
       profile.set_unused_separators(find_unused_separators(entry->second));
+      add_contained_separators(entry->second, max_hash_count, profile);
     }
     if (profile.ByteSizeLong() == 0) continue;
     profile.set_name(column.name);

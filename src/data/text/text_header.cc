@@ -17,8 +17,10 @@ namespace spotps::data {
 namespace {
 
 constexpr int kMaxTitleRowCount = 16;
+constexpr int kMaxColumnCount = 1 << 21;
 
-// Tries the syntaxes in RowSplitter's order. column_count is 0 while it is unknown.
+// Tries the syntaxes in RowSplitter's order. column_count is 0 while it is unknown. Returns at most
+// kMaxColumnCount + 1 cells.
 NameList split_cells(std::string_view row, char separator, const pb::InputSchema& schema,
                      size_t column_count = 0) {
   CellSplitter splitter(separator);
@@ -34,7 +36,10 @@ NameList split_cells(std::string_view row, char separator, const pb::InputSchema
   SPOTPS_CHECK(try_syntaxes(column_count) || try_syntaxes(0) ||
                try_syntax(QuoteSyntax::kLenient, 0));
   NameList cells;
-  for (const std::string_view cell : splitter.get_cells()) cells.Add(std::string(cell));
+  for (const std::string_view cell : splitter.get_cells()) {
+    if (cells.size() > kMaxColumnCount) break;
+    cells.Add(std::string(cell));
+  }
   return cells;
 }
 
@@ -215,6 +220,10 @@ Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
   for (const std::string_view line : lines) {
     rows.push_back(split_cells(line, separator, schema));
   }
+  if (rows.front().size() > kMaxColumnCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the row has more than the limit of {} columns",
+                      kMaxColumnCount);
+  }
   pb::TextLayout& layout = header.layout;
   layout.set_separator(std::string(1, separator));
   ASSIGN_OR_RETURN(const bool has_header, detect_header(rows.front(), schema));
@@ -240,7 +249,11 @@ Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
   if (has_header && schema.format() == pb::FORMAT_CSV && !schema.multiline_rows()) {
     RETURN_IF_ERROR(RowSplitter(schema, layout).check_joined_lines(prefix.get_row()));
   }
-  return label_type == pb::LABEL_IGNORED ? check_first_label(rows, schema, layout) : Status();
+  if (label_type != pb::LABEL_IGNORED || rows.empty()) return {};
+  // A line with an unclosed quote is only a part of its row.
+  const Status status = RowSplitter(schema, layout).split_row(trim_line(lines[has_header]));
+  return status.code() == ErrorCode::kFailedPrecondition ? Status()
+                                                         : check_first_label(rows, schema, layout);
 }
 
 // A file of another format is better reported as such than as a header that lacks columns.

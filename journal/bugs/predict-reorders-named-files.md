@@ -1,0 +1,14 @@
+# `predict` reads a shell's expansion in another order than it is given
+
+- **Status:** open
+- **Severity:** 1
+- **Area:** Input
+- **Found by:** the tester of the input
+- **Test:** `tests/cluster/test_input_limits.py::test_predict_warns_if_it_reorders_files`
+- **Known issue:** `predict` prints the files of a pattern that the shell has expanded in name order (`part-2` before `part-10`), with a warning; 0.3.0 kept the shell's order.
+
+`predict --data part-*.csv` prints `part-2` before `part-10`, whereas 0.3.0 kept the shell's order. A script that pairs the lines with `cat
+part-*.csv` now pairs them wrongly.
+
+Name order is the documented promise, and the test of that promise uses `predict` on the same command line, so the two orders cannot both hold and a
+refusal would break the promise too. The order stays. `predict` warns when it differs from the given one. **Cost:** none.
