@@ -88,7 +88,8 @@ class Benchmark:
         key_count = KEY_RANGE_FACTOR * arguments.rows_per_server * arguments.servers // 2
         with (directory / "train.log").open("w") as log_file:
             self._train = subprocess.Popen(
-                [SPOTPS_BINARY, "train", "--model=integer", "--clocks=1000000000",
+                [SPOTPS_BINARY, "train", "--model=integer",
+                 f"--clocks={10**8 // arguments.workers}",
                  f"--keys={key_count}", f"--keys-per-unit={arguments.keys_per_unit}",
                  f"--workers={arguments.workers}", f"--servers={arguments.servers}",
                  f"--partitions={2 * arguments.workers}",

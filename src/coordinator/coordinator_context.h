@@ -30,6 +30,8 @@ class CoordinatorContext {
   base::Executor& executor;
   net::MeteredTransport& transport;
   etcd::KeyValueStore& store;
+  // For the values of one transaction. etcd's default limit is 1.5 MiB; a refusal lowers this.
+  size_t max_transaction_bytes = size_t{1400} << 10;
 
  private:
   rpc::RunningClock clock_;

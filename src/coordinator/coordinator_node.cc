@@ -114,7 +114,10 @@ void CoordinatorNode::Implementation::handle_caught_up(base::TimePoint read_time
       context_, cache_,
       LogWriter::Callbacks{
           .on_batch_durable = [this] { handle_batch_durable(); },
-          .on_conflict = [this] { resign("another coordinator has written to the log"); }});
+          .on_conflict =
+              [this] {
+                resign("another coordinator has written to the log, or etcd refuses a write");
+              }});
 }
 
 void CoordinatorNode::Implementation::handle_batch_durable() {

@@ -35,6 +35,13 @@ struct TransactionResult {
   std::string current_value;  // If not applied: the value of condition.key; empty if absent.
 };
 
+// Returns whether status is etcd's, or its gRPC server's, refusal of a request for its size.
+inline bool is_request_too_large(const Status& status) {
+  return status.code() == ErrorCode::kFailedPrecondition &&
+         (status.message().find("request is too large") != std::string::npos ||
+          status.message().find("message larger than max") != std::string::npos);
+}
+
 // The linearizable store that holds the commit log: etcd, or the simulation's model of it. Each
 // callback runs exactly once, on the caller's executor, within a timeout.
 class KeyValueStore {

@@ -53,7 +53,30 @@ Status validate_splits(const pb::JobSpec& spec) {
   return {};
 }
 
+// Uses the least size of the history: that of the longest runs, in order. See HistoryPage.runs.
+Status validate_history_size(const pb::JobSpec& spec) {
+  constexpr int64_t kQuotaBytes = int64_t{2} << 30;
+  constexpr int64_t kMinBytesPerRun = 2;
+  const int64_t run_length = std::max(spec.scheduling().max_run_length(), 1U);
+  const int64_t runs_per_clock = (spec.partition_count() + run_length - 1) / run_length;
+  const int64_t byte_count = spec.clock_count() * runs_per_clock * kMinBytesPerRun;
+  if (byte_count <= kQuotaBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the history of {} clocks of {} partitions needs at least {} bytes, and etcd's "
+                    "quota is {}. Use fewer, larger units",
+                    spec.clock_count(), spec.partition_count(), byte_count, kQuotaBytes);
+}
+
 }  // namespace
+
+Status validate_log_size(const pb::JobSpec& spec, size_t max_transaction_bytes) {
+  if (spec.ByteSizeLong() <= max_transaction_bytes) return validate_history_size(spec);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the job specification has {} bytes, and etcd has refused a request of about "
+                    "that size. Use fewer files, or set etcd's --max-request-bytes to its default "
+                    "and restart the coordinators",
+                    spec.ByteSizeLong());
+}
 
 Status validate_job_spec(const pb::JobSpec& spec) {
   if (spec.job_id() == 0) return make_error(ErrorCode::kInvalidArgument, "job_id is 0");

@@ -52,6 +52,9 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
     if (has_unfinished_job(log_.get_durable_state())) {
       return log_.call_when_durable([=, this] { submit_job(connection, request); });
     }
+    if (const Status error = validate_log_size(spec, context_.max_transaction_bytes); !error.ok()) {
+      return send_reply(connection, protocol::make_refusal(request, error));
+    }
     spdlog::info("job {} starts: model {}, {} partitions, {} clocks", spec.job_id(), spec.model(),
                  spec.partition_count(), spec.clock_count());
     log_.create_job(spec);

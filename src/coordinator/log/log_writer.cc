@@ -13,9 +13,6 @@
 namespace spotps::coordinator {
 namespace {
 
-// etcd refuses a request above 1.5 MiB.
-constexpr size_t kMaxTransactionValueBytes = size_t{1400} << 10;
-
 // The size of a batch's key, and of etcd's own data for it.
 constexpr uint64_t kBatchOverheadBytes = 128;
 constexpr uint64_t kBytesPerUnitUpToFormat3 = 3;
@@ -59,7 +56,10 @@ void LogWriter::append(pb::LogRecord record) {
   pending_state_.apply_record(record);
   open_batch_bytes_ += record.ByteSizeLong();
   *open_batch_.add_records() = std::move(record);
-  if (open_batch_bytes_ >= context_.options.log.max_batch_bytes) close_write();
+  if (open_batch_bytes_ >=
+      std::min(context_.options.log.max_batch_bytes, context_.max_transaction_bytes / 2)) {
+    close_write();
+  }
   schedule_write();
 }
 
@@ -246,7 +246,7 @@ void LogWriter::plan_truncation(Write& write) {
   protocol::JobState base_state = cache_.compute_state(index);
   std::string snapshot = encode_snapshot(base_state);
   std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
-  if (snapshot.size() + page.size() + write.batch.size() > kMaxTransactionValueBytes) {
+  if (snapshot.size() + page.size() + write.batch.size() > context_.max_transaction_bytes) {
     spdlog::warn("the log is not truncated at batch {}: its snapshot has {} bytes", index,
                  snapshot.size());
     truncation_limit_ = 0;
@@ -276,7 +276,16 @@ void LogWriter::send_transaction() {
 }
 
 void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
-  if (!result.ok()) {
+  if (etcd::is_request_too_large(result.status())) {
+    // No repetition can succeed. The next term starts from the stored log, with a lower limit.
+    size_t byte_count = 0;
+    for (const auto& put : closed_writes_.front().transaction.puts) byte_count += put.value.size();
+    spdlog::error("etcd refuses a transaction of {} bytes: {}", byte_count,
+                  result.status().message());
+    context_.max_transaction_bytes = std::min(context_.max_transaction_bytes, byte_count) * 7 / 8;
+    const auto on_conflict = callbacks_.on_conflict;  // Outlives this writer.
+    on_conflict();
+  } else if (!result.ok()) {
     last_error_ = result.status();
     repeat_time_ =
         std::min(repeat_time_, context_.get_running_time() + rpc::kHeartbeatInterval / 2);

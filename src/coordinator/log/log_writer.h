@@ -18,7 +18,7 @@ class LogWriter {
   struct Callbacks {
     // A batch has become durable. Called before that batch's call_when_durable tasks.
     std::function<void()> on_batch_durable;
-    // Another coordinator has written. Must destroy the writer.
+    // Another coordinator has written, or a transaction is too large. Must destroy the writer.
     std::function<void()> on_conflict;
   };
 
