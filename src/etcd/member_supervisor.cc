@@ -27,7 +27,8 @@ constexpr base::Duration kStartRetryDelay = 300ms;
 constexpr int kMaxStartFailureCount = 8;
 // A member without a leader for this many election timeouts stops, if a peer waits for that.
 constexpr int kLeaderlessElectionCount = 6;
-// A member that serves no read is replaced, if its peers work. The count exempts a paused machine.
+// A member that serves no read is replaced if its peers work; one that answers nothing, if their
+// coordinators can take part in a recovery. The count exempts a paused machine.
 constexpr base::Duration kHungMemberTimeout = 2 * rpc::kReassignmentDeadline;
 constexpr int kMaxFailedReadCount = 10;
 // etcd's errors if the cluster's version was raised before, or during, a member's start.
@@ -233,7 +234,7 @@ void MemberSupervisor::monitor_member() {
       failed_read_count = 0;
     } else if (++failed_read_count >= kMaxFailedReadCount &&
                steady_clock::now() - last_read_time_.load() > kHungMemberTimeout &&
-               do_peers_have_leader()) {
+               (status.ok() ? do_peers_have_leader() : collect_peer_reports().ok())) {
       spdlog::warn("the etcd member is hung: replacing it");
       return;
     }

@@ -12,7 +12,8 @@ import pytest
 from coordinator_faults import DelayingProxy, LISTEN_PORT_OFFSET, find_database, flip_bit, \
     read_values
 from coordinator_group import CoordinatorGroup, offset_address, run_etcdctl
-from harness import allocate_loopback_host, get_status, pause_processes, run_spotps, wait_until
+from harness import (allocate_loopback_host, get_status, is_running, pause_processes, run_spotps,
+                     wait_until)
 from integer_job import make_job_arguments
 
 ETCD_35_PATH = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"),
@@ -180,6 +181,14 @@ def test_discarded_log_does_not_outrank_a_recovery_from_one_disk(group):
     group.kill(1)
     group.erase_disk(1)
     group.start(1)
+    group.check_keys()
+
+
+def test_two_hung_members_are_replaced(group):
+    start_and_write(group)
+    hung_pids = [group.get_etcd_pid(index) for index in (0, 1)]
+    pause_processes(hung_pids)
+    wait_until(lambda: not any(map(is_running, hung_pids)), "the members are replaced")
     group.check_keys()
 
 

@@ -110,6 +110,8 @@ class Layout {
     for (size_t offset = 1; offset < capacities_.size(); ++offset) {
       const auto server = static_cast<protocol::ServerId>((partner + offset) % capacities_.size());
       if (!is_live(capacities_[server]) || are_colocated(server, partner)) continue;
+      // All drained servers may be removed at once.
+      if (is_draining(server) && is_draining(partner)) continue;
       if (!best || get_rank(server) < get_rank(*best)) best = server;
     }
     return best;

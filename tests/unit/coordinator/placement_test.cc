@@ -218,6 +218,22 @@ TEST(PlacementTest, TwoDrainingServersAreEmptied) {
   EXPECT_LE(compute_spread(std::span(counts).subspan(2)), 1);
 }
 
+TEST(PlacementTest, DrainedServersNeverReceiveBothReplicas) {
+  TestMap test(4, 1, 24);
+  test.map.mutable_servers(2)->set_draining(true);
+  test.map.mutable_servers(3)->set_draining(true);
+  rebalance(test);
+  for (const int server_id : {0, 1}) {
+    test.capacities[server_id].availability = Availability::kLost;
+    const Replacements replacements = plan_replacements(test.map, test.capacities);
+    EXPECT_FALSE(replacements.lacks_capacity);
+    test.apply(replacements.change);
+    test.sync_all_replicas();
+  }
+  EXPECT_EQ(test.count_replicas()[0], 0);
+  EXPECT_EQ(test.count_replicas()[1], 24);
+}
+
 TEST(PlacementTest, RandomLossesAndRestartsKeepReplicasSeparateAndEndBalanced) {
   for (uint32_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);
