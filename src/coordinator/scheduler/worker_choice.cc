@@ -75,7 +75,8 @@ void Scheduler::defer_worker(WorkerQueue& queue, WorkerState& worker) {
 }
 
 // A retry goes to a preferred worker, or to any if the fleet has none for it. The same holds among
-// those for a worker that has committed, if the retry needs one.
+// those for a worker that has committed, if the retry needs one. It may be an avoided worker if no
+// other has committed: has_healthier_worker relies on such a worker receiving the retry.
 bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const RetryState& retry) {
   if (!retry.is_retry) return true;
   const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &failure_policy_);
@@ -94,15 +95,26 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
       return false;
     }
   }
-  const auto is_candidate = [&](const WorkerState* candidate) {
-    return candidate != nullptr && is_preferred(*candidate) &&
-           !retry.avoids_worker(candidate->id) && !has_attempt(*candidate, units);
-  };
   if (fixed_assignment_) return true;
-  const auto is_proven_candidate = [&](const WorkerState* candidate) {
-    return is_candidate(candidate) && candidate->committed_unit_count > 0;
+  const auto can_retry = [&](const WorkerState* candidate) {
+    return candidate != nullptr && is_preferred(*candidate) && !has_attempt(*candidate, units);
+  };
+  const auto is_candidate = [&](const WorkerState* candidate) {
+    return can_retry(candidate) && !retry.avoids_worker(candidate->id);
   };
   const auto find_by_id = std::bind_front(&Scheduler::find_worker, this);
+  const bool allows_avoided_worker =
+      retry.needs_proven_worker && std::ranges::none_of(
+                                       preferred_worker_ids_,
+                                       [&](const WorkerState* candidate) {
+                                         return is_candidate(candidate) &&
+                                                candidate->committed_unit_count > 0;
+                                       },
+                                       find_by_id);
+  const auto is_proven_candidate = [&](const WorkerState* candidate) {
+    return (allows_avoided_worker ? can_retry(candidate) : is_candidate(candidate)) &&
+           candidate->committed_unit_count > 0;
+  };
   const auto is_idle_candidate = [&](const WorkerState* candidate) {
     return (retry.needs_proven_worker ? is_proven_candidate(candidate) : is_candidate(candidate)) &&
            candidate->attempts.empty();

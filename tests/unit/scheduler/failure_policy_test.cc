@@ -135,6 +135,45 @@ TEST(FailurePolicyTest, UnitThatKillsItsWorkersPausesTheJob) {
   }
 }
 
+TEST(FailurePolicyTest, UnitThatFailsOnceAndThenKillsItsWorkersPausesTheJob) {
+  for (const uint32_t worker_count : {2, 4, 8}) {
+    SCOPED_TRACE(fmt::format("{} workers", worker_count));
+    FleetSimulation fleet({.worker_count = worker_count, .partition_count = 16});
+    int attempt_count = 0;
+    fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+      if (unit != kBadUnit) return;
+      if (++attempt_count == 1) {
+        worker.fails_unit = [](protocol::UnitId other_unit) { return other_unit == kBadUnit; };
+        return;
+      }
+      fleet.schedule(100ms, [&] { fleet.kill_worker(worker); });
+      fleet.schedule(50ms, [&] { fleet.add_worker(); });
+    };
+    fleet.run_for(90s);
+    EXPECT_THAT(fleet.get_failure_reason().value_or(""),
+                AllOf(HasSubstr(kBadUnitName), HasSubstr("lost its worker")));
+    EXPECT_LE(attempt_count, 20);
+  }
+}
+
+TEST(FailurePolicyTest, UnitReturnsToTheOnlyHealthyWorkerAfterFailingThereOnce) {
+  FleetSimulation fleet({.worker_count = 5, .partition_count = 8});
+  Worker& healthy_worker = fleet.get_worker(0);
+  int attempt_count = 0;
+  healthy_worker.fails_unit = [&](protocol::UnitId unit) {
+    return unit == kBadUnit && ++attempt_count == 1;
+  };
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
+    if (&worker == &healthy_worker) return;
+    fleet.schedule(100ms, [&] { fleet.kill_worker(worker); });
+    fleet.schedule(50ms, [&] { fleet.add_worker(); });
+  };
+  fleet.run_for(90s);
+  EXPECT_EQ(fleet.get_failure_reason(), std::nullopt);
+  EXPECT_EQ(attempt_count, 2);
+  EXPECT_GT(healthy_worker.committed_unit_count, 200);
+}
+
 TEST(FailurePolicyTest, JobPausesIfEveryUnitKillsItsWorker) {
   FleetSimulation fleet({.worker_count = 4, .partition_count = 8});
   fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
