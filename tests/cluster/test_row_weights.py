@@ -97,3 +97,16 @@ def test_a_few_heavy_rows_do_not_slow_the_others(tmp_path, draw_weights):
     labels = held_out_rows["label"]
     assert compute_log_loss(job.predict_rows(held_out), labels) < \
         1.01 * compute_log_loss(expected, labels)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/degenerate-weights-are-published.md")
+@pytest.mark.parametrize("label_weights", [(1, 0), (1e-38, 1e-38)], ids=["zero", "tiny"])
+def test_degenerate_weights_publish_no_constant_model(tmp_path, label_weights):
+    rows = draw_clicks(150_000, 1)
+    path = write_csv(tmp_path / "train.csv", rows | {"w": np.take(label_weights, rows["label"])})
+    result = run_spotps("train", "--workers", 2, "--output", tmp_path / "out", "--data", path,
+                        "--weight-column", "w", check=False)
+    if result.returncode not in (1, 3):  # Neither refused nor rejected.
+        output = run_spotps("predict", "--model", tmp_path / "out" / "model", "--data", path).stdout
+        assert np.array(output.split(), dtype=float).std() > 0.1
