@@ -100,6 +100,9 @@ class ResultWriter {
     *metadata.mutable_model_settings() = workload_.model();
     *metadata.mutable_input_schema() = models::get_model_schema(workload_);
     *metadata.mutable_job_settings() = spec.settings();
+    if (workload_.training().cooldown_row_count() > 0) {  // A job on drifting input has none.
+      (*metadata.mutable_job_settings())[kStationaryRatesSetting] = "true";
+    }
     // The conversion of the job has replaced them, so a warm start must not inherit them.
     if (!spec.legacy_tables().empty())
       remove_legacy_rate_settings(*metadata.mutable_job_settings());

@@ -83,3 +83,26 @@ def test_warm_start_drops_the_rates_of_release_0_1(tmp_path):
                       "--init-model", directory / "model")
     assert "keeping the model's" not in job.log
     assert job.read_column_groups()[0]["learning_rate"] != 0.5
+
+
+def test_rate_returns_after_a_drifting_night(tmp_path):
+    first = FinishedJob(tmp_path / "first",
+                        "--data", write_night(tmp_path / "first.csv", 50_000, 2))
+    paths = [write_csv(tmp_path / f"drift-{index}.csv",
+                       draw_clicks(10_000, 10 + index, weight_seed=index // 3))
+             for index in range(5)]
+    drifting = FinishedJob(tmp_path / "drifting", "--data", *paths,
+                           "--init-model", first.model_directory)
+    warm_start = ["--init-model", drifting.model_directory]
+    last = FinishedJob(tmp_path / "last", *warm_start,
+                       "--data", write_night(tmp_path / "last.csv", 50_000, 3))
+    first_rate, drifting_rate, last_rate = (
+        job.read_column_groups()[0]["learning_rate"] for job in (first, drifting, last))
+    assert last_rate < 1.3 * first_rate < drifting_rate
+
+    shuffled = FinishedJob(
+        tmp_path / "shuffled", *warm_start,
+        "--data", write_night(tmp_path / "shuffled.csv", 50_000, 3, has_shuffled_labels=True),
+        "--validation", write_csv(tmp_path / "held-out.csv", draw_clicks(20_000, 1, weight_seed=1)),
+        expected_status=3)
+    assert shuffled.read_column_groups()[0]["learning_rate"] > 0.2

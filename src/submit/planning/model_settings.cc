@@ -53,6 +53,7 @@ Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& option
   }
   if (!model.tables().empty()) {
     options.initial_model = {model.tables(0).spec(), model.example_count(), model.shard_count()};
+    options.initial_model->has_stationary_rates = settings.contains(kStationaryRatesSetting);
   }
   Status status;
   std::string description;

@@ -6,6 +6,10 @@
 // On a warm start, the model's settings hold unless an option changes them.
 namespace spotps::submit {
 
+// In a model's job_settings if the search found no drift in its last job's input. Releases before
+// 0.4.0 did not record it.
+inline constexpr const char* kStationaryRatesSetting = "stationary-rates";
+
 // Removes the options that had another meaning under the update rule of release 0.1.0.
 void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);
 

@@ -18,6 +18,7 @@ struct InitialModel {
   uint64_t example_count = 0;
   uint32_t shard_count = 0;
   std::string location;
+  bool has_stationary_rates = false;
 };
 
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.

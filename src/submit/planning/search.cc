@@ -85,6 +85,21 @@ Hyperparameters keep_rates(const pb::TableSpec& table, const JobOptions& options
   return parameters;
 }
 
+// Lowers each rate of kept to that of searched, but not below that of defaults: the search finds a
+// rate near 0 on corrupt labels, which would hide them from the quality gate.
+Hyperparameters lower_rates(const Hyperparameters& searched, const Hyperparameters& defaults,
+                            Hyperparameters kept) {
+  const auto lower_group = [&](Value rate, Value initial_accumulator) {
+    const Hyperparameters& target = searched.*rate < defaults.*rate ? defaults : searched;
+    if (target.*rate >= kept.*rate) return;
+    kept.*rate = target.*rate;
+    kept.*initial_accumulator = target.*initial_accumulator;
+  };
+  lower_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator);
+  lower_group(&Hyperparameters::factor_learning_rate, &Hyperparameters::factor_initial_accumulator);
+  return kept;
+}
+
 // Returns where the search starts.
 Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& workload,
                               const SampledRows& sample) {
@@ -480,8 +495,12 @@ Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Work
   if (!models::get_model(workload.model().kind()).has_real_labels()) {
     const Hyperparameters parameters = search_rates(options, workload, sample);
     const bool is_drifting = parameters.cooldown_row_count == 0;
-    return is_drifting ? parameters
-                       : keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
+    if (is_drifting) return parameters;
+    const Hyperparameters kept =
+        keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
+    if (options.initial_model && options.initial_model->has_stationary_rates) return kept;
+    // The model's rates may be for a drift that has ended.
+    return lower_rates(parameters, make_defaults(options, workload, sample), kept);
   }
   const Hyperparameters cold_defaults = make_defaults(options, workload, sample);
   const Hyperparameters defaults = keep_rates(*table, options, workload, HUGE_VALF, cold_defaults);
