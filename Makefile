@@ -40,6 +40,8 @@ test-threads:
 # The tests of etcd's supervision, with the etcd of another Debian release.
 ETCD_SUITE := trixie
 test-etcd: build-tests
+	tools/unpack-etcd $(ETCD_SUITE)
+	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest tests/cluster/test_mixed_etcd_rejoin.py
 	directory=$$(tools/unpack-etcd $(ETCD_SUITE)) && export PATH=$$directory:$$PATH && etcd --version && \
 	build/etcd_test && PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) \
 	  $(addprefix tests/cluster/,test_etcd_membership.py test_coordinator_recovery.py \

@@ -16,6 +16,8 @@ namespace {
 constexpr int64_t kEmptyRevision = 1;
 // Version 0.1.0 wrote no records; each of its seeds raised the Raft term by this much.
 constexpr uint64_t kRaftTermsPerUnrecordedSeed = 1'000'000;
+// etcd's error for a directory whose cluster version is above its own.
+constexpr std::string_view kDowngradeError = "invalid downgrade";
 
 Status read_log_copy(TemporaryMember& copy, const std::stop_token& stop_token, StoredLog& log) {
   ASSIGN_OR_RETURN(EtcdClient client, copy.wait_until_serving(stop_token));
@@ -93,7 +95,11 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
     if (log.status().code() == ErrorCode::kDataLoss) {
       // etcd also refuses the directory of a learner, which has acknowledged no write.
       if (!directory.is_voter) continue;
-      spdlog::warn("the etcd log in {} is corrupt: {}", directory.path, log.status().message());
+      const bool needs_later_etcd =
+          log.status().message().find(kDowngradeError) != std::string::npos;
+      spdlog::warn("the etcd log in {} {}: {}", directory.path,
+                   needs_later_etcd ? "needs a later etcd" : "is corrupt", log.status().message());
+      freshest.needs_later_etcd |= needs_later_etcd;
       freshest.is_corrupt = freshest.directory.empty();
       continue;
     }
@@ -107,7 +113,7 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
       freshest = *std::move(log);
     }
   }
-  if (!freshest.directory.empty()) {
+  if (!freshest.directory.empty() && !freshest.needs_later_etcd) {
     RETURN_IF_ERROR(remove_replaced_directories(options.data_directory, freshest.directory,
                                                 freshest.summary.records()));
   }

@@ -13,6 +13,7 @@ struct StoredLog {
   pb::LogSummary summary;
   std::vector<KeyValue> entries;  // Verified. Without the membership records.
   bool is_corrupt = false;
+  bool needs_later_etcd = false;  // This etcd is too old to read one of the directories.
 };
 
 // Returns the freshest of this coordinator's intact member directories, and removes the others.

@@ -455,6 +455,7 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
     ASSIGN_OR_RETURN(StoredLog log, inspect_stored_logs(options_, stop_token_));
     own_report.set_is_inspected(true);
     own_report.set_has_corrupt_log(log.is_corrupt);
+    own_report.set_needs_later_etcd(log.needs_later_etcd);
     if (!log.directory.empty()) {
       *own_report.mutable_log() = log.summary;
       log_entries_ = std::make_shared<std::vector<KeyValue>>(std::move(log.entries));

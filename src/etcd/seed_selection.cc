@@ -5,6 +5,24 @@
 #include "etcd/cluster_identity.h"
 
 namespace spotps::etcd {
+namespace {
+
+// An unreadable log is intact, so it may be replaced only if the other two of three logs, which
+// together have every acknowledged write, are readable.
+Status check_unreadable_logs(const MemberReports& reports) {
+  const auto unreadable = std::ranges::find_if(
+      reports, [](const auto& entry) { return entry.second.needs_later_etcd(); });
+  const auto readable_count = std::ranges::count_if(reports, [](const auto& entry) {
+    return entry.second.has_log() && !entry.second.needs_later_etcd();
+  });
+  if (unreadable == reports.end() || readable_count >= 2) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the etcd of {} is too old to read its log. Install the version that wrote "
+                    "the log, and restart that coordinator",
+                    unreadable->first);
+}
+
+}  // namespace
 
 // A legacy log can end in entries that were never committed, so Raft's order applies to it. A state
 // whose writes are flushed includes every write that was acknowledged without a flush.
@@ -24,6 +42,7 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
     if (report.has_log()) ++log_counts[report.log().records().cluster_id()];
     if (report.has_corrupt_log()) may_bootstrap = false;
   }
+  RETURN_IF_ERROR(check_unreadable_logs(reports));
   if (log_counts.empty()) {
     if (may_bootstrap) return reports.begin()->first;
     return make_error(ErrorCode::kDataLoss, "no coordinator has an intact etcd log");
