@@ -64,7 +64,9 @@ def bundle_libraries(package_directory: Path) -> None:
             if name in new_names and not (path.parent / name).exists():
                 read_output("patchelf", "--replace-needed", name, new_names[name], path)
         relative_path = os.path.relpath(library_directory, path.parent)
-        read_output("patchelf", "--set-rpath", f"$ORIGIN:$ORIGIN/{relative_path}", path)
+        # DT_RUNPATH would disable the interpreter's DT_RPATH, where conda has its libstdc++.
+        read_output("patchelf", "--force-rpath", "--set-rpath", f"$ORIGIN:$ORIGIN/{relative_path}",
+                    path)
 
 
 if __name__ == "__main__":
