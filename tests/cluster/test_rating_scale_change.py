@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 
 
-def write_ratings(path, row_count, seed, scale):
+def write_ratings(path, row_count, seed, scale, offset=0):
     factors = np.random.default_rng(0).normal(0, 0.6, (700, 4))
     generator = np.random.default_rng(seed)
     users = generator.integers(500, size=row_count)
     items = generator.integers(500, 700, size=row_count)
     ratings = (factors[users] * factors[items]).sum(1) + generator.normal(3, 0.5, row_count)
-    np.savetxt(path, np.column_stack([ratings * scale, users, items]), fmt="%.3f,%d,%d",
+    np.savetxt(path, np.column_stack([ratings * scale + offset, users, items]), fmt="%.3f,%d,%d",
                header="rating,user,item", comments="")
     return path
 
@@ -44,3 +44,13 @@ def test_warm_start_adapts_to_new_rating_scale(tmp_path, train_model, scale):
 
 def test_warm_start_adapts_to_far_smaller_ratings(tmp_path, train_model):
     check_warm_start(tmp_path, train_model, 0.01)
+
+
+def test_warm_start_keeps_a_mean_that_does_not_shrink(tmp_path, train_model):
+    train_model("first", "--model", "mf", "--data",
+                write_ratings(tmp_path / "1.csv", 30_000, 1, 1, 100))
+    report = train_model(
+        "warm", "--model", "mf", "--init-model", tmp_path / "first" / "model",
+        "--data", write_ratings(tmp_path / "2.csv", 30_000, 2, 0.08, 102.76),
+        "--validation", write_ratings(tmp_path / "validation.csv", 10_000, 3, 0.08, 102.76))
+    assert report["validation_rmse"] < 0.06

@@ -84,7 +84,11 @@ double estimate_label_ratio(std::span<const float> labels, std::span<const doubl
   const bool is_correlated =
       covariance > kMinStandardErrorCount * std::sqrt(label_variance * prediction_variance / count);
   const bool is_smaller = label_variance < kMaxRatio * kMaxRatio * prediction_variance;
-  return is_correlated && is_smaller ? covariance / prediction_variance : 1;
+  // Rescaling shrinks the intercept too.
+  const bool has_smaller_mean =
+      std::abs(label_mean) <
+      kMaxRatio * std::hypot(prediction_mean, std::sqrt(prediction_variance));
+  return is_correlated && is_smaller && has_smaller_mean ? covariance / prediction_variance : 1;
 }
 
 }  // namespace
