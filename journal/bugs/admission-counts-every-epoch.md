@@ -1,10 +1,11 @@
 # --admission-count admits features that occur once, if the job has several epochs
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_small_jobs.py::test_admission_counts_occurrences_in_the_input`, `tests/cluster/test_small_jobs.py::test_custom_job_admits_keys_by_their_occurrences_in_the_input`
+- **Test:** `tests/cluster/test_small_jobs.py::test_admission_counts_occurrences_in_the_input`, `tests/cluster/test_small_jobs.py::test_custom_job_admits_keys_by_their_occurrences_in_the_input` (expected to fail)
+- **Known issue:** In a custom job with several `--epochs`, `--admission-count` counts a key again in each epoch.
 
 `mf` with `--admission-count 3` exported all 3,000 users that occur once, because each of its 13 epochs
 counted them again.
@@ -14,9 +15,8 @@ later runs push a count of 0. A server's own step for a key that occurs once in 
 jobs do not use it. Multiplying the threshold by the epochs was not chosen: a key with exactly N occurrences
 would be admitted only in the last.
 
-A custom job's later epochs push negative counts, which a server applies only to a key that the first epoch has not
-updated. A count of 0 would leave a table empty if the program freezes it for the first epoch. Such a key counts in
-every later epoch, as it did before.
+A custom job's counts come from its worker's calls of `update`, and still count in every epoch. Counting only the first
+epoch that updates a key was tried, and [undone](unfrozen-table-never-admits-keys.md).
 
-**Cost:** added fields of `TrainingSettings` and `JobSpec`. Jobs with admission and several epochs pull and push more
-bytes for their rare keys, and their clocks are rounded up to a multiple of the epochs.
+**Cost:** an added field of `TrainingSettings`. Jobs with admission and several epochs pull and push more
+bytes for their rare keys.

@@ -21,8 +21,7 @@ JobLayout::JobLayout(const pb::JobSpec& spec)
            .workload = spec.workload(),
            .serialized_spec = spec.SerializeAsString(),
            .validation_clock_count = spec.validation_clock_count()},
-      shard_count(spec.shard_count()),
-      admission_clock_count(spec.admission_clock_count()) {
+      shard_count(spec.shard_count()) {
   for (const pb::TableSpec& table : spec.tables()) {
     const protocol::RowLayout& row = rows.emplace_back(protocol::make_row_layout(table));
     const auto initial_rows = spec.initial_row_counts().find(table.name());

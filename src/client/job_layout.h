@@ -23,7 +23,6 @@ struct JobLayout {
 
   JobInfo info;
   uint32_t shard_count = 0;
-  int64_t admission_clock_count = 0;      // See JobSpec.
   std::vector<protocol::RowLayout> rows;  // For each table.
 };
 

@@ -9,10 +9,6 @@
 
 namespace spotps::protocol {
 
-// Set in missing_occurrence_count while a key has only negative counts, which are those of a custom
-// job's later epochs.
-inline constexpr uint16_t kLaterEpochFlag = 1 << 15;
-
 // Present in a row only if the table has admission or expiry.
 struct RowMetadata {
   uint16_t missing_occurrence_count = 0;  // 0 once the key is admitted.

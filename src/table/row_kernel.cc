@@ -144,7 +144,6 @@ class FloatKernel final : public RowKernel {
         intercept_key_(spec.intercept().key()),
         intercept_value_(spec.intercept().initial_value()),
         admission_count_(spec.admission_count() > 1 ? spec.admission_count() : 0),
-        accepts_negative_counts_(rule_version > 0),
         has_random_values_(std::ranges::any_of(
             groups_, [](const auto& group) { return group.initial_stddev > 0; })) {
     for (protocol::ColumnGroupParameters& group : groups_)
@@ -288,30 +287,15 @@ class FloatKernel final : public RowKernel {
     }
   }
 
-  // Returns the new missing_occurrence_count. A later epoch's occurrences, whose count is negative,
-  // apply only to a key that the first epoch does not update.
-  uint16_t subtract_occurrences(uint16_t stored_count, float count) const {
-    const bool is_later_epoch = count < 0;
-    if (count == 0 || (is_later_epoch && !accepts_negative_counts_)) return stored_count;
-    uint16_t missing_count = stored_count;
-    if ((stored_count & protocol::kLaterEpochFlag) != 0 && accepts_negative_counts_) {
-      missing_count = is_later_epoch ? stored_count - protocol::kLaterEpochFlag : admission_count_;
-    } else if (is_later_epoch && stored_count != admission_count_) {
-      return stored_count;
-    }
-    missing_count = static_cast<uint16_t>(std::max(missing_count - std::abs(count), 0.0F));
-    return is_later_epoch && missing_count > 0 ? missing_count | protocol::kLaterEpochFlag
-                                               : missing_count;
-  }
-
   // Updates the row's metadata and returns whether its key is admitted.
   bool record_occurrences(std::byte* row, protocol::WireValues<Element> updates) const {
     const protocol::RowLayout& layout = get_layout();
     uint16_t missing_count = 0;
     if (admission_count_ > 0) {
-      missing_count =
-          subtract_occurrences(protocol::read_row_metadata(layout, row).missing_occurrence_count,
-                               updates[layout.push_dimension - 1]);
+      const float previous_count =
+          protocol::read_row_metadata(layout, row).missing_occurrence_count;
+      missing_count = static_cast<uint16_t>(
+          previous_count - std::clamp(updates[layout.push_dimension - 1], 0.0F, previous_count));
     }
     protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
     return missing_count == 0;
@@ -398,7 +382,6 @@ class FloatKernel final : public RowKernel {
   uint64_t intercept_key_;
   float intercept_value_;
   uint16_t admission_count_;  // 0 without admission.
-  bool accepts_negative_counts_;
   bool has_random_values_;
 };
 

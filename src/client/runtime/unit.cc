@@ -58,23 +58,6 @@ Status append_counts(client::UnitState& state, TableId table, std::span<const ui
                                add_rows);
 }
 
-// Passes rows to add_rows. After the first epoch, it negates their occurrence counts, so that
-// servers do not count a key's occurrences again.
-Status mark_later_epoch(const client::UnitState& state, TableId table, std::span<const float> rows,
-                        absl::FunctionRef<Status(std::span<const float>)> add_rows) {
-  const client::JobLayout& layout = state.runtime->get_layout();
-  const size_t row_size = layout.rows[table].push_dimension;
-  if (row_size == layout.rows[table].dimension || layout.admission_clock_count == 0 ||
-      state.attempt->grant.unit.clock < layout.admission_clock_count) {
-    return add_rows(rows);
-  }
-  std::vector<float> marked_rows(rows.begin(), rows.end());
-  for (size_t index = row_size - 1; index < rows.size(); index += row_size) {
-    marked_rows[index] = -std::abs(rows[index]);
-  }
-  return add_rows(marked_rows);
-}
-
 }  // namespace
 
 Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySlices& keys) {
@@ -203,9 +186,7 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<con
   RETURN_IF_ERROR(check_open(*state_));
   RETURN_IF_ERROR(state_->runtime->get_layout().check_table(table));
   const auto add_rows = [&](std::span<const float> rows) {
-    return mark_later_epoch(*state_, table, rows, [&](std::span<const float> marked_rows) {
-      return state_->updates.add_updates(table, keys, marked_rows);
-    });
+    return state_->updates.add_updates(table, keys, rows);
   };
   if (!lacks_counts(*state_, table, keys.size(), values.size())) return add_rows(values);
   return append_counts(*state_, table, keys, values, add_rows);
@@ -219,13 +200,10 @@ Status Unit::update(TableId table, std::span<const uint64_t> keys,
 
 Status Unit::update_pulled(const PendingPull& pull, std::span<const float> values) {
   RETURN_IF_ERROR(check_open(*state_));
-  const client::KeyPartition& keys = pull.state_->plan.get_partition();
   const auto add_rows = [&](std::span<const float> rows) {
-    return mark_later_epoch(
-        *state_, keys.get_table(), rows, [&](std::span<const float> marked_rows) {
-          return state_->updates.add_pulled_updates(pull.state_->plan, marked_rows);
-        });
+    return state_->updates.add_pulled_updates(pull.state_->plan, rows);
   };
+  const client::KeyPartition& keys = pull.state_->plan.get_partition();
   if (!lacks_counts(*state_, keys.get_table(), keys.get_key_count(), values.size())) {
     return add_rows(values);
   }

@@ -102,21 +102,9 @@ void add_split_hosts(const pb::Workload& workload, pb::SchedulingSpec& schedulin
   if (host_ids.size() == 1) scheduling.clear_split_host_ids();
 }
 
-// Only the first epoch counts towards admission. It ends with a clock, as no run spans two.
-void plan_admission(pb::Workload& workload, pb::JobSpec& spec) {
-  const uint32_t epoch_count = workload.layout().epoch_count();
-  const auto has_admission = [](const pb::TableSpec& table) { return table.admission_count() > 1; };
-  if (epoch_count <= 1 || std::ranges::none_of(spec.tables(), has_admission)) return;
-  const int64_t epoch_clock_count = (spec.clock_count() + epoch_count - 1) / epoch_count;
-  spec.set_clock_count(epoch_clock_count * epoch_count);
-  spec.set_admission_clock_count(epoch_clock_count);
-  workload.mutable_training()->set_admission_unit_count(epoch_clock_count * spec.partition_count());
-}
-
 }  // namespace
 
 void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
-  plan_admission(workload, spec);
   pb::UnitLayout& layout = *workload.mutable_layout();
   const bool has_free_seeks = data::has_free_seeks(workload.manifest());
   if (!has_free_seeks && layout.shuffle_block_size() > 0) plan_stripes(workload);

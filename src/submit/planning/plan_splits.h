@@ -7,8 +7,8 @@ namespace spotps::submit {
 
 // Divides the input into splits, and completes workload's layout so that each consists of whole
 // units. The result does not depend on the fleet. Requires the manifest, the layout's epoch_count
-// and shuffle_block_size, and the tables, partitions and training clocks of spec. With admission,
-// it rounds the clocks up to a multiple of the epochs. See journal/splits-input.md.
+// and shuffle_block_size, and the partitions and training clocks of spec. See
+// journal/splits-input.md.
 void plan_splits(pb::Workload& workload, pb::JobSpec& spec);
 
 }  // namespace spotps::submit

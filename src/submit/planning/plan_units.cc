@@ -118,6 +118,13 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const uint64_t clock_length =
       data::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
+  // Only the first epoch counts towards admission. It ends with a clock, as no run spans two.
+  if (model.is_predictive() && options.admission_count > 1U && epoch_count > 1) {
+    const int64_t epoch_clock_count = (spec.clock_count() + epoch_count - 1) / epoch_count;
+    spec.set_clock_count(epoch_clock_count * epoch_count);
+    workload.mutable_training()->set_admission_unit_count(epoch_clock_count *
+                                                          spec.partition_count());
+  }
   plan_splits(workload, spec);
   plan_delay(options, workload, spec);
   return {};
