@@ -31,6 +31,7 @@ Every removed or altered line under `tests/` and `tools/` was read, from ff7886e
 | `CheckpointTest.OverwritesAReplacedFileAndRefusesItsOldRecords` | 800 rows instead of 10 | With 10 it asserted that the file does not shrink, which was the bug. With 800 old records still follow the new ones, and `ReusedFileShrinksToItsRows` has the small case. |
 | `ServerNodeTest.ExportRemovesTheJobsFilesAndKeepsThoseOfUnknownJobs`, the simulation's check of deleted files | Allow the new file `ended-jobs` | As strict |
 | `ModelTest`, `ShardExportTest` | `kValueNotFinite` instead of `kFailedPrecondition` | Stricter |
+| `test_custom_job_admits_keys_by_their_occurrences_in_the_input` (after 0135c65) | Its worker called a method that does not exist | The same assertion. It now fails on 0.3.0 for its bug. |
 | `SeededSplitsTest` | One test for each seed | The same 200 seeds, faults and limits |
 | Simulation seeds | Every second 2,000 also draw swapped addresses and wrong names | The same checks. Seeds 1 to 2,000 draw as before, and CI adds 2,001 to 2,500. |
 | `test_week.py` | More bad nights | Stricter. Later nights draw other rows from the same generator. |

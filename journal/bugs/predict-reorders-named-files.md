@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_limits.py::test_predict_warns_if_it_reorders_files`
+- **Test:** `tests/cluster/test_input_limits.py::test_predict_warns_if_it_reorders_files`, `test_predict_keeps_the_order_of_an_expanded_pattern` (expected to fail)
 - **Known issue:** `predict` prints the files of a pattern that the shell has expanded in name order (`part-2` before `part-10`), with a warning; 0.3.0 kept the shell's order.
 
 `predict --data part-*.csv` prints `part-2` before `part-10`, whereas 0.3.0 kept the shell's order. A script that pairs the lines with `cat
