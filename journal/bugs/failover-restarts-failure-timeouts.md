@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** a reading of the journal (K31)
-- **Test:** `tests/cluster/test_reassignment.py::test_failover_does_not_restart_the_outage_timeout`
+- **Test:** `tests/cluster/test_reassignment.py::test_failover_does_not_restart_the_outage_timeout`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::HangTimeoutContinuesAfterAFailover`
 - **Known issue:** A coordinator failover restarts the timeout of a unit that hangs, so its job pauses later.
 
 `FailurePolicy` kept its evidence in memory, so the next coordinator counted an outage from zero. The

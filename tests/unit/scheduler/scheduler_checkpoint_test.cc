@@ -1,6 +1,7 @@
 // What a scheduler takes over from the previous coordinator's.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fleet_simulation.h"
 
@@ -43,13 +44,35 @@ class SchedulerCheckpointTest : public ::testing::Test {
         failure.set_attempt_id(grant.attempt_id());
         failure.set_kind(pb::FAILURE_RETRYABLE);
       }
-      log_counters_after(100ms);
-      scheduler_->handle_report(1, report, now_);
-      scheduler_->tick(now_);
-      effects_ = scheduler_->take_effects(now_);
-      if (effects_.job_pause) return true;
+      if (send_report_after(100ms, report)) return true;
     }
     return false;
+  }
+
+  // Reports worker 1's latest grants as inactive for duration. Returns whether the job has paused.
+  bool hang_attempts_for(base::Duration duration) {
+    const pb::WorkerUpdate update = effects_.updates[1];
+    for (base::Duration elapsed_time = 500ms; elapsed_time <= duration; elapsed_time += 500ms) {
+      pb::WorkerReport report;
+      for (const auto& grant : update.grants()) {
+        pb::WorkerReport::Attempt& attempt = *report.add_attempts();
+        attempt.set_attempt_id(grant.attempt_id());
+        attempt.set_phase(pb::ATTEMPT_COMPUTING);
+        attempt.set_compute_us(static_cast<uint32_t>(elapsed_time / 1us));
+        attempt.set_inactive_us(attempt.compute_us());
+      }
+      if (send_report_after(500ms, report)) return true;
+    }
+    return false;
+  }
+
+  // Sends worker 1's report. Returns whether the job has paused.
+  bool send_report_after(base::Duration delay, const pb::WorkerReport& report) {
+    log_counters_after(delay);
+    scheduler_->handle_report(1, report, now_);
+    scheduler_->tick(now_);
+    effects_ = scheduler_->take_effects(now_);
+    return effects_.job_pause.has_value();
   }
 
   void pause_and_resume_job() {
@@ -98,6 +121,30 @@ TEST_F(SchedulerCheckpointTest, OutageTimeoutRestartsAfterAResume) {
   pause_and_resume_job();
   start_term(/*worker_count=*/1);
   EXPECT_FALSE(fail_attempts_for(15s));
+}
+
+TEST_F(SchedulerCheckpointTest, HangTimeoutContinuesAfterAFailover) {
+  start_term(/*worker_count=*/1);
+  ASSERT_TRUE(hang_attempts_for(110s));
+  pause_and_resume_job();
+  start_term(/*worker_count=*/1);
+  ASSERT_FALSE(hang_attempts_for(70s));
+  start_term(/*worker_count=*/1);
+  const bool is_paused = hang_attempts_for(70s);
+  // Known issue: journal/bugs/failover-restarts-failure-timeouts.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paused), "is_paused");
+}
+
+TEST_F(SchedulerCheckpointTest, ReassignmentTimeIncludesACoordinatorOutage) {
+  log_counters_after(1s);
+  now_ += 30s;  // No coordinator is active, and workers 2 and 3 are lost.
+  start_term(/*worker_count=*/1);
+  ASSERT_FALSE(effects_.updates[1].grants().empty());
+  log_counters_after(10s);
+  ASSERT_EQ(state_.get_counters().reassignment_count(), 2);
+  const double reassignment_seconds = state_.get_counters().max_reassignment_seconds();
+  // Known issue: journal/bugs/known-overlapping-faults.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reassignment_seconds, 30), "reassignment_seconds");
 }
 
 }  // namespace
