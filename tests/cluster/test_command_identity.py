@@ -325,3 +325,36 @@ def test_lost_list_of_urls_is_made_again_with_new_signatures(storage, cluster, t
     cluster.start_worker()
     submitter.wait_for_success()
     assert read_key_counts(tmp_path / "out") == {1: 2000}
+
+
+def run_training(*arguments):
+    return run_spotps("train", "--workers", 1, "--servers", 2, *arguments, check=False).returncode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="size and ETag replace the query")
+def test_other_query_with_the_same_etag_is_another_command(storage, tmp_path):
+    for day in (1, 2):
+        storage.objects[f"/day-{day}"] = (make_rows(day), '"v1"')
+    assert [run_training("--model", "integer", "--data", f"{storage.url}/export?day={day}",
+                         "--output", tmp_path / "out") for day in (1, 2)] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the URL must still answer")
+def test_published_command_needs_no_validation_url(storage, tmp_path):
+    rows = b"1 1:1\n0 2:1\n" * 1000
+    (tmp_path / "input").write_bytes(rows)
+    storage.put_object("/validation", rows)
+    arguments = ["--model", "lr", "--data", tmp_path / "input", "--output", tmp_path / "out",
+                 "--validation", f"{storage.url}/validation?X-Amz-Signature=1&x-id=GetObject"]
+    first_status = run_training(*arguments)
+    storage.select_request_fault = lambda request: (403, None)
+    assert [first_status, run_training(*arguments)] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rejected-ID.json is read as input")
+def test_files_of_a_bucket_output_below_the_data_are_no_input(storage):
+    storage.put_object("/bucket/day/input", b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--model", "lr", "--data", "s3://bucket/day/", "--output", "s3://bucket/day/out",
+                 "--validation", "s3://bucket/day/input"]
+    first_status = run_training(*arguments, "--max-validation-loss", 1e-9)
+    assert [first_status, run_training(*arguments)] == [3, 0]
