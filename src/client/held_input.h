@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -61,7 +62,7 @@ class HeldInput {
   void stop();
 
   // Call when a new session with a coordinator starts.
-  void reset_sequence() { sequence_ = 0; }
+  void reset_sequence();
 
   // Applies the revoked ranges and the assignments. Returns whether a report is due.
   bool handle_update(const pb::WorkerUpdate& update, base::TimePoint now);
@@ -69,7 +70,8 @@ class HeldInput {
   // Releases the units instead, unless all of them are assigned and unprepared.
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
 
-  // Adds hint to the next report.
+  // hint serves a read from index on. It is reported once in each session, but not while index is
+  // held and the unit before it waits for its attempt here.
   void add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint);
 
   // Releases the unprepared units of the assignment of index. Returns false if index is not one.
@@ -86,6 +88,13 @@ class HeldInput {
   void fill_report(pb::WorkerReport& report, base::TimePoint now);
 
  private:
+  struct HeldHint {
+    std::vector<uint64_t> words;
+    bool is_reported = false;
+  };
+
+  bool holds_any_unit(protocol::UnitRange units) const;
+  void add_seek_hints(pb::HeldUnits& input);
   void add_assignment(const Assignment& assignment, base::TimePoint now);
   std::vector<protocol::UnitRange> list_unprepared_ranges(uint64_t assignment_id) const;
   void add_reads(pb::HeldUnits& input, base::TimePoint now);
@@ -95,7 +104,7 @@ class HeldInput {
   protocol::RangeMap<HeldRead> unprepared_units_;
   uint64_t assignment_count_ = 0;
   protocol::RangeMap<HeldRun> runs_;
-  google::protobuf::RepeatedPtrField<pb::HeldUnits::SeekHint> seek_hints_;
+  std::map<protocol::UnitIndex, HeldHint> seek_hints_;
   uint64_t progress_counter_ = 0;
   base::TimePoint progress_time_;
 };

@@ -31,8 +31,12 @@ struct ExampleBatch {
   float get_weight(size_t row_index) const { return weights.empty() ? 1 : weights[row_index]; }
 };
 
+class SeekIndex;
+
 struct ReaderOptions {
   bool includes_fields = false;
+  // If set, readers of compressed or multiline text use and extend it. It must outlive them.
+  SeekIndex* seek_index = nullptr;
 };
 
 // An error stops the read and is returned unchanged.

@@ -109,12 +109,13 @@ struct PooledBuilder {
 // The opening of a stream's source, which waits for its bytes, or the preparation of one run.
 struct Task {
   Task(UnitRange units, std::atomic<uint64_t>& used_size, std::shared_ptr<Stream> stream)
-      : units(units), memory(used_size), stream(std::move(stream)) {}
+      : units(units), memory(used_size), seek_hint(stream->seek_hint), stream(std::move(stream)) {}
 
   bool is_opening() const { return builder == nullptr; }
 
   UnitRange units;  // Empty while opening.
   MemoryReservation memory;
+  const data::SeekHint seek_hint;
   std::shared_ptr<Stream> stream;  // Null once the rows are read.
   std::unique_ptr<PooledBuilder> builder;
   std::atomic<bool> is_cancelled = false;
@@ -155,8 +156,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
     for (Task& task : tasks_) {
       if (!ranges_overlap(task.units, units) || task.is_cancelled.exchange(true)) continue;
-      add_streams({task.units.begin, units.begin}, task.units.get_length());
-      add_streams({units.end, task.units.end}, task.units.get_length());
+      add_streams({task.units.begin, units.begin}, task.units.get_length(), task.seek_hint);
+      add_streams({units.end, task.units.end}, task.units.get_length(), task.seek_hint);
     }
     for (Task& task : tasks_) {
       if (task.is_opening() && task.stream && task.stream->units.get_length() == 0)
@@ -203,7 +204,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
  private:
   // The functions up to open_source require mutex_.
 
-  void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint = {}) {
+  void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
     for (const InputTraits& traits : inputs_) {
       const auto [begin, end] = traits.input.get_units();
       if (!ranges_overlap(units, {begin, end})) continue;
@@ -462,9 +463,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     Stream& stream = *task.stream;
     options.check_progress = [&] { return check_progress(task); };
     Result<UnitSource> source =
-        UnitSource::open(stream.traits.input, units, std::move(options), stream.seek_hint);
+        UnitSource::open(stream.traits.input, units, std::move(options), task.seek_hint);
     const Status status = source.status();
     if (status.ok()) {
+      report_seek_points(stream, *source, units.begin);
       const std::lock_guard lock(mutex_);
       stream.source = *std::move(source);
       if (stream.traits.input.is_shuffled()) stream.buffer.reset();
@@ -491,7 +493,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
     if (run->has_too_many_keys && units.get_length() > 1) {
       entry_limit_ = std::min(entry_limit_.load(), *entry_count / 2);
-      return add_streams(units, units.get_length() / 2);
+      return add_streams(units, units.get_length() / 2, task.seek_hint);
     }
     entry_limit_ = std::min(entry_limit_ + entry_limit_ / 16, max_entry_count_);
     task.memory.set_size(0);
@@ -505,7 +507,26 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     options_.on_ready(units, std::move(examples));
   }
 
-  void report_seek_hint(const Stream& stream, uint64_t end_unit) {
+  // The points also serve this worker's other reads of the split from first_unit on.
+  void report_seek_points(Stream& stream, UnitSource& source, uint64_t first_unit) {
+    data::SeekHint hint = source.take_seek_points();
+    if (hint.empty()) return;
+    {
+      const std::lock_guard lock(mutex_);
+      const data::SeekHint previous_hint = std::exchange(stream.seek_hint, hint);
+      for (const std::shared_ptr<Stream>& other : streams_) {
+        if (&other->traits == &stream.traits && other->units.get_length() > 0 &&
+            other->units.begin >= first_unit && other->seek_hint == previous_hint &&
+            other->traits.input.find_split(other->units.begin).begin <= first_unit) {
+          other->seek_hint = hint;
+        }
+      }
+    }
+    options_.on_seek_hint(first_unit, std::move(hint));
+  }
+
+  void report_seek_hint(Stream& stream, uint64_t end_unit) {
+    report_seek_points(stream, *stream.source, end_unit);
     if (const std::lock_guard lock(mutex_); end_unit < stream.units.end) return;
     data::SeekHint hint = stream.source->get_seek_hint();
     if (!hint.empty()) options_.on_seek_hint(end_unit, std::move(hint));

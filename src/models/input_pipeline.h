@@ -20,7 +20,7 @@ struct PipelineOptions {
   // last reference is dropped. A failure abandons the later units of the same split.
   std::function<void(UnitRange units, std::shared_ptr<void> examples)> on_ready;
   std::function<void(uint64_t unit, const Status& error)> on_failure;
-  // A read has ended before unit. Precedes on_ready for its last run.
+  // hint serves a read from unit on. Precedes on_ready for the run that ends or starts at unit.
   std::function<void(uint64_t unit, data::SeekHint hint)> on_seek_hint = [](auto&&...) {};
   std::function<void(bool is_active)> on_activity = [](bool) {};
 };

@@ -21,7 +21,9 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
                                     data::RangeScanOptions options,
                                     const data::SeekHint& seek_hint) {
   UnitSource source(input, units);
+  source.seek_index_ = std::make_unique<data::SeekIndex>(seek_hint);
   options.reader = input.get_reader_options();
+  options.reader.seek_index = source.seek_index_.get();
   if (!input.is_shuffled()) {
     source.reader_ =
         data::make_example_reader(input.get_manifest(), options.reader, options.buffer);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "data/range_scan.h"
+#include "data/seek_index.h"
 #include "models/unit_layout.h"
 
 namespace spotps::models {
@@ -62,6 +63,12 @@ class UnitSource {
     return reader_ ? reader_->get_seek_hint(end_position_) : data::SeekHint();
   }
 
+  // Returns a hint with the seek points that the source has used since the previous call. It serves
+  // all units of a shuffled source, and otherwise those after the last that was read.
+  data::SeekHint take_seek_points() {
+    return seek_index_ ? seek_index_->take_hint() : data::SeekHint();
+  }
+
   // Returns a source with which another thread can read other units. Requires shuffled input.
   UnitSource share_rows() const;
 
@@ -71,6 +78,7 @@ class UnitSource {
   const UnitInput* input_;
   UnitRange units_;
   uint64_t end_position_ = 0;  // Of the last range that reader_ has read.
+  std::unique_ptr<data::SeekIndex> seek_index_;
   // One of these two is set.
   std::unique_ptr<data::ExampleReader> reader_;
   std::shared_ptr<std::vector<std::vector<data::StoredBatch>>> batches_by_unit_;

@@ -16,8 +16,8 @@ from integer_job import make_job_arguments
 from parquet_files import write_parquet_files
 from standing_cluster import StandingCluster
 from storage_server import make_environment
-from test_splits import (MIB, count_keys, get_read_ratio, make_libsvm_text,  # noqa: F401
-                         server, start_job, wait_for_peak_memory)
+from test_splits import (MIB, compress_with_zstd, count_keys, get_read_ratio,  # noqa: F401
+                         make_libsvm_text, server, start_job, wait_for_peak_memory)
 
 MAX_REASSIGNMENT_SECONDS = 10
 FAILING_WORKER_SCRIPT = """
@@ -28,21 +28,38 @@ with spotps.Worker() as worker:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a compressed object is read again from its start")
-@pytest.mark.parametrize("order", ["time", "shuffle"])
-def test_lost_reader_of_a_long_gzip_object_is_replaced_in_time(server, start_job,  # noqa: F811
-                                                               order):
-    contents = gzip.compress(make_libsvm_text(100_000)[0], 1)
-    server.put_object("/bucket/clicks", contents)
-    train = start_job("--order", order, "--compute-time-ms", 20)
+def put_long_object(storage_server, compress, repeat_count):
+    """Stores one gzip member or zstd frame with repeat_count times 8 MB of text, and returns its
+    rows. A reader records a seek point every 64 MiB."""
+    text, rows = make_libsvm_text(2000)
+    text = text.replace(b"\n", b"x" * 3800 + b"\n")
+    storage_server.put_object("/bucket/clicks", compress(text * repeat_count))
+    return rows * repeat_count
+
+
+def compress_with_gzip(text):
+    return gzip.compress(text, 1)
+
+
+def get_first_offset(request):
+    return int(request.headers["Range"].removeprefix("bytes=").split("-")[0])
+
+
+@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
+    compress_with_zstd, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                                reason="a zstd frame is read from its start"))])
+def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
+                                                          compress):
+    rows = put_long_object(server, compress, 25)
+    object_size = len(server.objects["/bucket/clicks"][0])
+    train = start_job("--order", "time", "--compute-time-ms", 20)
     (reader,) = train.start_workers(1)
     train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
     # Stands for an object so large that reading its first quarter outlasts the deadline.
     available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
 
     def delay_first_quarter(request):
-        if int(request.headers["Range"].removeprefix("bytes=").split("-")[0]) < len(contents) / 4:
+        if "Range" in request.headers and get_first_offset(request) < object_size / 4:
             time.sleep(max(available_time - time.monotonic(), 0))
     server.select_request_fault = delay_first_quarter
     reader.kill()
@@ -50,6 +67,7 @@ def test_lost_reader_of_a_long_gzip_object_is_replaced_in_time(server, start_job
     target = train.wait_for_status(bool)["committed_unit_count"] + 10
     train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
     assert time.monotonic() < available_time - 1
+    check_feature_counts(train, count_keys(rows))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -318,7 +318,7 @@ void Scheduler::send_assignment(WorkerState& worker, UnitRange units, int64_t ru
   assignment.set_end(units.end);
   assignment.set_run_length(run_length);
   assignment.set_urgent_unit_count(std::clamp(urgent_end, units.begin, units.end) - units.begin);
-  seek_hints_.attach_nearest_hint(assignment);
+  seek_hints_.attach_nearest_hint(effects_.updates[worker.id]);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
     add_read(worker,

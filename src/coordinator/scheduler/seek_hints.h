@@ -20,13 +20,20 @@ class SeekHints {
     }
   }
 
-  // A reader ignores the hint of another split.
-  void attach_nearest_hint(pb::WorkerUpdate::Range& assignment) const {
+  // Sets the hint of the last assignment of update. A reader ignores a hint for other bytes.
+  void attach_nearest_hint(pb::WorkerUpdate& update) const {
+    int word_count = 0;
+    for (const auto& assignment : update.assignments()) word_count += assignment.seek_hint_size();
+    if (word_count > kMaxUpdateWordCount) return;
+    pb::WorkerUpdate::Range& assignment = *update.mutable_assignments()->rbegin();
     const auto next = hints_.upper_bound(assignment.begin());
     if (next != hints_.begin()) *assignment.mutable_seek_hint() = std::prev(next)->second;
   }
 
  private:
+  // Keeps an update below net::kMaxFrameHeaderBytes.
+  static constexpr int kMaxUpdateWordCount = 1 << 19;
+
   std::map<protocol::UnitIndex, google::protobuf::RepeatedField<uint64_t>> hints_;
 };
 

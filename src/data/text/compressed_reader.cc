@@ -1,7 +1,10 @@
 #include "data/text/compressed_reader.h"
 
 #include <optional>
+#include <utility>
 
+#include "base/hash.h"
+#include "data/seek_index.h"
 #include "data/stored_batch.h"
 #include "data/text/chunk_stream.h"
 #include "data/text/text_header.h"
@@ -12,6 +15,8 @@ namespace {
 constexpr uint64_t kEndOfFile = UINT64_MAX;  // As a row index.
 // Part of the manifest's format; see InputFile.estimated_row_count.
 constexpr uint64_t kTailDivisor = 20;
+// A pass from a seek point requests this much at a time, once it has used the estimated bytes.
+constexpr uint64_t kReadAheadSize = 2 << 20;
 
 RowDelimiter make_file_delimiter(const OpenFile& file) {
   return make_row_delimiter(
@@ -24,6 +29,9 @@ class CompressedReader final : public FileReader {
  public:
   explicit CompressedReader(OpenFile file)
       : file_(std::move(file)),
+        file_hash_(
+            base::hash_bytes(fmt::format("{} {} {}", file_.entry.location(),
+                                         file_.entry.byte_count(), file_.entry.end_position()))),
         delimiter_(make_file_delimiter(file_)),
         decoder_(file_.manifest.schema(), file_.layout, file_.manifest.label_type(), delimiter_,
                  file_.options) {}
@@ -41,7 +49,7 @@ class CompressedReader final : public FileReader {
       const ExampleBatch batch = decoded->batch.get_rows(
           row - decoded->rows.begin, next_row - decoded->rows.begin, row_offsets_);
       if (batch.bad_row_count > bad_row_budget) {
-        return describe_bad_row(decoded->earlier_bad_row_count + bad_row_budget);
+        return describe_bad_row(row, decoded->earlier_bad_row_count + bad_row_budget);
       }
       bad_row_budget -= batch.bad_row_count;
       RETURN_IF_ERROR(callback(batch));
@@ -52,11 +60,25 @@ class CompressedReader final : public FileReader {
 
   Status prefetch_ranges(std::span<const PositionRange> ranges) override {
     const uint64_t size = file_.entry.byte_count();
-    prefetch_size_ = file_.entry.estimated_row_count() == 0
-                         ? size
-                         : get_part_offset(size, ranges.back().end, file_.position_count);
-    prefetch_size_ += prefetch_size_ / kTailDivisor;
-    file_.source->prefetch_ranges({{0, prefetch_size_}});
+    const uint64_t row_count = file_.entry.estimated_row_count();
+    if (row_count > 0) byte_ranges_.clear();
+    for (const PositionRange& range : ranges.first(row_count > 0 ? ranges.size() : 0)) {
+      object_store::ByteRange bytes = {0, get_part_offset(size, range.end, file_.position_count)};
+      ASSIGN_OR_RETURN(const uint64_t row, find_row(range.begin));
+      if (const SeekIndex::Point point = find_point(row);
+          point && point->stream().stored_offset() > 0) {
+        ASSIGN_OR_RETURN(const uint64_t end_row, find_row(range.end));
+        bytes.begin = point->stream().stored_offset();
+        bytes.end =
+            bytes.begin +
+            get_part_offset(size, std::min(end_row - point->row_index(), row_count), row_count);
+      }
+      bytes.end += (bytes.end - bytes.begin) / kTailDivisor;
+      if (byte_ranges_.empty() || bytes.begin > byte_ranges_.back().end + kReadAheadSize)
+        byte_ranges_.push_back(bytes);
+      byte_ranges_.back().end = std::max(byte_ranges_.back().end, bytes.end);
+    }
+    prefetch_bytes();
     return {};
   }
 
@@ -75,6 +97,10 @@ class CompressedReader final : public FileReader {
     uint64_t bad_row_count = 0;
     uint64_t byte_count = 0;            // Of all decoded batches.
     std::vector<DecodedBatch> batches;  // The latest ones.
+    bool is_resumed = false;
+    SeekIndex::Point point;  // The last one before batches.
+    bool is_point_used = false;
+    uint64_t text_size = 0;  // Decoded since point.
   };
 
   Result<uint64_t> find_row(uint64_t position) {
@@ -93,7 +119,7 @@ class CompressedReader final : public FileReader {
           std::min<__uint128_t>(offset * estimate / position_count, kEndOfFile - 1));
     }
     if (!row_count_) {
-      if (!pass_.stream) RETURN_IF_ERROR(start_pass());
+      if (!pass_.stream) RETURN_IF_ERROR(start_pass(0));
       while (!pass_.is_finished) RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
       row_count_ = pass_.row_count;
     }
@@ -104,27 +130,77 @@ class CompressedReader final : public FileReader {
   Result<const DecodedBatch*> find_batch(uint64_t row) {
     const uint64_t first_row =
         pass_.batches.empty() ? pass_.row_count : pass_.batches[0].rows.begin;
-    if (!pass_.stream || row < first_row) RETURN_IF_ERROR(start_pass());
+    if (!pass_.stream || row < first_row) {
+      RETURN_IF_ERROR(start_pass(row));
+    } else if (row > pass_.row_count) {
+      const SeekIndex::Point point = find_point(row);
+      if (point && point->stream().stored_offset() > pass_.stream->get_stored_offset())
+        RETURN_IF_ERROR(resume_pass(point));
+    }
     while (row >= pass_.row_count) {
       if (pass_.is_finished) return static_cast<const DecodedBatch*>(nullptr);
       RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
     }
+    if (pass_.point && !std::exchange(pass_.is_point_used, true))
+      file_.options.seek_index->add_used_point(pass_.point);
     return &*std::ranges::partition_point(
         pass_.batches, [&](const DecodedBatch& decoded) { return decoded.rows.end <= row; });
   }
 
-  // Decodes the file again, as far as the bad row that follows skipped_count others.
-  Status describe_bad_row(uint64_t skipped_count) {
-    RETURN_IF_ERROR(start_pass());
+  // Decodes the batch of row again, as far as the file's bad row that follows skipped_count others.
+  Status describe_bad_row(uint64_t row, uint64_t skipped_count) {
+    RETURN_IF_ERROR(start_pass(row));
     while (true) {
       SPOTPS_CHECK(!pass_.is_finished);
       RETURN_IF_ERROR(decode_chunk(skipped_count - pass_.bad_row_count));
     }
   }
 
-  Status start_pass() {
+  // A file whose rows are counted is small, and has no seek points.
+  bool has_seek_points() const {
+    return file_.options.seek_index != nullptr && file_.entry.estimated_row_count() > 0;
+  }
+
+  SeekIndex::Point find_point(uint64_t row) const {
+    return has_seek_points() ? file_.options.seek_index->find_point(file_hash_, row) : nullptr;
+  }
+
+  void record_point() {
+    auto point = std::make_shared<pb::SeekPoint>(pass_.stream->save_point());
+    point->set_file_hash(file_hash_);
+    point->set_row_index(pass_.row_count);
+    point->set_bad_row_count(pass_.bad_row_count);
+    pass_.point = std::move(point);
+    pass_.is_point_used = false;
+    pass_.text_size = 0;
+  }
+
+  void prefetch_bytes(uint64_t min_offset = 0) {
+    for (const auto [begin, end] : byte_ranges_)
+      file_.source->prefetch_ranges({{std::max(begin, min_offset), end}});
+  }
+
+  Status resume_pass(const SeekIndex::Point& point) {
+    pass_ = {.row_count = point->row_index(),
+             .bad_row_count = point->bad_row_count(),
+             .is_resumed = true,
+             .point = point};
+    prefetch_next_bytes(point->stream().stored_offset());
+    ASSIGN_OR_RETURN(pass_.stream,
+                     ChunkStream::resume(file_.entry, *file_.source, *point, delimiter_));
+    return {};
+  }
+
+  void prefetch_next_bytes(uint64_t offset) {
+    file_.source->prefetch_ranges({{offset, (offset / kReadAheadSize + 2) * kReadAheadSize}});
+  }
+
+  // Starts at the last seek point before row, or else at the file's start.
+  Status start_pass(uint64_t row) {
+    const SeekIndex::Point point = find_point(row);
+    prefetch_bytes(point ? point->stream().stored_offset() : 0);
+    if (point) return resume_pass(point);
     pass_ = {};
-    file_.source->prefetch_ranges({{0, prefetch_size_}});
     ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
                                                      file_.entry.data_offset(), delimiter_));
     return {};
@@ -134,7 +210,10 @@ class CompressedReader final : public FileReader {
     if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
       pass_.batches.clear();
     }
+    if (has_seek_points() && pass_.text_size >= kSeekPointInterval) record_point();
+    if (pass_.is_resumed) prefetch_next_bytes(pass_.stream->get_stored_offset());
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
+    pass_.text_size += chunk.get_text().size();
     pass_.is_finished = chunk.get_text().empty();
     const auto store_batch = [&](const ExampleBatch& batch) {
       const uint64_t first_row = pass_.row_count;
@@ -152,9 +231,10 @@ class CompressedReader final : public FileReader {
   }
 
   const OpenFile file_;
+  const uint64_t file_hash_;
   const RowDelimiter delimiter_;
   TextDecoder decoder_;
-  uint64_t prefetch_size_ = UINT64_MAX;
+  std::vector<object_store::ByteRange> byte_ranges_ = {{0, UINT64_MAX}};  // To be prefetched.
   Pass pass_;
   std::optional<uint64_t> row_count_;
   std::vector<uint32_t> row_offsets_;

@@ -61,6 +61,25 @@ TEST_F(HeldInputTest, WaitingTimeOutlivesASessionAndRestartsWithAReadyRun) {
               testing::Each(testing::Property(&pb::HeldUnits::UnpreparedRange::waiting_ms, 500)));
 }
 
+TEST_F(HeldInputTest, ReportsASeekHintOncePerSessionWhenTrainingReachesIt) {
+  input_.add_seek_hint(4, {44});
+  input_.add_seek_hint(8, {88});
+  input_.add_ready_run({0, 4}, nullptr);
+  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
+  EXPECT_TRUE(input_.start_attempt({0, 4}, 1));
+  const auto has_first_hint =
+      ElementsAre(testing::Property(&pb::HeldUnits::SeekHint::unit_index, 4));
+  EXPECT_THAT(make_report().seek_hints(), has_first_hint);
+  input_.release_units({0, 6});
+  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
+  input_.reset_sequence();
+  EXPECT_THAT(make_report().seek_hints(), has_first_hint);
+  input_.release_units({6, 10});
+  EXPECT_EQ(make_report().seek_hints_size(), 1);
+  input_.reset_sequence();
+  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
+}
+
 TEST_F(HeldInputTest, RunServesOneAttemptAtATimeAndOnlyItsOwnUnits) {
   input_.add_ready_run({0, 4}, nullptr);
   EXPECT_FALSE(input_.start_attempt({0, 3}, 1));

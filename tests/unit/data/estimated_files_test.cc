@@ -1,7 +1,11 @@
 // Files whose positions the planner has only estimated.
 
+#include <filesystem>
+#include <fstream>
+
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
+#include "data/seek_index.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -65,6 +69,66 @@ TEST_F(EstimatedFilesTest, RowsBeyondTheEstimateAreSpreadOverManyPositions) {
                     .ok());
     EXPECT_LE(row_count, 3200) << end;
   }
+}
+
+TEST_F(EstimatedFilesTest, AReaderResumesAtASeekPointWithTheSameRowsAndErrors) {
+  constexpr uint64_t kRowCount = 100'000;
+  std::string text = "label,site,user\n";
+  for (uint64_t row = 0; row < kRowCount; ++row) {
+    text += row % 1000 == 999
+                ? "bad,s,u\n"
+                : fmt::format("1,\"s\n{}\",u{}\n",
+                              std::string(kSeekPointInterval / 70'000, 'a' + row % 26), row);
+  }
+  const std::string head = text.substr(0, text.size() / 2);
+  const std::string tail = text.substr(head.size());
+  for (const std::string& bytes :
+       {text, compress_with_gzip(text), compress_with_gzip(head) + compress_with_gzip(tail),
+        compress_with_zstd(head) + compress_with_zstd(tail)}) {
+    SCOPED_TRACE(bytes.size());
+    pb::Manifest manifest = make_estimated_manifest(bytes, kRowCount, kRowCount);
+    const auto read_last_rows = [&](SeekIndex& index, uint64_t max_bad_count) -> Result<Contents> {
+      manifest.set_max_bad_row_count(max_bad_count);
+      Contents contents;
+      const auto reader = make_example_reader(manifest, {.seek_index = &index});
+      RETURN_IF_ERROR(reader->read_range(80'000, kRowCount, [&](const ExampleBatch& batch) {
+        contents.add_batch(batch);
+        return Status();
+      }));
+      return contents;
+    };
+    SeekIndex first_index;
+    const Result<Contents> expected = read_last_rows(first_index, 20);
+    ASSERT_TRUE(expected.ok()) << expected.status().message();
+    EXPECT_EQ(expected->rows.size(), 19'980);
+
+    // A reader that decodes the bytes before the seek point now fails or finds other rows.
+    const std::string path = manifest.files(0).location();
+    const auto write_time = std::filesystem::last_write_time(path);
+    std::fstream(path).seekp(std::ssize(bytes) / 3) << std::string(bytes.size() / 10, '\xff');
+    std::filesystem::last_write_time(path, write_time);
+
+    SeekIndex second_index(first_index.take_hint());
+    const Result<Contents> contents = read_last_rows(second_index, 20);
+    EXPECT_TRUE(contents.ok() && *contents == *expected) << contents.status().message();
+    EXPECT_THAT(read_last_rows(second_index, 1).status().message(), HasSubstr("other:163919:"));
+  }
+}
+
+TEST(SeekIndexTest, IgnoresACorruptHintAndAnotherLibrarysState) {
+  pb::SeekPoint point;
+  point.set_row_index(5);
+  SeekIndex index;
+  index.add_used_point(std::make_shared<pb::SeekPoint>(point));
+  point.set_row_index(7);
+  point.mutable_stream()->set_compression(pb::ByteStreamState::GZIP);
+  index.add_used_point(std::make_shared<pb::SeekPoint>(point));
+  SeekHint hint = index.take_hint();
+  EXPECT_EQ(SeekIndex(hint).find_point(0, 9)->row_index(), 5);
+  EXPECT_EQ(SeekIndex(hint).find_point(0, 4), nullptr);
+  EXPECT_EQ(SeekIndex(hint).find_point(1, 9), nullptr);
+  hint.back() ^= 1;
+  EXPECT_EQ(SeekIndex(hint).find_point(0, 9), nullptr);
 }
 
 TEST_F(EstimatedFilesTest, AFileIsCheckedAgainstTheSchemaWhenItIsOpened) {

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "data/seek_hint.h"
+#include "data/seek_points.pb.h"
+
+namespace spotps::data {
+
+// A reader records a seek point after this many bytes of text. One of gzip takes about 20 KB.
+inline constexpr uint64_t kSeekPointInterval = 64 << 20;
+
+// The seek points that the readers of some units share. Thread-safe.
+class SeekIndex {
+ public:
+  using Point = std::shared_ptr<const pb::SeekPoint>;
+
+  // Ignores a hint of another format, and points that this process cannot resume from.
+  explicit SeekIndex(const SeekHint& hint = {});
+
+  // Returns the file's last point at or before row_index, or null.
+  Point find_point(uint64_t file_hash, uint64_t row_index) const;
+
+  // Adds the last point before a row that was read.
+  void add_used_point(const Point& point);
+
+  // Returns the points that were used since the previous call, and drops all others. If there are
+  // none, returns an empty hint and drops nothing.
+  SeekHint take_hint();
+
+ private:
+  using Points = std::map<std::pair<uint64_t, uint64_t>, Point>;  // By file hash and row index.
+
+  mutable std::mutex mutex_;
+  Points points_;
+  Points used_points_;
+};
+
+}  // namespace spotps::data
