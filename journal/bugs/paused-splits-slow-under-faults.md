@@ -13,3 +13,7 @@ overloaded machine. The shuffled run, with the bound 1, was at 94% when its 400 
 scan of the whole input, which starts again whenever its worker is lost.
 
 **Cost:** see that fix.
+
+A later run with the bound 1, on four shared cores, ended after 333 s with five reassignments over the limit, the
+slowest 21.2 s. Its shuffled job reads Parquet, which seek points do not concern, and made 191,576 requests, where the
+job in time order on gzip made 402.

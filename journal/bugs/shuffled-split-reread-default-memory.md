@@ -1,12 +1,21 @@
 # A killed worker's shuffled unit waits for a whole new split
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_gzip_object_is_replaced_in_time`
-- **Known issue:** With shuffled remote compressed text of about 1 GB or more, a lost worker's unit starts again after more than 10 s.
+- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`
+- **Known issue:** With several GB of shuffled remote zstd, or of gzip that is sorted by label, a lost worker's unit can start again after more than 10 s.
 
-A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file costs that file's prefix.
+A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.
 Reading [only the urgent units](aborted-run-prepared-last.md) took the original script's wait from about 17 s to
-14.2 s, on a loaded machine. The rest needs [seek points or a second reader](remote-gzip-reread-from-start.md).
+14.2 s. The scan of a split now reports the [seek points](remote-gzip-reread-from-start.md) before its ranges, and
+the next reader skips the text between them. The original script's wait is 5.7 s, in one run.
+
+Still open, from reading: a zstd frame has no seek points inside it, and a hint omits points beyond 1 MiB, which
+the 256 stripes of input that is sorted by label can exceed.
+
+The earlier test's shuffled case withheld the object's first quarter for 11 s. Every shuffled unit has rows there, so
+no new worker could pass it. The unit test destroys the bytes between two ranges instead.
+
+**Cost:** see that fix.

@@ -26,34 +26,60 @@ std::vector<size_t> divide_ranges(const pb::Manifest& manifest,
   return offsets;
 }
 
-}  // namespace
+using RangeConsumer = absl::FunctionRef<void(size_t, const ExampleBatch&)>;
+// Passes the batches of one task's ranges to a consumer.
+using TaskReader = absl::FunctionRef<Status(RangeConsumer)>;
 
-Status scan_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
-                          const RangeScanOptions& options,
-                          absl::FunctionRef<Status(size_t, StoredBatch)> consume) {
+Status run_scan_tasks(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
+                      const RangeScanOptions& options,
+                      absl::FunctionRef<Result<base::Completion>(TaskReader)> process_task) {
   const int thread_count =
       options.thread_count > 0
           ? options.thread_count
           : count_sampling_threads(manifest.reader_byte_count(), base::kIoThreadCount);
   const std::vector<size_t> offsets = divide_ranges(
       manifest, ranges, thread_count * (has_remote_files(manifest) ? 1 : kLocalTasksPerThread));
-  const auto run_task = [&](uint64_t task, int /*thread_index*/) -> Result<base::Completion> {
-    const auto reader = make_example_reader(manifest, options.reader, options.buffer);
-    reader->prefetch_ranges(ranges.subspan(offsets[task], offsets[task + 1] - offsets[task]));
-    std::vector<std::pair<size_t, StoredBatch>> batches;
-    for (size_t index = offsets[task]; index < offsets[task + 1]; ++index) {
-      const auto store_batch = [&](const ExampleBatch& batch) {
-        batches.emplace_back(index, batch);
-        return options.check_progress ? options.check_progress() : Status();
-      };
-      RETURN_IF_ERROR(reader->read_range(ranges[index].begin, ranges[index].end, store_batch));
-    }
-    return base::Completion([consume, batches = std::move(batches)]() mutable -> Status {
-      for (auto& [index, batch] : batches) RETURN_IF_ERROR(consume(index, std::move(batch)));
+  const auto run_task = [&](uint64_t task, int /*thread_index*/) {
+    return process_task([&](RangeConsumer consume) -> Status {
+      const auto reader = make_example_reader(manifest, options.reader, options.buffer);
+      reader->prefetch_ranges(ranges.subspan(offsets[task], offsets[task + 1] - offsets[task]));
+      for (size_t index = offsets[task]; index < offsets[task + 1]; ++index) {
+        const auto pass_batch = [&](const ExampleBatch& batch) {
+          consume(index, batch);
+          return options.check_progress ? options.check_progress() : Status();
+        };
+        RETURN_IF_ERROR(reader->read_range(ranges[index].begin, ranges[index].end, pass_batch));
+      }
       return {};
     });
   };
   return base::run_ordered_tasks(offsets.size() - 1, thread_count, run_task);
+}
+
+}  // namespace
+
+Status scan_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
+                          const RangeScanOptions& options,
+                          absl::FunctionRef<Status(size_t, StoredBatch)> consume) {
+  return run_scan_tasks(
+      manifest, ranges, options, [&](TaskReader read_task) -> Result<base::Completion> {
+        std::vector<std::pair<size_t, StoredBatch>> batches;
+        RETURN_IF_ERROR(read_task(
+            [&](size_t index, const ExampleBatch& batch) { batches.emplace_back(index, batch); }));
+        return base::Completion([consume, batches = std::move(batches)]() mutable -> Status {
+          for (auto& [index, batch] : batches) RETURN_IF_ERROR(consume(index, std::move(batch)));
+          return {};
+        });
+      });
+}
+
+Status visit_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
+                           const RangeScanOptions& options, RangeConsumer consume) {
+  return run_scan_tasks(manifest, ranges, options,
+                        [&](TaskReader read_task) -> Result<base::Completion> {
+                          RETURN_IF_ERROR(read_task(consume));
+                          return base::Completion(+[] { return Status(); });
+                        });
 }
 
 int count_sampling_threads(uint64_t reader_byte_count, int max_thread_count) {

@@ -25,6 +25,11 @@ Status scan_sorted_ranges(const pb::Manifest& manifest, std::span<const Position
                           const RangeScanOptions& options,
                           absl::FunctionRef<Status(size_t, StoredBatch)> consume);
 
+// As scan_sorted_ranges, but stores no batch: consume is called concurrently for different ranges.
+Status visit_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
+                           const RangeScanOptions& options,
+                           absl::FunctionRef<void(size_t, const ExampleBatch&)> consume);
+
 // Returns how many readers of reader_byte_count each the planner may use at once.
 int count_sampling_threads(uint64_t reader_byte_count, int max_thread_count);
 

@@ -1,6 +1,7 @@
 #include "models/unit_source.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 namespace spotps::models {
@@ -45,14 +46,19 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
   std::ranges::sort(parts, {}, [](const auto& part) { return part.first.begin; });
   std::vector<PositionRange> ranges;
   ranges.reserve(parts.size());
-  for (const auto& part : parts) ranges.push_back(part.first);
-  source.batches_by_unit_ =
-      std::make_shared<std::vector<std::vector<data::StoredBatch>>>(units.get_length());
-  const auto store_batch = [&](size_t index, data::StoredBatch batch) {
-    (*source.batches_by_unit_)[parts[index].second].push_back(std::move(batch));
-    return Status();
+  std::vector<uint32_t> unit_indexes;
+  unit_indexes.reserve(parts.size());
+  for (const auto& [range, unit_index] : std::exchange(parts, {})) {
+    ranges.push_back(range);
+    unit_indexes.push_back(unit_index);
+  }
+  source.batches_by_unit_ = std::make_shared<std::vector<PackedBatches>>(units.get_length());
+  std::vector<std::mutex> mutexes(units.get_length());
+  const auto store_batch = [&](size_t index, const data::ExampleBatch& batch) {
+    const std::lock_guard lock(mutexes[unit_indexes[index]]);
+    (*source.batches_by_unit_)[unit_indexes[index]].add_batch(index, batch);
   };
-  RETURN_IF_ERROR(data::scan_sorted_ranges(input.get_manifest(), ranges, options, store_batch));
+  RETURN_IF_ERROR(data::visit_sorted_ranges(input.get_manifest(), ranges, options, store_batch));
   return source;
 }
 
@@ -64,11 +70,7 @@ Status UnitSource::read_unit(uint64_t unit, data::BatchCallback callback) {
     }
     return {};
   }
-  for (const data::StoredBatch& batch :
-       std::exchange(batches_by_unit_->at(unit - units_.begin), {})) {
-    RETURN_IF_ERROR(callback(batch.get_batch()));
-  }
-  return {};
+  return std::exchange(batches_by_unit_->at(unit - units_.begin), {}).read_batches(callback);
 }
 
 UnitSource UnitSource::share_rows() const {

@@ -5,6 +5,7 @@
 
 #include "data/range_scan.h"
 #include "data/seek_index.h"
+#include "models/packed_batches.h"
 #include "models/unit_layout.h"
 
 namespace spotps::models {
@@ -81,7 +82,7 @@ class UnitSource {
   std::unique_ptr<data::SeekIndex> seek_index_;
   // One of these two is set.
   std::unique_ptr<data::ExampleReader> reader_;
-  std::shared_ptr<std::vector<std::vector<data::StoredBatch>>> batches_by_unit_;
+  std::shared_ptr<std::vector<PackedBatches>> batches_by_unit_;
 };
 
 }  // namespace spotps::models

@@ -70,8 +70,6 @@ def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # 
     check_feature_counts(train, count_keys(rows))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the memory of a shuffled block is not counted")
 def test_shuffled_narrow_rows_stay_within_the_input_memory(server, start_job,  # noqa: F811
                                                            tmp_path):
     rows = range(1_500_000)
@@ -161,8 +159,6 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
     cluster.wait_for_status(lambda status: status["phase"] == "paused")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="each worker's default input memory is half of the machine's")
 def test_train_divides_the_input_memory_among_its_workers(start_train):
     train = start_train(*make_job_arguments(100_000, 200))
     train.wait_for_commits()

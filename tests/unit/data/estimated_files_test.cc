@@ -5,6 +5,7 @@
 
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
+#include "data/range_scan.h"
 #include "data/seek_index.h"
 #include "unit/data/input_fixture.h"
 
@@ -112,6 +113,17 @@ TEST_F(EstimatedFilesTest, AReaderResumesAtASeekPointWithTheSameRowsAndErrors) {
     const Result<Contents> contents = read_last_rows(second_index, 20);
     EXPECT_TRUE(contents.ok() && *contents == *expected) << contents.status().message();
     EXPECT_THAT(read_last_rows(second_index, 1).status().message(), HasSubstr("other:163919:"));
+
+    // As for the stripes of a shuffled split, an open reader skips the gap between two ranges.
+    const std::vector<PositionRange> stripes = {{0, 100}, {80'000, 80'100}};
+    Contents scanned;
+    const auto add_batch = [&](size_t, const ExampleBatch& batch) { scanned.add_batch(batch); };
+    ASSERT_TRUE(visit_sorted_ranges(manifest, stripes,
+                                    {.reader = {.seek_index = &second_index}, .thread_count = 1},
+                                    add_batch)
+                    .ok());
+    ASSERT_EQ(scanned.rows.size(), 200);
+    EXPECT_EQ(scanned.rows[100], expected->rows[0]);
   }
 }
 
