@@ -1,11 +1,11 @@
 # 100 workers on one machine exhaust 32 GiB on remote Parquet
 
-- **Status:** partly fixed
+- **Status:** open
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** a reading of the journal (K28)
 - **Test:** `tests/cluster/test_reassignment.py::test_train_divides_the_input_memory_among_its_workers`
-- **Known issue:** Many workers on one machine can exhaust its memory on remote Parquet: each may exceed its input memory by two runs and a decoder, and only `train` divides the default, among its built-in workers.
+- **Known issue:** Each worker's default input memory is half of the machine's, so many workers on one machine can exhaust it on remote Parquet.
 
 Reproduced at a quarter of the size, with `benchmarks/scheduling/run remote-revocations --workers 24 --servers 2` on
 4 shared cores, once for each build. The total is the anonymous memory of all processes, the mock store included.
@@ -17,8 +17,8 @@ Reproduced at a quarter of the size, with `benchmarks/scheduling/run remote-revo
 
 The mean peaks, 257 and 298 MiB, would be 25 and 29 GiB for 100 workers. One run each does not show whether the
 builds differ. Cause, from reading: each worker's default budget is half of the memory that it may use, and `train`
-passed no `--input-memory-mib`, so nothing bounded the sum. `train` now divides half of the free memory among its
-built-in workers. That is no strict bound, because the oldest two runs and one decoder may exceed a budget. The
-benchmark was not run again.
+passes no `--input-memory-mib`, so nothing bounds the sum. Dividing the budget is not yet tried. It would not be a
+bound either, because the oldest two runs and one decoder may exceed a budget.
 
-**Cost:** with a smaller budget, a worker scans a shuffled split in more parts.
+Letting `train` divide `measure_free_memory()` among its workers was tried, and withdrawn: that figure includes the limits of
+one process, so under `ulimit` each worker would get far too little.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`
+- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_gzip_object_is_replaced_in_time` (expected to fail)
 - **Known issue:** With several GB of shuffled remote zstd, or of gzip that is sorted by label, a lost worker's unit can start again after more than 10 s.
 
 A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.
@@ -15,7 +15,7 @@ the next reader skips the text between them. The original script's wait is 5.7 s
 Still open, from reading: a zstd frame has no seek points inside it, and a hint omits points beyond 1 MiB, which
 the 256 stripes of input that is sorted by label can exceed.
 
-The earlier test's shuffled case withheld the object's first quarter for 11 s. Every shuffled unit has rows there, so
-no new worker could pass it. The unit test destroys the bytes between two ranges instead.
+The cluster test withholds the object's first quarter for 11 s. Every shuffled unit has rows there, so
+no new worker can pass it. It stays until a test as strict replaces it: the unit test has no kill, coordinator or deadline.
 
 **Cost:** see that fix.

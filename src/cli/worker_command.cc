@@ -5,7 +5,6 @@
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "cli/heap_retention.h"
-#include "cli/input_memory_limits.h"
 #include "models/builtin_worker.h"
 #include "spotps/worker.h"
 
@@ -13,6 +12,8 @@ namespace spotps::cli {
 namespace {
 
 constexpr int kMaxThreadCount = 512;
+constexpr int kMinInputMemoryMib = 16;
+constexpr int kMaxInputMemoryMib = 1 << 24;
 // Sockets and TLS take about a fifth of the compute threads' CPU time.
 constexpr uint32_t kThreadsPerNetworkThread = 4;
 

@@ -28,6 +28,30 @@ with spotps.Worker() as worker:
 """
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a compressed object is read again from its start")
+@pytest.mark.parametrize("order", ["shuffle"])
+def test_lost_reader_of_a_long_gzip_object_is_replaced_in_time(server, start_job,  # noqa: F811
+                                                               order):
+    contents = gzip.compress(make_libsvm_text(100_000)[0], 1)
+    server.put_object("/bucket/clicks", contents)
+    train = start_job("--order", order, "--compute-time-ms", 20)
+    (reader,) = train.start_workers(1)
+    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+    # Stands for an object so large that reading its first quarter outlasts the deadline.
+    available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
+
+    def delay_first_quarter(request):
+        if int(request.headers["Range"].removeprefix("bytes=").split("-")[0]) < len(contents) / 4:
+            time.sleep(max(available_time - time.monotonic(), 0))
+    server.select_request_fault = delay_first_quarter
+    reader.kill()
+    train.start_workers(1)
+    target = train.wait_for_status(bool)["committed_unit_count"] + 10
+    train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
+    assert time.monotonic() < available_time - 1
+
+
 def put_long_object(storage_server, compress, repeat_count):
     """Stores one gzip member or zstd frame with repeat_count times 8 MB of text, and returns its
     rows. A reader records a seek point every 64 MiB."""
@@ -159,6 +183,8 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
     cluster.wait_for_status(lambda status: status["phase"] == "paused")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="each worker's default input memory is half of the machine's")
 def test_train_divides_the_input_memory_among_its_workers(start_train):
     train = start_train(*make_job_arguments(100_000, 200))
     train.wait_for_commits()

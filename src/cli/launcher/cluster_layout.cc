@@ -7,8 +7,6 @@
 
 #include "base/background_threads.h"
 #include "base/file_system.h"
-#include "base/free_memory.h"
-#include "cli/input_memory_limits.h"
 #include "etcd/member_addresses.h"
 #include "net/tcp_transport.h"
 
@@ -49,13 +47,6 @@ std::string make_threads_option(uint32_t index, uint32_t process_count) {
   constexpr uint32_t kMaxThreadCount = 64;  // Both roles accept this many.
   return fmt::format("--threads={}", std::clamp((base::get_cpu_count() + index) / process_count, 1U,
                                                 kMaxThreadCount));
-}
-
-// Divides half of the free memory, the default of a single worker, among worker_count workers.
-std::string make_input_memory_option(uint32_t worker_count) {
-  const uint64_t share_mib = (base::measure_free_memory() >> 20) / 2 / std::max(worker_count, 1U);
-  return fmt::format("--input-memory-mib={}",
-                     std::clamp<uint64_t>(share_mib, kMinInputMemoryMib, kMaxInputMemoryMib));
 }
 
 class NodeDescriber {
@@ -105,8 +96,7 @@ class NodeDescriber {
       return node;
     }
     node.command.insert(node.command.end(),
-                        {"--name", name, make_threads_option(index, options_.worker_count),
-                         make_input_memory_option(options_.worker_count)});
+                        {"--name", name, make_threads_option(index, options_.worker_count)});
     return node;
   }
 
