@@ -80,6 +80,31 @@ TEST_P(StoreRollbackTest, OneNewerWriteAheadLogFailsTheJob) {
   expect_job_failure();
 }
 
+// A resume repeats a pause only if a lost server's last error is the reason of that pause.
+TEST_P(StoreRollbackTest, ServerIsLostWithItsConflictWhenTheJobPauses) {
+  scenario.is_failure_expected = true;
+  crash_hosts(cluster.workers);
+  crash_hosts(cluster.servers);
+  record_errors();
+  for (Host& host : cluster.coordinators) cluster.start_host(host);
+  scenario.simulator.run_for(10s);  // All servers are lost, for another reason.
+  cluster.start_host(cluster.servers[0]);
+  pb::JobStatus status;
+  scenario.wait_until([&] {
+    return std::ranges::any_of(cluster.coordinators, [&](const Host& host) {
+      if (host.coordinator) status = host.coordinator->get_status(false);
+      // A standby does not monitor the servers, and reports none as lost.
+      return !status.failure_reason().empty() &&
+             std::ranges::count(status.servers(), "lost", &pb::ServerStatus::state) > 0;
+    });
+  });
+  const auto server =
+      std::ranges::find(status.servers(), cluster.servers[0].name, &pb::ServerStatus::name);
+  ASSERT_NE(server, status.servers().end());
+  EXPECT_EQ(server->state(), "lost");
+  EXPECT_EQ(server->last_error(), status.failure_reason());
+}
+
 TEST_P(StoreRollbackTest, RunningWorkersAreRefusedAndTheirReplacementsFinish) {
   for (size_t index = 0; index < cluster.servers.size(); ++index) restore_disk(index);
   record_errors();

@@ -180,7 +180,9 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
         !has_descriptors_for(health, workers_.get_session_count() + 1)) {
       server.set_exhausted_resource("file descriptors");
     }
-    if (const auto entry = last_errors_.find(server_id); entry != last_errors_.end()) {
+    if (health.liveness == Liveness::kLost && health.has_reported_exit) {
+      server.set_last_error(health.last_error);  // last_errors_ lags by up to one tick.
+    } else if (const auto entry = last_errors_.find(server_id); entry != last_errors_.end()) {
       server.set_last_error(entry->second);
     }
   }
@@ -246,7 +248,10 @@ void ReplicaManager::log_liveness_changes() {
   for (protocol::ServerId server_id = 0; server_id < servers_.get_servers().size(); ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
     const std::string& name = get_map().servers(server_id).name();
-    if (server.liveness == Liveness::kLost && logged_losses_.insert(server_id).second) {
+    // A lost server may start and exit again between two ticks.
+    if (server.liveness == Liveness::kLost &&
+        (logged_losses_.insert(server_id).second ||
+         (server.has_reported_exit && last_errors_[server_id] != server.last_error))) {
       spdlog::warn("server {} is lost: {}", name, server.last_error);
       last_errors_[server_id] = server.last_error;
     } else if (server.liveness == Liveness::kLive && logged_losses_.erase(server_id) > 0) {

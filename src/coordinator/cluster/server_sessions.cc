@@ -66,8 +66,12 @@ void ServerSessions::handle_report(net::ConnectionId connection, const pb::Serve
   if (has_finished_job(state) && report.received_index() >= state.get_log_index())
     session.job_id = 0;
   if (!session.server_id) return;
-  if (!report.log_conflict().empty()) return log_.pause_job(report.log_conflict());
   const protocol::ServerId server_id = *session.server_id;
+  if (!report.log_conflict().empty()) {
+    // The server exits with this error, but a resume may arrive before its exit report.
+    monitor_.record_exit(server_id, report.log_conflict());
+    return log_.pause_job(report.log_conflict());
+  }
   if (!report.exit_error().empty()) return monitor_.record_exit(server_id, report.exit_error());
   monitor_.record_contact(server_id);
   const pb::ShardMap& map = log_.get_durable_state().get_shard_map();
