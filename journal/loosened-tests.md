@@ -39,6 +39,17 @@ Every removed or altered line under `tests/` and `tools/` was read, from ff7886e
 | `FleetSimulation`, `SimulatedNetwork`, `SimulatedStore`, `CoordinatorGroup`, `StorageServer`, the preloaded disk and DNS faults, the wire fuzzer, the upgrade fixtures | New faults, options and cases | The defaults are equivalent, except that `CoordinatorGroup` now passes `--advertise`, and a completed upload has a body, as in S3 |
 | `PlacementTest`, `JobStateTest`, `EtcdTest`, `LoadUnitsTest`, `WindowedRow`, `ServerFixture`, the protocol version in `test_credentials.py` | Follow changed interfaces and formats | The same assertions |
 
+A model that wrote none of these changes read every removed or altered line from 0135c65 to c3973a5. Most only remove the mark of an
+expected failure, or add cases.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted` | 10 s from the quorum's return, not from the fault | The old limit could not be met: nothing commits without a quorum. The new one was 30 s before. |
+| `test_failover_does_not_restart_the_outage_timeout` | Compares the logged failure time across the failover, instead of a pause within 15 s | As strict: a restarted timeout reports less than the logged time. |
+| `test_reports_belong_to_the_published_job` | Checks the store while the loser's next request is held, instead of killing it | Stricter: every case now checks both states. |
+| `test_copy_that_differs_outside_the_samples_is_not_trained_on` | Requires exit status 4 and the message | Stricter |
+| `benchmarks/failover.py` | 10^8 units in all, not 10^9 clocks | The job still outlasts the run. The former one is now refused, since its history cannot fit etcd. |
+
 ## Mutations
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed
