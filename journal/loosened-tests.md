@@ -33,6 +33,7 @@ Every removed or altered line under `tests/` and `tools/` was read, from ff7886e
 | `ModelTest`, `ShardExportTest` | `kValueNotFinite` instead of `kFailedPrecondition` | Stricter |
 | `test_custom_job_admits_keys_by_their_occurrences_in_the_input` (after 0135c65) | Its worker called a method that does not exist | The same assertion. It now fails on 0.3.0 for its bug. |
 | `test_lost_reader_of_a_long_gzip_object_is_replaced_in_time[time]` (after 0135c65) | 200 MB instead of 21, which is below one seek interval | As strict, with exact counts. It fails on 0.3.0. |
+| `test_reports_belong_to_the_published_job`, `test_stale_copy_of_a_sampled_file_is_not_trained_on`, `ASampledFileNeedsItsModificationTime` (after 0135c65) | Follow their fixes | At least as strict |
 | `SeededSplitsTest` | One test for each seed | The same 200 seeds, faults and limits |
 | Simulation seeds | Every second 2,000 also draw swapped addresses and wrong names | The same checks. Seeds 1 to 2,000 draw as before, and CI adds 2,001 to 2,500. |
 | `test_week.py` | More bad nights | Stricter. Later nights draw other rows from the same generator. |

@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
-#include <tuple>
 #include <utility>
 
-#include "base/file_system.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
 
@@ -53,13 +51,11 @@ uint64_t find_segment_index(const FileInfo& file, uint64_t offset) {
   return offset / kBlockBytes / count_blocks_per_segment(file);
 }
 
-Result<uint64_t> hash_segment(const FileInfo& file, uint64_t segment_index) {
+Result<uint64_t> hash_segment(const FileInfo& file, base::File& handle, uint64_t segment_index) {
   const bool is_sampled = file.fingerprint.sample_time_ms != 0;
   const uint64_t first_index = segment_index * count_blocks_per_segment(file);
   const uint64_t end_index =
       std::min(first_index + count_blocks_per_segment(file), count_blocks(file));
-  ASSIGN_OR_RETURN(const auto handle,
-                   base::get_posix_file_system().open_file(file.location, base::OpenMode::kRead));
   std::vector<std::byte> block;
   uint64_t hash_sum = 0;
   for (uint64_t index = first_index; index < end_index; ++index) {
@@ -67,22 +63,21 @@ Result<uint64_t> hash_segment(const FileInfo& file, uint64_t segment_index) {
                                 ? (file.byte_count - kSampleBytes) * index / (kSampleCount - 1)
                                 : index * kBlockBytes;
     block.resize(std::min(is_sampled ? kSampleBytes : kBlockBytes, file.byte_count - offset));
-    RETURN_IF_ERROR(handle->read_at(offset, block));
+    RETURN_IF_ERROR(handle.read_at(offset, block));
     hash_sum += base::hash_bytes(block, index);
   }
   return hash_sum | 1;
 }
 
 // Threads that need the same segment wait for one verification.
-Result<bool> verify_segment(const FileInfo& file, const struct stat& attributes,
+Result<bool> verify_segment(const FileInfo& file, base::File& handle, const struct stat& attributes,
                             uint64_t segment_index) {
   struct Verification {
     std::mutex mutex;
     bool is_match = false;
   };
   const uint64_t expected_hash = get_segment_hashes(file.fingerprint)[segment_index];
-  auto key = std::tuple(expected_hash, segment_index, file.location, attributes.st_ctim.tv_sec,
-                        attributes.st_ctim.tv_nsec, get_status_change_delay_ns(attributes));
+  auto key = std::tuple(expected_hash, segment_index, file.location, get_change_key(attributes));
   static std::mutex mutex;
   static std::map<decltype(key), Verification> verifications;
   std::unique_lock map_lock(mutex);
@@ -90,7 +85,7 @@ Result<bool> verify_segment(const FileInfo& file, const struct stat& attributes,
   map_lock.unlock();
   const std::lock_guard lock(verification.mutex);
   if (verification.is_match) return true;
-  ASSIGN_OR_RETURN(const uint64_t hash, hash_segment(file, segment_index));
+  ASSIGN_OR_RETURN(const uint64_t hash, hash_segment(file, handle, segment_index));
   verification.is_match = hash == expected_hash;
   return verification.is_match;
 }
@@ -123,8 +118,10 @@ Status add_fingerprints(std::span<FileInfo> files) {
       }
       file->fingerprint.status_change_delay_ns = get_status_change_delay_ns(attributes);
     }
+    ASSIGN_OR_RETURN(const auto handle, base::get_posix_file_system().open_file(
+                                            file->location, base::OpenMode::kRead));
     ASSIGN_OR_RETURN(get_segment_hashes(file->fingerprint)[segment_index],
-                     hash_segment(*file, segment_index));
+                     hash_segment(*file, *handle, segment_index));
     return {};
   });
 }
@@ -133,8 +130,8 @@ std::string format_version(const struct stat& attributes) {
   return fmt::format("{}.{:09}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
 }
 
-Result<bool> matches_fingerprint(const FileInfo& file, const struct stat& attributes,
-                                 ByteRange range) {
+Result<bool> matches_fingerprint(const FileInfo& file, base::File& handle,
+                                 const struct stat& attributes, ByteRange range) {
   if (std::cmp_not_equal(attributes.st_size, file.byte_count)) return false;
   const ContentFingerprint& fingerprint = file.fingerprint;
   const std::string version = format_version(attributes);
@@ -153,7 +150,7 @@ Result<bool> matches_fingerprint(const FileInfo& file, const struct stat& attrib
   if (range.begin >= end_offset) return true;
   for (uint64_t index = find_segment_index(file, range.begin);
        index <= find_segment_index(file, end_offset - 1); ++index) {
-    ASSIGN_OR_RETURN(const bool is_match, verify_segment(file, attributes, index));
+    ASSIGN_OR_RETURN(const bool is_match, verify_segment(file, handle, attributes, index));
     if (!is_match) return false;
   }
   return true;

@@ -18,6 +18,7 @@ namespace spotps::object_store {
 namespace {
 
 constexpr int kMaxDirectoryDepth = 16;
+constexpr int kMaxReadAttemptCount = 16;
 
 Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files) {
   struct stat attributes {};
@@ -98,16 +99,59 @@ Status check_table_formats(const std::vector<std::filesystem::path>& paths) {
   return check_files_are_not_in_tables(resolved_paths, markers);
 }
 
+Status check_open_range(const FileInfo& file, base::File& handle, const struct stat& attributes,
+                        ByteRange range) {
+  ASSIGN_OR_RETURN(const bool is_match, matches_fingerprint(file, handle, attributes, range));
+  if (is_match) return {};
+  const std::string version = format_version(attributes);
+  if (std::cmp_equal(attributes.st_size, file.byte_count) && version == file.version) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} changed during the job: it has the expected size and modification time, "
+                      "but another checksum",
+                      file.location);
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} changed during the job: it has {} bytes and modification time {}; "
+                    "expected {} bytes and {}",
+                    file.location, attributes.st_size, version, file.byte_count, file.version);
+}
+
 class LocalSource final : public ByteSource {
  public:
-  LocalSource(FileInfo file, std::unique_ptr<base::File> handle)
-      : file_(std::move(file)), handle_(std::move(handle)) {}
+  explicit LocalSource(FileInfo file) : file_(std::move(file)) {}
+
+  // Opens the file that the path names now.
+  Status open_path() {
+    struct stat attributes {};
+    if (::stat(file_.location.c_str(), &attributes) != 0) {
+      return make_errno_error("open", file_.location);
+    }
+    ASSIGN_OR_RETURN(
+        handle_, base::get_posix_file_system().open_file(file_.location, base::OpenMode::kRead));
+    attributes_ = attributes;
+    return {};
+  }
+
+  // Verifies range, and then fills bytes from its start. Both apply to the same contents only if
+  // the path still has attributes_ afterwards: a write updates the times before the data.
+  Status read_verified_range(ByteRange range, std::span<char> bytes) {
+    for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+      Status status = check_open_range(file_, *handle_, attributes_, range);
+      if (status.ok()) status = handle_->read_at(range.begin, std::as_writable_bytes(bytes));
+      struct stat attributes {};
+      if (::stat(file_.location.c_str(), &attributes) != 0) {
+        return make_errno_error("read", file_.location);
+      }
+      if (get_change_key(attributes) == get_change_key(attributes_)) return status;
+      RETURN_IF_ERROR(open_path());
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} changed during the job, in each of {} attempts to read it",
+                      file_.location, kMaxReadAttemptCount);
+  }
 
   Status read_at(uint64_t offset, std::span<char> bytes) override {
-    Status status = handle_->read_at(offset, std::as_writable_bytes(bytes));
-    // A write updates the modification time before the data, so the check follows the read.
-    RETURN_IF_ERROR(check_local_range(file_, {offset, offset + bytes.size()}));
-    return status;
+    return read_verified_range({offset, offset + bytes.size()}, bytes);
   }
 
   size_t get_preferred_read_size() const override { return 128 << 10; }
@@ -115,6 +159,7 @@ class LocalSource final : public ByteSource {
  private:
   const FileInfo file_;
   std::unique_ptr<base::File> handle_;
+  struct stat attributes_ {};  // Of the path, just before handle_ was opened.
 };
 
 }  // namespace
@@ -140,29 +185,15 @@ Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
 }
 
 Status check_local_range(const FileInfo& file, ByteRange range) {
-  struct stat attributes {};
-  if (::stat(file.location.c_str(), &attributes) != 0) {
-    return make_errno_error("read", file.location);
-  }
-  ASSIGN_OR_RETURN(const bool is_match, matches_fingerprint(file, attributes, range));
-  if (is_match) return {};
-  const std::string version = format_version(attributes);
-  if (std::cmp_equal(attributes.st_size, file.byte_count) && version == file.version) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} changed during the job: it has the expected size and modification time, "
-                      "but another checksum",
-                      file.location);
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "{} changed during the job: it has {} bytes and modification time {}; "
-                    "expected {} bytes and {}",
-                    file.location, attributes.st_size, version, file.byte_count, file.version);
+  LocalSource source(file);
+  RETURN_IF_ERROR(source.open_path());
+  return source.read_verified_range(range, {});
 }
 
 Result<std::unique_ptr<ByteSource>> open_local_file(const FileInfo& file) {
-  ASSIGN_OR_RETURN(auto handle,
-                   base::get_posix_file_system().open_file(file.location, base::OpenMode::kRead));
-  return std::make_unique<LocalSource>(file, std::move(handle));
+  auto source = std::make_unique<LocalSource>(file);
+  RETURN_IF_ERROR(source->open_path());
+  return source;
 }
 
 }  // namespace spotps::object_store

@@ -122,6 +122,38 @@ TEST_F(LocalFilesTest, EverySegmentOfACopyIsVerified) {
   }
 }
 
+TEST_F(LocalFilesTest, AReplacedStaleCopyIsNotRead) {
+  constexpr uint64_t kStaleOffset = 39 << 20;  // In the second segment.
+  const FileInfo file = create_fingerprinted_file(40 << 20);
+  overwrite_byte(file, kStaleOffset);
+  set_file_age(file, 1h);
+  const auto source = *open_local_file(file);
+  char byte = 0;
+  ASSERT_TRUE(source->read_at(0, {&byte, 1}).ok());
+  fs::rename(create_file("correct", file.byte_count), file.location);
+  ASSERT_TRUE(source->read_at(kStaleOffset, {&byte, 1}).ok());
+  EXPECT_EQ(byte, 0);
+}
+
+TEST_F(LocalFilesTest, AStaleCopyIsNotReadAfterTheOriginalReturnsToItsPath) {
+  const FileInfo file = create_fingerprinted_file(100);
+  const FileInfo stale_copy = {create_file("stale", file.byte_count)};
+  overwrite_byte(stale_copy, 0);
+  set_file_age(stale_copy, 1h);
+  FileInfo link = file;
+  link.location = directory_ + "link";
+  fs::create_symlink(stale_copy.location, link.location);
+  const auto source = *open_local_file(link);
+  fs::remove(link.location);
+  fs::create_symlink(file.location, link.location);
+  char byte = 0;
+  ASSERT_TRUE(source->read_at(0, {&byte, 1}).ok());
+  EXPECT_EQ(byte, 0);
+  fs::remove(link.location);
+  fs::create_symlink(stale_copy.location, link.location);
+  EXPECT_EQ(source->read_at(0, {&byte, 1}).code(), ErrorCode::kFailedPrecondition);
+}
+
 TEST_F(LocalFilesTest, ASampledFileNeedsItsModificationTime) {
   const std::string path = create_file("input", 1 << 30);
   const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(fs::last_write_time(path));
