@@ -1,13 +1,15 @@
 # A published command exits with 1 once its `--validation` URL has expired
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the job fixes
 - **Test:** `tests/cluster/test_command_identity.py::test_published_command_needs_no_validation_url`
-- **Known issue:** A repeated published command exits with 1 if its `--validation` URL has expired and has a query besides a known signature.
 
-`identify_query` hashes the size and ETag if the URL answers, and otherwise the query. This is a regression from the fix of
-[a renewed token](published-command-with-renewed-token.md); release 0.3.0 exits with 0. The model could record both hashes.
+The model recorded a URL's size and ETag instead of its query, so the URL had to answer when the command was repeated. This was a
+regression from the fix of [a renewed token](published-command-with-renewed-token.md); release 0.3.0 exits with 0.
 
-No fix has been tried.
+The model now records one hash of the queries and one of the contents, for `--data` and for `--validation` separately. Either must match,
+and the contents are requested only if the queries differ.
+
+**Cost:** that of [the comparison of the contents](same-etag-other-query-exits-0.md).

@@ -8,6 +8,6 @@
 
 The model recorded each URL's query, except for the parameters of known signatures. No release has this bug.
 
-A URL that has an ETag is now recorded by its size and ETag instead of that query, which is the rule of a resume.
+Another query is now accepted if it answers with the recorded contents, which is the rule of a resume.
 
-**Cost:** one request for each `--validation` URL with such a query, which must still answer when the command is repeated.
+**Cost:** that of [the comparison of the contents](same-etag-other-query-exits-0.md).

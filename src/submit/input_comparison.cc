@@ -14,6 +14,7 @@
 #include "object_store/remote_files.h"
 #include "object_store/s3_requests.h"
 #include "submit/job_errors.h"
+#include "submit/url_contents.h"
 
 namespace spotps::submit {
 namespace {
@@ -77,6 +78,19 @@ Result<std::set<FileVersion>> list_object_versions(const std::vector<std::string
   return versions;
 }
 
+// Compares two HTTP files on all that the job has recorded, or that its own URL still answers.
+bool has_same_contents(const pb::InputFile& stored_file, const pb::InputFile& file) {
+  if (stored_file.byte_count() != file.byte_count() || stored_file.version() != file.version()) {
+    return false;
+  }
+  const Result<uint64_t> stored_hash = stored_file.url_sample_hash() != 0
+                                           ? Result<uint64_t>(stored_file.url_sample_hash())
+                                           : hash_url_sample(stored_file);
+  if (!stored_hash.ok()) return true;
+  const Result<uint64_t> hash = hash_url_sample(file);
+  return hash.ok() && *hash == *stored_hash;
+}
+
 }  // namespace
 
 void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) {
@@ -125,8 +139,7 @@ void adopt_equivalent_urls(const std::vector<std::string>& locations,
   for (pb::InputFile* file : files) {
     const std::string& identity =
         *stored_identities.insert(identify_location(file->location())).first;
-    const bool has_entity_tag = file->version().ends_with('"');
-    if (file->location().starts_with("http") && has_entity_tag &&
+    if (file->location().starts_with("http") && has_entity_tag(*file) &&
         !named_identities.contains(identity)) {
       unnamed_files.emplace(object_store::redact_location(file->location()), file);
     }
@@ -138,8 +151,7 @@ void adopt_equivalent_urls(const std::vector<std::string>& locations,
     if (!listing.ok() || listing->size() != 1)
       continue;  // The comparison of the commands reports it.
     const auto match = std::find_if(begin, end, [&](const auto& entry) {
-      return entry.second->byte_count() == listing->front().byte_count() &&
-             entry.second->version() == listing->front().version();
+      return has_same_contents(*entry.second, listing->front());
     });
     if (match != end) unnamed_files.extract(match).mapped()->set_location(location);
   }

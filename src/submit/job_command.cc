@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
 
+#include <array>
 #include <cstring>
 #include <filesystem>
 
@@ -16,6 +17,7 @@
 #include "object_store/directory.h"
 #include "object_store/file_patterns.h"
 #include "submit/planning/job_settings.h"
+#include "submit/url_contents.h"
 
 namespace spotps::submit {
 namespace {
@@ -84,26 +86,41 @@ bool is_output_file(const std::string& location, const RunOptions& run) {
   });
 }
 
-// A query that answers with the same size and ETag is a signature of an unknown scheme.
-std::string identify_query(const std::string& location, const data::InputOptions& input) {
-  std::string query = get_selecting_query(location);
-  if (query.empty()) return query;
-  const Result<std::vector<pb::InputFile>> files =
-      input.listings && input.listings->contains(location) ? input.listings->at(location)
-                                                           : list_remaining_files(location);
-  if (!files.ok() || files->size() != 1 || !files->front().version().ends_with('"')) return query;
-  return fmt::format("{} {}", files->front().byte_count(), files->front().version());
+std::vector<std::string> select_urls_with_queries(std::vector<std::string> locations) {
+  std::erase_if(locations,
+                [](const std::string& location) { return get_selecting_query(location).empty(); });
+  return locations;
 }
 
-uint64_t compute_details_fingerprint(const JobOptions& job, const RunOptions& run,
-                                     const std::string& worker_command) {
-  uint64_t hash = base::hash_bytes(worker_command);
-  for (const auto* locations : {&job.input.locations, &run.validation_paths}) {
-    for (const std::string& location : *locations) {
-      hash = base::hash_bytes(identify_query(location, job.input), hash);
-    }
+// Hashes the sample of each location that has one in sample_hashes, and otherwise its query.
+std::string compute_url_fingerprint(const std::vector<std::string>& locations,
+                                    const std::map<std::string, uint64_t>& sample_hashes) {
+  uint64_t hash = 0;
+  for (const std::string& location : locations) {
+    const auto entry = sample_hashes.find(location);
+    hash = base::hash_bytes(entry == sample_hashes.end() ? "?" + get_selecting_query(location)
+                                                         : fmt::to_string(entry->second),
+                            hash);
   }
-  return hash;
+  return fmt::format("{:016x}", hash);
+}
+
+// Returns {setting name, locations}. One option's URLs may expire while the other's are renewed.
+auto list_url_settings(const CommandIdentity& identity) {
+  return std::array{std::pair("data-url-fingerprints", &identity.input_locations),
+                    std::pair("validation-url-fingerprints", &identity.validation_locations)};
+}
+
+// Other queries that answer with the same samples are signatures of an unknown scheme.
+bool has_recorded_urls(const CommandIdentity& identity, const pb::ModelMetadata& metadata) {
+  return std::ranges::all_of(list_url_settings(identity), [&](const auto& url_setting) {
+    const auto& [name, locations] = url_setting;
+    const std::vector<std::string> urls = select_urls_with_queries(*locations);
+    const auto entry = metadata.job_settings().find(name);
+    if (entry == metadata.job_settings().end()) return urls.empty();
+    return entry->second.starts_with(compute_url_fingerprint(*locations, {})) ||
+           entry->second.ends_with(compute_url_fingerprint(*locations, hash_url_samples(urls)));
+  });
 }
 
 uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
@@ -223,17 +240,30 @@ Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions
                                          const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
   ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input, run));
-  return CommandIdentity{
-      fmt::format("{:016x}", compute_options_fingerprint(job, run)),
-      fmt::format("{:016x}", input_hash),
-      fmt::format("{:016x}", compute_details_fingerprint(job, run, worker_command)),
-      compute_command_fingerprint(job, run), job.input.locations};
+  return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
+                         fmt::format("{:016x}", input_hash),
+                         fmt::format("{:016x}", base::hash_bytes(worker_command)),
+                         compute_command_fingerprint(job, run),
+                         job.input.locations,
+                         run.validation_paths};
+}
+
+void add_url_samples(CommandIdentity& identity) {
+  for (const auto& [name, locations] : list_url_settings(identity)) {
+    identity.url_sample_hashes.merge(hash_url_samples(select_urls_with_queries(*locations)));
+  }
 }
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
   (*metadata.mutable_job_settings())[kOptionsSetting] = identity.options_fingerprint;
   (*metadata.mutable_job_settings())[kInputSetting] = identity.input_fingerprint;
   (*metadata.mutable_job_settings())[kDetailsSetting] = identity.details_fingerprint;
+  for (const auto& [name, locations] : list_url_settings(identity)) {
+    if (select_urls_with_queries(*locations).empty()) continue;
+    (*metadata.mutable_job_settings())[name] =
+        fmt::format("{} {}", compute_url_fingerprint(*locations, {}),
+                    compute_url_fingerprint(*locations, identity.url_sample_hashes));
+  }
 }
 
 Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
@@ -250,7 +280,8 @@ Status check_command_identity(const CommandIdentity& identity, const pb::ModelMe
     return make_refusal("its command had other options");
   }
   if (settings.contains(kDetailsSetting) &&
-      settings.at(kDetailsSetting) != identity.details_fingerprint) {
+      (settings.at(kDetailsSetting) != identity.details_fingerprint ||
+       !has_recorded_urls(identity, metadata))) {
     return make_refusal("its command had another --worker-command or a URL with another query");
   }
   if (settings.at(kInputSetting) != identity.input_fingerprint) {

@@ -41,9 +41,13 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command);
 
+// Samples the URLs that have a selecting query, while they answer. Precedes a plan or a resume.
+void add_url_samples(CommandIdentity& identity);
+
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
 
 // Returns kFailedPrecondition unless a command of this identity has published the model.
+// Samples URLs whose queries are not the recorded ones.
 Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
                               const std::string& model_location);
 

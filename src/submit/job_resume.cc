@@ -102,6 +102,17 @@ std::vector<pb::InputFile*> list_source_files(pb::Manifest& manifest) {
   return files;
 }
 
+void store_url_samples(const CommandIdentity& identity, pb::Workload& workload) {
+  const auto store_samples = [&](pb::Manifest& manifest) {
+    for (pb::InputFile* file : list_source_files(manifest)) {
+      const auto entry = identity.url_sample_hashes.find(file->location());
+      if (entry != identity.url_sample_hashes.end()) file->set_url_sample_hash(entry->second);
+    }
+  };
+  if (workload.has_manifest()) store_samples(*workload.mutable_manifest());
+  if (workload.has_validation_manifest()) store_samples(*workload.mutable_validation_manifest());
+}
+
 void renew_unknown_signatures(const JobCommand& command, pb::Workload& workload) {
   if (workload.has_validation_manifest()) {
     adopt_equivalent_urls(command.run.validation_paths,
@@ -160,6 +171,7 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   ASSIGN_OR_RETURN(spec, prepare_job(command.run, std::move(spec)));
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   add_rowless_files(command.job.input, workload);
+  store_url_samples(command.run.command_identity, workload);
   workload.set_file_list_hash(hash_file_lists(workload));
   spec.set_workload(workload.SerializeAsString());
   return spec;

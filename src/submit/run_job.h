@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -15,11 +16,13 @@ namespace spotps::submit {
 // A published model records this, so that a repetition of its command can be recognized.
 struct CommandIdentity {
   std::string options_fingerprint;
-  std::string input_fingerprint;  // Of the names, sizes and versions of the files of --data.
-  // Of --worker-command and the URLs' queries. Models of releases before 0.4.0 lack it.
-  std::string details_fingerprint;
-  uint64_t command_fingerprint = 0;          // As in JobSpec. Not recorded in the model.
-  std::vector<std::string> input_locations;  // --data. Not recorded in the model.
+  std::string input_fingerprint;    // Of the names, sizes and versions of the files of --data.
+  std::string details_fingerprint;  // Of --worker-command. Models of releases before 0.4.0 lack it.
+  uint64_t command_fingerprint = 0;  // As in JobSpec. Not recorded in the model.
+  // --data and --validation. The model records hashes of their URLs' queries and samples.
+  std::vector<std::string> input_locations;
+  std::vector<std::string> validation_locations;
+  std::map<std::string, uint64_t> url_sample_hashes = {};  // See add_url_samples.
 };
 
 struct RunOptions {

@@ -331,15 +331,46 @@ def run_training(*arguments):
     return run_spotps("train", "--workers", 1, "--servers", 2, *arguments, check=False).returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="size and ETag replace the query")
-def test_other_query_with_the_same_etag_is_another_command(storage, tmp_path):
+@pytest.mark.parametrize("preceding_row_count, following_row_count", [
+    (0, 0), (0, 10_000), (10_000, 0),
+    pytest.param(10_000, 10_000, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the first and last bytes are compared"))])
+def test_other_query_with_the_same_etag_is_another_command(storage, tmp_path, preceding_row_count,
+                                                           following_row_count):
     for day in (1, 2):
-        storage.objects[f"/day-{day}"] = (make_rows(day), '"v1"')
+        rows = make_rows(7, preceding_row_count) + make_rows(day)
+        storage.objects[f"/day-{day}"] = (rows + make_rows(7, following_row_count), '"v1"')
     assert [run_training("--model", "integer", "--data", f"{storage.url}/export?day={day}",
                          "--output", tmp_path / "out") for day in (1, 2)] == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the URL must still answer")
+@pytest.mark.parametrize("location, is_deleted", [("export?day=1", True), ("export", False)])
+def test_other_query_with_the_same_etag_is_not_given_the_sealed_job(
+        storage, cluster, make_arguments, tmp_path, location, is_deleted):
+    for name, key in [("/export", 1), ("/day-1", 1), ("/day-2", 2)]:
+        storage.objects[name] = (make_rows(key), '"v1"')
+    cluster.seal_job(*make_arguments(f"{storage.url}/{location}"))
+    first_day = storage.objects.pop("/day-1") if is_deleted else storage.objects["/day-1"]
+    next_night = cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=2"))
+    assert next_night.wait_for_exit() == 6
+    storage.objects["/day-1"] = first_day
+    cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=1&token=2")).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 10}
+
+
+def test_renewed_token_of_the_data_needs_no_validation_url(storage, tmp_path):
+    def run_with_token(token, validation_day=1):
+        return run_training("--model", "lr", "--data", f"{storage.url}/input?token={token}",
+                            "--validation", f"{storage.url}/export?day={validation_day}",
+                            "--output", tmp_path / "out")
+
+    for name in ("/input", "/day-1"):
+        storage.put_object(name, b"1 1:1\n0 2:1\n" * 1000)
+    assert run_with_token(1) == 0
+    del storage.objects["/day-1"]
+    assert [run_with_token(2), run_with_token(2, validation_day=2)] == [0, 1]
+
+
 def test_published_command_needs_no_validation_url(storage, tmp_path):
     rows = b"1 1:1\n0 2:1\n" * 1000
     (tmp_path / "input").write_bytes(rows)
