@@ -79,6 +79,7 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
     const bool is_listed = options.listings && options.listings->contains(location);
     ASSIGN_OR_RETURN(std::vector<pb::InputFile> matches,
                      is_listed ? options.listings->at(location) : list_input_files(location));
+    if (options.listing_filter) options.listing_filter(location, matches);
     if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
     return base::Completion([&, matches = std::move(matches)]() mutable {
       std::ranges::move(matches, std::back_inserter(files));

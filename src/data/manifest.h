@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 namespace spotps::data {
 
 using Listings = std::map<std::string, std::vector<pb::InputFile>>;  // By location.
+using ListingFilter = std::function<void(const std::string& location, std::vector<pb::InputFile>&)>;
 
 struct InputOptions {
   // Files, directories, glob patterns or URLs; or one "synthetic:name=value,..." specification.
@@ -35,6 +37,8 @@ struct InputOptions {
   std::shared_ptr<Listings> listings = nullptr;
   // Otherwise locations in text order, as a shell expands a pattern, are read in name order.
   bool keeps_location_order = false;
+  // If not null, it removes the files that are no input from each location's listing.
+  ListingFilter listing_filter = nullptr;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

@@ -46,7 +46,7 @@ bool is_absent(const std::string& path) {
   return !std::filesystem::exists(path, error) && !error;
 }
 
-// The files that commands write in --output, as patterns of fnmatch.
+// The files that commands write in --output, as patterns of fnmatch for mask_job_id's result.
 constexpr const char* kOutputFilePatterns[] = {"/converted-input/*",
                                                "/converted-validation/*",
                                                "/cluster/input/*.spotps*",
@@ -61,19 +61,34 @@ constexpr const char* kOutputFilePatterns[] = {"/converted-input/*",
                                                "/logs/worker-[0-9]*.log",
                                                "/model/*.npy",
                                                "/model/model.json",
+                                               "/model/rejected-<ID>.json",
                                                "/model.partial/*",
                                                "/rejected-model/*",
                                                "/commits.tsv",
-                                               "/report.json"};
+                                               "/commits-<ID>.tsv",
+                                               "/report.json",
+                                               "/report-<ID>.json"};
 
-bool is_output_file(const std::string& location, const RunOptions& run) {
+// Replaces a job ID that precedes the extension. It has 64 random bits, so a user's part number,
+// date or time in seconds has fewer digits.
+std::string mask_job_id(std::string location) {
+  constexpr size_t kMinJobIdDigitCount = 15;
+  const size_t end = location.rfind('.');
+  if (end == std::string::npos || end <= location.rfind('/')) return location;
+  const size_t begin = location.find_last_not_of("0123456789", end - 1) + 1;
+  if (end - begin >= kMinJobIdDigitCount) location.replace(begin, end - begin, "<ID>");
+  return location;
+}
+
+bool is_output_file(const std::string& file_location, const RunOptions& run) {
+  const std::string location = mask_job_id(file_location);
   return std::ranges::any_of(kOutputFilePatterns, [&](const char* pattern) {
     const std::string_view prefix(pattern, std::strcspn(pattern, "*["));
     const size_t index = location.rfind(prefix);
     if (index == std::string::npos || ::fnmatch(pattern, location.c_str() + index, 0) != 0) {
       return false;
     }
-    const std::string directory = location.substr(0, index + 1);
+    const std::string directory = file_location.substr(0, index + 1);
     // These may be the user's, unless `train` has run in the directory.
     if ((prefix.starts_with("/logs/") || prefix.starts_with("/cluster/server-")) &&
         is_absent(directory + "logs/coordinator-0.log")) {
@@ -83,6 +98,16 @@ bool is_output_file(const std::string& location, const RunOptions& run) {
     return object_store::is_url(directory)
                ? directory == object_store::join_location(run.output_url, "")
                : std::filesystem::equivalent(directory, run.output_directory, error);
+  });
+}
+
+// --output may be below location, which has files. A location that names such files selects them.
+void remove_output_files(const std::string& location, const RunOptions& run,
+                         std::vector<pb::InputFile>& files) {
+  if (is_output_file(location, run) || is_output_file(normalize_location(location), run)) return;
+  std::erase_if(files, [&](const pb::InputFile& file) {
+    return is_output_file(file.location(), run) &&
+           normalize_location(file.location()) != normalize_location(location);
   });
 }
 
@@ -146,13 +171,7 @@ Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, cons
     if (is_expired_url(location, files.status())) files = std::vector<pb::InputFile>();
     RETURN_IF_ERROR(files.status());
     const bool has_files = !files->empty();
-    // --output may be below --data. A location that names such files itself selects them.
-    if (!is_output_file(location, run) && !is_output_file(normalize_location(location), run)) {
-      std::erase_if(*files, [&](const pb::InputFile& file) {
-        return is_output_file(file.location(), run) &&
-               normalize_location(file.location()) != normalize_location(location);
-      });
-    }
+    remove_output_files(location, run, *files);
     return base::Completion([&, has_files, files = *std::move(files)]() mutable {
       for (const pb::InputFile& file : files) {
         hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
@@ -220,6 +239,12 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
        std::ranges::all_of(object_store::expand_local_pattern(location), is_absent));
   if (is_deleted) return std::vector<pb::InputFile>();
   return files;
+}
+
+data::ListingFilter make_output_filter(const RunOptions& run) {
+  return [run](const std::string& location, std::vector<pb::InputFile>& files) {
+    remove_output_files(location, run, files);
+  };
 }
 
 uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run) {

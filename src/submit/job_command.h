@@ -34,6 +34,9 @@ bool is_expired_url(const std::string& location, const Status& error);
 // Lists one location of --data, which has no files if it has been deleted.
 Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& location);
 
+// Returns a filter that omits the files that commands write in --output.
+data::ListingFilter make_output_filter(const RunOptions& run);
+
 // Returns the value of JobSpec.command_fingerprint.
 uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run);
 

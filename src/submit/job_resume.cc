@@ -163,6 +163,7 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
 Result<pb::JobSpec> plan_command(const JobCommand& command) {
   ASSIGN_OR_RETURN(JobOptions job,
                    add_model_input_options(command.job, command.run.init_model_directory));
+  job.input.listing_filter = make_output_filter(command.run);
   job.validation_locations = command.run.validation_paths;
   ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
   spec.set_format_version(protocol::kJobSpecFormatVersion);

@@ -6,6 +6,7 @@
 #include "models/workload.h"
 #include "protocol/spec_version.h"
 #include "submit/commit_history.h"
+#include "submit/job_command.h"
 #include "submit/planning/model_settings.h"
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_predictive_job.h"
@@ -37,6 +38,7 @@ Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSp
   options.model = spec.model();
   options.seed = spec.seed();
   options.input.max_bad_row_count = workload.manifest().max_bad_row_count();
+  options.input.listing_filter = make_output_filter(run);
   options.validation_locations = run.validation_paths;
   options.epoch_count = workload.layout().epoch_count();
   options.order = workload.layout().shuffle_block_size() > 0 ? RowOrder::kShuffle : RowOrder::kTime;

@@ -13,6 +13,7 @@
 #include "models/workload.h"
 #include "submit/custom_validation.h"
 #include "submit/init_model.h"
+#include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/quality_gate.h"
 #include "submit/warm_start.h"
@@ -59,7 +60,8 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
                                      {.locations = options.validation_paths,
                                       .label_type = workload.manifest().label_type(),
                                       .max_bad_row_count = spec.max_bad_row_count(),
-                                      .keeps_location_order = true},
+                                      .keeps_location_order = true,
+                                      .listing_filter = make_output_filter(options)},
                                      get_validation_scratch_directory(options));
 }
 

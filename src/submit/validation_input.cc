@@ -12,6 +12,7 @@
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
 #include "submit/init_model.h"
+#include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/prepare_job.h"
 
@@ -61,7 +62,8 @@ Result<std::optional<pb::Manifest>> read_dropped_features(const RunOptions& opti
       models::make_model_manifest(schema,
                                   {.locations = options.validation_paths,
                                    .label_type = pb::LABEL_IGNORED,
-                                   .max_bad_row_count = input.manifest.max_bad_row_count()},
+                                   .max_bad_row_count = input.manifest.max_bad_row_count(),
+                                   .listing_filter = make_output_filter(options)},
                                   get_validation_scratch_directory(options) + "/init-model");
   const Status status =
       manifest.ok() ? collect_keys(options, *manifest, collector) : manifest.status();

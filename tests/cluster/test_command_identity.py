@@ -382,10 +382,29 @@ def test_published_command_needs_no_validation_url(storage, tmp_path):
     assert [first_status, run_training(*arguments)] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rejected-ID.json is read as input")
-def test_files_of_a_bucket_output_below_the_data_are_no_input(storage):
+@pytest.mark.parametrize("validation", ["s3://bucket/day/input", "s3://bucket/day/"])
+def test_files_of_a_bucket_output_below_the_data_are_no_input(storage, validation):
     storage.put_object("/bucket/day/input", b"1 1:1\n0 2:1\n" * 1000)
     arguments = ["--model", "lr", "--data", "s3://bucket/day/", "--output", "s3://bucket/day/out",
-                 "--validation", "s3://bucket/day/input"]
+                 "--validation", validation]
     first_status = run_training(*arguments, "--max-validation-loss", 1e-9)
     assert [first_status, run_training(*arguments)] == [3, 0]
+
+
+def test_only_reports_with_a_job_id_are_no_input(storage):
+    for name in ("commits-20270109.tsv", "commits-9876543210987654321.tsv",
+                 "report-9876543210987654321.json"):
+        storage.put_object(f"/bucket/day/{name}", make_rows(1))
+    assert run_training("--model", "integer", "--data", "s3://bucket/day/", "--output",
+                        "s3://bucket/day") == 0
+    assert read_json_object(storage, "/bucket/day/model/model.json")["example_count"] in (10, "10")
+
+
+def test_files_of_an_output_below_the_validation_are_no_input(tmp_path):
+    (tmp_path / "held-out").mkdir()
+    for path in (tmp_path / "input", tmp_path / "held-out" / "part"):
+        path.write_bytes(gzip.compress(b"1 1:1\n0 2:1\n" * 1000))
+    output = tmp_path / "held-out" / "out"
+    assert run_training("--model", "lr", "--data", tmp_path / "input", "--validation",
+                        tmp_path / "held-out", "--output", output) == 0
+    assert json.loads((output / "report.json").read_text())["validation_example_count"] == 2000

@@ -56,7 +56,8 @@ Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::
   return models::make_model_manifest(models::get_model_schema(workload),
                                      {.locations = options.validation_locations,
                                       .label_type = workload.manifest().label_type(),
-                                      .max_bad_row_count = options.input.max_bad_row_count},
+                                      .max_bad_row_count = options.input.max_bad_row_count,
+                                      .listing_filter = options.input.listing_filter},
                                      scratch_directory + "/validation");
 }
 
