@@ -302,6 +302,17 @@ def test_train_recognizes_its_model_below_the_data(tmp_path):
     assert "already published" in run_spotps(*command).stderr
 
 
+def test_resumed_train_recognizes_its_model_below_the_data(start_train, tmp_path):
+    day = write_parts(tmp_path / "day", [10], encode=bytes)
+    arguments = ["--model", "integer", "--coordinator-count", 1, "--data", day]
+    train = start_train(*arguments, "--workers", 0, output_directory=day / "out")
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    train.kill()
+    for _ in range(2):
+        run_spotps("train", *arguments, "--workers", 1, "--output", train.output_directory)
+    assert read_key_counts(train.output_directory) == {0: 10}
+
+
 def test_published_command_is_recognized_with_a_renewed_token(storage, cluster, tmp_path):
     def run_with_token(token, rows):
         storage.put_object("/day", rows)
@@ -397,7 +408,7 @@ def test_only_reports_with_a_job_id_are_no_input(storage):
         storage.put_object(f"/bucket/day/{name}", make_rows(1))
     assert run_training("--model", "integer", "--data", "s3://bucket/day/", "--output",
                         "s3://bucket/day") == 0
-    assert read_json_object(storage, "/bucket/day/model/model.json")["example_count"] in (10, "10")
+    assert read_json_object(storage, "/bucket/day/model/model.json")["example_count"] == 10
 
 
 def test_files_of_an_output_below_the_validation_are_no_input(tmp_path):
