@@ -8,6 +8,6 @@
 
 `name = ""` was passed as `--name=`, and CLI11 then took `--machine=rack-1` for the name, so two replicas shared a rack. An empty
 value in the file is now an error with its line, quoted or not. The command line had the same mistake: there `--name=` now means
-`--name ''`.
+`--name ''`, which is [refused too](empty-option-values-accepted.md).
 
 **Cost:** none.

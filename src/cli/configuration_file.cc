@@ -140,6 +140,21 @@ void refuse_urls_in_path_options(CLI::App& command) {
   }
 }
 
+// An unset shell variable must not select a default or 0, such as a job without its --init-model.
+// Only a column's name, a key prefix and the address of a disabled dashboard can be empty.
+void refuse_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0 || option->get_type_name() == "NAME,..." ||
+        option->check_name("--etcd-key-prefix") || option->check_name("--dashboard")) {
+      continue;
+    }
+    option->check([](const std::string& value) -> std::string {
+      return value.empty() ? "the value is empty; give one, or omit the option for its default"
+                           : "";
+    });
+  }
+}
+
 // CLI11 reads and validates the variables of every command, also of those that do not run.
 void ignore_variables(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) option->envname("");
@@ -167,6 +182,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
         ->type_name("FILE")
         ->envname(kConfigVariable);
     refuse_urls_in_path_options(*command);
+    refuse_empty_values(*command);
     if (!arguments.empty() && arguments.front() == command->get_name()) {
       separate_empty_values(*command, arguments);
     } else {

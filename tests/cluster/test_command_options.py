@@ -22,11 +22,25 @@ def test_invalid_configuration_line_is_named(tmp_path, text, expected_text):
     assert refusal.returncode == 1 and expected_text in refusal.stderr
 
 
-def test_empty_value_does_not_take_the_next_argument(cluster, tmp_path):
-    cluster.start_command("server", "--listen", "127.0.0.1:0", "--threads", 1, "--data-directory",
-                          tmp_path / "server", "--name=", "--machine=rack-1")
-    wait_until(lambda: len(cluster.get_status()["servers"]) == 3, "the server has joined")
-    assert "rack-1" in [server["machine"] for server in cluster.get_status()["servers"]]
+@pytest.mark.parametrize("arguments", [["--init-model", ""], ["--init-model="], ["--staleness", ""],
+                                       ["--weight-column=", "--seed=1"], ["--config", ""]], ids=str)
+def test_empty_value_is_refused(tmp_path, arguments):
+    refusal = run_spotps("train", "--model", "integer", "--data", "synthetic:rows=100", "--workers",
+                         1, "--output", tmp_path / "out", *arguments, check=False)
+    assert refusal.returncode >= 100
+    assert f"{arguments[0].rstrip('=')}: the value is empty" in refusal.stderr
+
+
+def test_empty_value_does_not_take_the_next_argument(tmp_path):
+    refusal = run_spotps("server", "--coordinators", "127.0.0.1:1", "--listen", "127.0.0.1:0",
+                         "--data-directory", tmp_path, "--name=", "--machine=rack-1", check=False)
+    assert refusal.returncode >= 100 and "--name: the value is empty" in refusal.stderr
+
+
+def test_column_name_and_dashboard_address_may_be_empty(tmp_path):
+    (tmp_path / "input.csv").write_text("0,1,a\n1,0,b\n" * 10)
+    run_spotps("train", "--model", "integer", "--data", tmp_path / "input.csv", "--columns", "",
+               "label", "site", "--dashboard=", "--workers", 1, "--output", tmp_path / "out")
 
 
 def test_environment_precedes_the_configuration_of_a_worker(cluster, tmp_path):
