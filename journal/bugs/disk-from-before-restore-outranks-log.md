@@ -16,4 +16,4 @@ both logs and wait. A seed that was abandoned before any write blocks nothing. L
 ordered among themselves as before.
 
 **Cost:** availability: diverged logs wait for an operator to empty a directory, and so does a recovery in which one
-disk is more than 64 recoveries old. Format: at most about 3 KiB more in the seed record.
+disk is older than 64 recoveries that each had writes. Format: at most about 3 KiB more in the seed record.

@@ -33,11 +33,14 @@ bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::L
 void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity) {
   auto& lineage = *identity.mutable_lineage();
   lineage = source.records().lineage();
-  if (lineage.size() == kMaxLineageLength) lineage.erase(lineage.begin());
   pb::SeedOrigin& seed = *lineage.Add();
   seed.set_seed_term(identity.seed_term());
   seed.set_nonce(identity.seed_nonce());
   seed.set_write_count(source.write_count());
+  if (lineage.size() <= kMaxLineageLength) return;
+  // A seed without writes, such as one that no peer has joined, is not a log's last writer.
+  const auto unused_seed = std::ranges::adjacent_find(lineage, {}, &pb::SeedOrigin::write_count);
+  lineage.erase(unused_seed == lineage.end() ? lineage.begin() : unused_seed);
 }
 
 std::string describe_history(const pb::MembershipRecords& records) {

@@ -1,6 +1,9 @@
 #include "etcd/seed_selection.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <vector>
 
 #include "etcd/cluster_identity.h"
 
@@ -20,6 +23,23 @@ Status check_unreadable_logs(const MemberReports& reports) {
                     "the etcd of {} is too old to read its log. Install the version that wrote "
                     "the log, and restart that coordinator",
                     unreadable->first);
+}
+
+// Any two of three logs can have an acknowledged write that the third lacks. With a coordinator
+// missing from reports, `spotps recover` has accepted that loss.
+Status check_corrupt_logs(const MemberReports& reports) {
+  std::vector<std::string> corrupt_addresses;
+  size_t intact_count = 0;
+  for (const auto& [address, report] : reports) {
+    if (report.has_corrupt_log()) corrupt_addresses.push_back(address);
+    intact_count += report.has_log();
+  }
+  if (corrupt_addresses.empty() || 2 * intact_count >= reports.size()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the only intact etcd log may lack acknowledged commits of the corrupt log of "
+                    "{}. To accept their loss, start each coordinator that has a corrupt log with "
+                    "an empty directory",
+                    fmt::join(corrupt_addresses, " and of "));
 }
 
 }  // namespace
@@ -47,6 +67,7 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
     if (may_bootstrap) return reports.begin()->first;
     return make_error(ErrorCode::kDataLoss, "no coordinator has an intact etcd log");
   }
+  RETURN_IF_ERROR(check_corrupt_logs(reports));
   // Positions in the logs of different clusters are not comparable.
   if (log_counts.size() > 1 &&
       std::ranges::all_of(log_counts, [](const auto& entry) { return entry.second == 1; })) {

@@ -146,6 +146,30 @@ def test_damaged_database_is_not_the_seed(group, start_spotps, tmp_path, prefix)
     assert "is corrupt" in group.processes[0].read_log()
 
 
+def test_stale_log_does_not_replace_two_damaged_logs(group):
+    start_and_write(group)
+    group.check_keys()
+    stale_count = group.acknowledged_count
+    wait_until(lambda: get_status(group.address_list))
+    group.kill(2)
+    group.write_keys(0)
+    group.kill(0, 1)
+    for index in (0, 1):
+        wal_path, = group.data_directories[index].glob("etcd/*/member/wal/*.wal")
+        assert flip_bit(wal_path, f"test/{stale_count}".encode(), 0)
+    directories = [list_directories(group, index) for index in (0, 1)]
+    group.start(0, 1, 2)
+    text = wait_for_log_text(group.processes[0], "has joined", "may lack acknowledged commits")
+    assert text != "has joined"
+    assert [list_directories(group, index) for index in (0, 1)] == directories
+    group.kill(0, 1)
+    group.erase_disk(0)
+    group.erase_disk(1)
+    group.start(0, 1)
+    group.acknowledged_count = stale_count
+    group.check_keys()
+
+
 def test_member_with_a_damaged_database_is_replaced_when_another_joins(group, start_spotps,
                                                                        tmp_path):
     start_and_write(group)

@@ -70,7 +70,9 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
       {"tie", empty, make_log_report(2, 9), make_log_report(2, 9), "b"},
       {"a member runs", make_log_report(2, 9), empty, pb::MemberReport(), ""},
       {"only log is corrupt", empty, corrupt, empty, ""},
-      {"another log is intact", corrupt, make_log_report(2, 9), empty, "b"},
+      {"two other logs are intact", corrupt, make_log_report(2, 9), make_log_report(2, 8), "b"},
+      {"two corrupt logs", corrupt, make_log_report(2, 9), corrupt, ""},
+      {"a corrupt log and an empty disk", corrupt, make_log_report(2, 9), empty, ""},
       {"one foreign disk", make_log_report(9, 9, 8), make_log_report(2, 8), make_log_report(2, 9),
        "c"},
       {"no majority of one cluster", make_log_report(9, 9, 8), make_log_report(2, 9), empty, ""},
@@ -94,6 +96,25 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
         select_seed({{"a", test_case.a}, {"b", test_case.b}, {"c", test_case.c}}, true);
     EXPECT_EQ(seed.ok() ? *seed : "", test_case.expected_seed);
   }
+}
+
+TEST(SelectSeedTest, RecoveryWithoutACoordinatorAcceptsACorruptLog) {
+  pb::MemberReport corrupt = make_empty_report();
+  corrupt.set_has_corrupt_log(true);
+  const Result<std::string> seed =
+      select_seed({{"a", corrupt}, {"b", make_log_report(2, 9)}}, false);
+  EXPECT_EQ(seed.ok() ? *seed : "", "b");
+}
+
+TEST(SelectSeedTest, SeedsThatNoPeerHasJoinedDoNotMakeLogsDiverge) {
+  const pb::MemberReport peer = make_seeded_report(make_empty_report(), 0, 1, 10);
+  pb::MemberReport latest = peer;
+  for (uint64_t term = 1; term <= 200; ++term) {
+    latest = make_seeded_report(latest, term, 1 + term, 0);
+  }
+  EXPECT_EQ(latest.log().records().lineage_size(), 64);
+  const Result<std::string> seed = select_seed({{"a", peer}, {"b", latest}, {"c", peer}}, true);
+  EXPECT_EQ(seed.ok() ? *seed : seed.status().message(), "b");
 }
 
 TEST(SelectSeedTest, NeverBootstrapsWithoutEveryCoordinator) {
