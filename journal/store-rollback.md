@@ -27,10 +27,8 @@ servers; a WAL entry carried only an attempt ID.
 | A checkpoint below the new log's truncation point (found by reading) | Its hash cannot be checked, yet it could be served. | No snapshot is served from below the retained log. |
 | A running worker (found by reading) | It releases every grant below its highest ID, and its pulls wait for a log index that does not exist. | Its hello names its term and log index, and the coordinator refuses it. |
 
-A running server of the lost log that workers reach and coordinators do not still answers pulls
-until it is replaced. The first version of the snapshot test showed this. Closing it needs a term
-check on every pull, which would also refuse reads during an ordinary failover; the manual says to
-stop every process before a restore.
+A running server of the lost log that workers reach and coordinators do not answered pulls until it
+was replaced. Each pull [now names its term](bugs/restored-log-running-server-answers-pulls.md).
 
 ## The failure raced with the resumed submitter
 

@@ -15,7 +15,7 @@ that continues the coordinator's own. A disk of another cluster may still join, 
 serve one cluster; its log is then renamed to `retained-member-*`. The check for a superseded seed had the same mistake.
 
 Two clusters with identical `--coordinators` cannot be told apart by a coordinator with an empty disk. Servers and
-workers do not compare this identity; they compare the job ID and the log's hash, as before.
+workers compare [an ID in the log](other-cluster-stops-servers-and-workers.md).
 
 `tests/cluster/test_coordinator_fault_mix.py` mixes this fault with restarts, late imports and empty, old and damaged disks. Its
 first version passed on 0.3.0: the other cluster had one voter, and a restart discarded the late import before it was flushed.

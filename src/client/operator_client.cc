@@ -53,6 +53,7 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
                                                      base::Duration timeout) {
   request.set_request_id(++pending_request_id_);
   coordinator_request_ = std::move(request);
+  link_->set_cluster_id(*access_.cluster_id);
   link_->start();
   const base::TimePoint start_time = loop_.now();
   Status interruption;
@@ -65,6 +66,7 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
     link_->start();
   }
   const std::string errors = link_->describe_errors();
+  *access_.cluster_id = link_->get_cluster_id();
   link_->suspend();
   coordinator_request_.Clear();
   std::optional<Result<ServerReply>> outcome = std::exchange(outcome_, std::nullopt);

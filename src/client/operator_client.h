@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <memory>
@@ -18,6 +19,8 @@ namespace spotps::client {
 struct ClusterAccess {
   std::vector<std::string> coordinators;  // "host:port" each.
   std::string credentials_directory;      // Empty for plaintext on loopback.
+  // Shared by the copies of this object, so that all their clients reach the same cluster.
+  std::shared_ptr<std::atomic<uint64_t>> cluster_id = std::make_shared<std::atomic<uint64_t>>();
 };
 
 struct ServerReply {

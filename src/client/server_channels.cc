@@ -70,6 +70,9 @@ RequestId ServerChannels::send_request(Request request) {
   request.message.set_job_id(job_id_);
   request.message.set_request_id(request_id);
   request.message.set_server_name(map_.servers(static_cast<int>(request.server_id)).name());
+  if (request.message.has_pull_request()) {
+    request.message.mutable_pull_request()->set_term_nonce(term_nonce_);
+  }
   Channel& channel = channels_.at(request.server_id);
   const base::TimePoint now = clock_.now();
   if (!channel.waiting_since) channel.waiting_since = now;

@@ -43,6 +43,9 @@ class ServerChannels {
   // Adopts map unless it is older than the current one. Fails the requests to servers that have
   // restarted or no longer hold a replica.
   void update_shard_map(uint64_t job_id, const pb::ShardMap& map);
+
+  // Sets PullRequest.term_nonce for every later request.
+  void set_term_nonce(uint64_t term_nonce) { term_nonce_ = term_nonce; }
   const pb::ShardMap& get_shard_map() const { return map_; }
 
   RequestId send_request(Request request);
@@ -115,6 +118,7 @@ class ServerChannels {
   net::Transport& transport_;
 
   uint64_t job_id_ = 0;
+  uint64_t term_nonce_ = 0;
   pb::ShardMap map_;
   std::vector<Channel> channels_;  // Indexed by ServerId.
   absl::flat_hash_map<net::ConnectionId, protocol::ServerId> server_ids_;

@@ -318,6 +318,7 @@ void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
     return stop({ErrorCode::kAborted,
                  "the job was resumed with a new URL or --max-bad-rows; start the worker again"});
   }
+  channels_.set_term_nonce(welcome.term_nonce());
   update_shard_map(welcome.shard_map());
   push_tracker_.repeat_commits(base::Duration(0));
   const std::pair session_id(welcome.term_nonce(), welcome.worker_id());

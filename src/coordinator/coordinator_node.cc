@@ -36,6 +36,7 @@ class CoordinatorNode::Implementation final : public net::TransportHandler {
   void handle_close(net::ConnectionId connection, const Status& reason) override;
 
  private:
+  bool confirm_cluster(net::ConnectionId connection, const pb::Message& request);
   void tick();
   void become_standby();
   void handle_caught_up(base::TimePoint read_time);
@@ -72,8 +73,28 @@ void CoordinatorNode::Implementation::handle_frame(net::ConnectionId connection,
     context_.transport.close(connection);
     return handle_close(connection, message.status());
   }
+  if (message->has_expected_cluster() && !confirm_cluster(connection, *message)) return;
   if (!active_) return handle_standby_message(connection, *message);
   active_->handle_message(connection, *message);
+}
+
+// Returns false, after replying, if the request is meant for another cluster.
+bool CoordinatorNode::Implementation::confirm_cluster(net::ConnectionId connection,
+                                                      const pb::Message& request) {
+  const pb::ExpectedCluster& expected = request.expected_cluster();
+  const uint64_t cluster_id = cache_.get_state().get_term().cluster_id();
+  if (cluster_id == 0 || expected.id() == cluster_id) return true;
+  const bool is_other_cluster =
+      expected.id() != 0 &&
+      expected.address_hash() != protocol::hash_addresses(context_.options.coordinator_addresses);
+  pb::Message reply;
+  if (is_other_cluster) {
+    reply.mutable_not_leader()->set_is_other_cluster(true);
+  } else {
+    reply.set_cluster_id(cluster_id);
+  }
+  if (is_other_cluster || active_) protocol::send_message(context_.transport, connection, reply);
+  return !is_other_cluster;
 }
 
 void CoordinatorNode::Implementation::handle_close(net::ConnectionId connection,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "net/credentials.h"
 
 namespace spotps::protocol {
@@ -46,6 +47,7 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kRefusal:
       return is_server || is_coordinator;
     case Message::kNotLeader:
+    case Message::kClusterId:
     case Message::kWorkerWelcome:
     case Message::kWorkerUpdate:
     case Message::kCommitReply:
@@ -120,6 +122,12 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
 bool is_worker_frame(const net::Frame& frame) {
   const Result<pb::Message> message = decode_message(frame, net::PeerRole::kWorker);
   return message.ok() && !message->worker_hello().is_loader();
+}
+
+uint64_t hash_addresses(const std::vector<std::string>& addresses) {
+  uint64_t hash = 0;
+  for (const std::string& address : addresses) hash += base::hash_bytes(address);
+  return hash;
 }
 
 pb::Message make_reply(const pb::Message& request) {

@@ -24,6 +24,9 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
 // Returns whether frame is a worker's message. A warm start's loader counts as an operator.
 bool is_worker_frame(const net::Frame& frame);
 
+// The result does not depend on the order of addresses.
+uint64_t hash_addresses(const std::vector<std::string>& addresses);
+
 // Returns an empty message with the job_id and request_id of request.
 pb::Message make_reply(const pb::Message& request);
 

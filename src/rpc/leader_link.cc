@@ -27,7 +27,7 @@ void LeaderLink::start() {
   denial_count_ = 0;
   detector_ = {heartbeat_interval_, clock_.now()};
   if (session_.connection == 0) return send_candidate_hello();
-  send(listener_.make_hello(/*has_silent_session=*/false));
+  send(make_hello(/*has_silent_session=*/false));
 }
 
 void LeaderLink::suspend() {
@@ -59,11 +59,23 @@ bool LeaderLink::owns_connection(net::ConnectionId connection) const {
 
 bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message& message) {
   denial_count_ = 0;
+  if (message.has_cluster_id()) {
+    get_peer(connection).cluster_id = message.cluster_id();
+    return false;
+  }
+  if (message.not_leader().is_other_cluster()) {
+    constexpr std::string_view kReason = "belongs to another cluster";
+    record_foreign_address(get_peer(connection).address, kReason);
+    close_connection(connection, kReason);
+    return false;
+  }
   if (message.has_not_leader()) {
+    foreign_addresses_.erase(get_peer(connection).address);
     handle_not_leader(connection, message.not_leader().leader_address());
     return false;
   }
   if (connection != session_.connection) accept_candidate(connection);
+  if (session_.cluster_id != 0) cluster_id_ = session_.cluster_id;
   detector_.record_heartbeat(clock_.now());
   return true;
 }
@@ -72,10 +84,16 @@ void LeaderLink::handle_close(net::ConnectionId connection, const Status& reason
   if (const Peer& peer = get_peer(connection); &peer == &session_ || peer.hello_time) {
     last_failed_address_ = peer.address;
   }
-  drop_connection(connection, reason.message());
   const bool is_denial =
       reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kInvalidArgument;
-  if (is_denial && ++denial_count_ >= addresses_.size()) listener_.handle_link_failure(reason);
+  if (is_denial) {
+    record_foreign_address(get_peer(connection).address,
+                           fmt::format("refuses the connection ({})", reason.message()));
+  }
+  drop_connection(connection, reason.message());
+  if (is_denial && ++denial_count_ >= addresses_.size() && cluster_id_ == 0) {
+    listener_.handle_link_failure(reason);
+  }
 }
 
 void LeaderLink::close_connection(net::ConnectionId connection, std::string_view reason) {
@@ -112,12 +130,31 @@ std::string LeaderLink::describe_errors() const {
   return text;
 }
 
+pb::Message LeaderLink::make_hello(bool has_silent_session) const {
+  pb::Message hello = listener_.make_hello(has_silent_session);
+  hello.mutable_expected_cluster()->set_id(cluster_id_);
+  hello.mutable_expected_cluster()->set_address_hash(protocol::hash_addresses(addresses_));
+  return hello;
+}
+
+// If no address leads to the link's cluster, it has been replaced, or the credentials have.
+void LeaderLink::record_foreign_address(const std::string& address, std::string_view reason) {
+  if (cluster_id_ == 0) return;
+  if (foreign_addresses_.insert(address).second) spdlog::warn("coordinator {} {}", address, reason);
+  if (std::ranges::all_of(addresses_, [this](const std::string& configured_address) {
+        return foreign_addresses_.contains(configured_address);
+      })) {
+    cluster_id_ = 0;
+  }
+}
+
 void LeaderLink::accept_candidate(net::ConnectionId connection) {
   const Peer previous_session = std::exchange(session_, take_peer(connection));
   cancel_hellos();  // Each could start a second session.
   detector_ = {heartbeat_interval_, clock_.now()};
   next_standby_connect_time_ = clock_.now() + kNodeTimeout;
   errors_by_address_.clear();
+  foreign_addresses_.clear();
   if (previous_session.connection == 0) return;
   transport_.close(previous_session.connection);
   listener_.handle_session_loss();
@@ -171,8 +208,7 @@ void LeaderLink::send_candidate_hello() {
   const auto entry = std::ranges::find(candidates_, address, &Peer::address);
   Peer& candidate = entry == candidates_.end() ? connect_candidate(address) : *entry;
   candidate.hello_time = clock_.now();
-  protocol::send_message(transport_, candidate.connection,
-                         listener_.make_hello(address == session_.address));
+  protocol::send_message(transport_, candidate.connection, make_hello(address == session_.address));
   schedule_hello();
 }
 

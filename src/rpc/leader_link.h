@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,9 @@ namespace spotps::rpc {
 // failed, to that coordinator too. It keeps the session until one of them accepts, so a coordinator
 // that is only slow or paused costs nothing. An unanswered hello stays open while the link asks the
 // next coordinator, and connections to standbys are reused.
+//
+// An address can pass to another cluster. So after its first session the link skips coordinators
+// that have another cluster ID or refuse its credentials, until every address leads to such a one.
 class LeaderLink {
  public:
   class Listener {
@@ -54,7 +58,7 @@ class LeaderLink {
   bool owns_connection(net::ConnectionId connection) const;
 
   // The next three require owns_connection(connection).
-  // Returns false for a NotLeader. Otherwise connection is now the session.
+  // Returns false for a NotLeader or a cluster ID. Otherwise connection is now the session.
   bool handle_message(net::ConnectionId connection, const pb::Message& message);
   void handle_close(net::ConnectionId connection, const Status& reason);
   // reason continues a sentence that starts with the coordinator's address.
@@ -68,6 +72,10 @@ class LeaderLink {
   // before a session has lasted kNodeTimeout, or if it has done so in the last
   // kMaxTimeoutExtension.
   void connect_to_standbys(const pb::Message& first_message);
+
+  // 0 before the first session, unless it was set to that of another link.
+  uint64_t get_cluster_id() const { return cluster_id_; }
+  void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
   // Empty without a session.
   const std::string& get_address() const { return session_.address; }
@@ -87,8 +95,11 @@ class LeaderLink {
     net::ConnectionId connection = 0;
     std::string address;
     std::optional<base::TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
+    uint64_t cluster_id = 0;                    // 0 unless the coordinator has sent it.
   };
 
+  pb::Message make_hello(bool has_silent_session) const;
+  void record_foreign_address(const std::string& address, std::string_view reason);
   void accept_candidate(net::ConnectionId connection);
   void cancel_hellos();
   void expire_hellos();
@@ -122,6 +133,8 @@ class LeaderLink {
   std::string last_failed_address_;
   std::map<std::string, std::string> errors_by_address_;
   size_t denial_count_ = 0;
+  uint64_t cluster_id_ = 0;
+  std::set<std::string> foreign_addresses_;  // Since the start of the last session.
 };
 
 }  // namespace spotps::rpc

@@ -114,16 +114,15 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_process_nonce(process_nonce_);
     hello.set_speed(speed_);
     hello.set_is_draining(is_draining_);
-    hello.set_can_rename(can_rename());
+    hello.set_can_rename(get_options().has_default_name && !has_job_files_);
+    hello.set_has_default_name(get_options().has_default_name);
     hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
     return message;
   }
 
-  bool can_rename() const { return get_options().has_default_name && !has_job_files_; }
-
-  // Another server had this address when it chose its default name.
+  // Another server has chosen the same address as its default name.
   Status rename_server(const Status& refusal) {
     const std::string name =
         fmt::format("{}-{:04x}", get_options().address, context_.generate_random() & 0xffff);
@@ -216,7 +215,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
         link_.restart_session();
         return {};
       }
-      if (refusal.code() == ErrorCode::kAborted && can_rename()) return rename_server(refusal);
+      if (refusal.code() == ErrorCode::kAborted && !job_) return rename_server(refusal);
       return make_error(refusal.code(), "coordinator {} refused this server: {}",
                         link_.get_address(), refusal.message());
     }

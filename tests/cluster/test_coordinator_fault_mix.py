@@ -7,13 +7,12 @@ import contextlib
 import os
 import random
 import shutil
-import signal
 
 from check_integer_sums import read_commits
 from coordinator_faults import (LISTEN_PORT_OFFSET, DelayingProxy, find_database, flip_bit,
                                 read_values)
 from coordinator_group import CoordinatorGroup, offset_address
-from harness import allocate_loopback_host, pause_processes, read_trace_events, wait_until
+from harness import allocate_loopback_host, read_trace_events, wait_until
 from integer_job import check_job_result, make_job_arguments
 
 CLOCK_COUNT = 1000
@@ -26,7 +25,6 @@ class FaultInjector:
     def __init__(self, start_spotps, directory):
         self.group = CoordinatorGroup(start_spotps, directory)
         self.proxy = DelayingProxy(self.group.addresses)
-        self.clients = []  # The servers, the worker and the submitter.
         self._start_spotps = start_spotps
         self._directory = directory
 
@@ -68,7 +66,6 @@ class FaultInjector:
         wait_until(lambda: self.proxy.held_requests, "the import is held")
 
     def reuse_address(self, index):
-        pause_processes([client.pid for client in self.clients])  # Another cluster refuses them.
         self.group.kill(0, 1, 2)
         other = CoordinatorGroup(self._start_spotps, self._directory / "other")
         other.addresses[0] = self.group.addresses[index]
@@ -83,8 +80,6 @@ class FaultInjector:
         other.kill(0, 1, 2)
         shutil.rmtree(self._directory / "other")
         self.start_coordinators([index])
-        for client in self.clients:
-            client.send_signal(signal.SIGCONT)
 
 
 def test_acknowledged_commits_survive_mixed_faults(start_spotps, tmp_path):
@@ -112,7 +107,6 @@ def test_acknowledged_commits_survive_mixed_faults(start_spotps, tmp_path):
                                            "SPOTPS_SPEED_DIRECTORY": str(speed_directory)})
         submitter = start_spotps("submit", *connection, *make_job_arguments(CLOCK_COUNT, 200),
                                  "--servers", 2, "--output", tmp_path / "out")
-        injector.clients = [*servers, worker, submitter]
         faults = [injector.restart_one, injector.restart_all, injector.empty_disk,
                   injector.roll_back_disk, injector.damage_disk, injector.delay_import,
                   injector.reuse_address] * int(os.environ.get("SPOTPS_STRESS_ROUNDS", 1))
@@ -129,6 +123,8 @@ def test_acknowledged_commits_survive_mixed_faults(start_spotps, tmp_path):
         (speed_directory / "new").write_text(f"{FULL_SPEED}\n")
         os.replace(speed_directory / "new", speed_directory / "worker-0")
         submitter.wait_for_success()
+        worker.wait_for_success()
+        assert all(server.is_running() for server in servers)
     check_job_result(tmp_path / "out", CLOCK_COUNT)
     winner_ids = set(read_commits(tmp_path / "out")[:, 2].tolist())
     assert read_trace_events(trace_directory, "committed").keys() <= winner_ids

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import socket
-import subprocess
 from urllib.parse import urlsplit
 
 import pytest
@@ -154,21 +153,6 @@ def test_recover_requires_an_operator_and_a_silent_machine(start_spotps, credent
     group.kill(1, 2)
     wait_until(lambda: "nothing to recover" not in run_recover("coordinator").stderr)
     assert "have role coordinator; expected operator" in run_recover("coordinator").stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a server takes another cluster's refusal for that of its own")
-def test_server_outlasts_another_cluster_at_a_coordinator_address(cluster, start_spotps, tmp_path):
-    cluster.start_job("out", make_job_arguments(10_000))
-    cluster.wait_for_first_commit()
-    cluster.coordinators.kill(0, 1, 2)
-    address = cluster.coordinators.addresses[0]
-    other = start_spotps("coordinator", "--listen", address, "--coordinators", address,
-                         "--data-directory", tmp_path / "other")
-    wait_until(lambda: "active in term" in other.read_log())
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        cluster.servers[0].wait_for_exit(30)
-    assert cluster.servers[0].is_running()
 
 
 def test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled(cluster):

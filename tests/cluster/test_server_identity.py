@@ -111,7 +111,6 @@ def test_new_server_at_the_first_address_of_another_takes_another_name(group):
     group.check_job_finishes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both servers have one default name")
 def test_moved_server_joins_after_a_new_server_has_taken_its_default_name(group):
     group.start_servers("ab", name=None)
     group.start_integer_job()
@@ -121,9 +120,9 @@ def test_moved_server_joins_after_a_new_server_has_taken_its_default_name(group)
     group.start_servers("c", name=None, address=first_address)
     group.wait_for_server(first_address, state="live")
     group.start_servers("a", address=allocate_address())
-    status = group.wait_for_status(
-        lambda status: len(status["servers"]) == 3 or "cannot join" in group.coordinator.read_log())
-    assert len(status["servers"]) == 3
+    group.wait_for_status(
+        lambda status: [server["state"] for server in status["servers"]] == ["live"] * 3)
+    group.check_job_finishes()
 
 
 def test_name_that_conflicts_with_the_data_directory_is_refused(group):

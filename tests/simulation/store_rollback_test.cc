@@ -1,7 +1,6 @@
 // The store is restored from an older backup. The job ends with a right model or a clear failure.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/scenario.h"
@@ -130,18 +129,18 @@ TEST_P(StoreRollbackTest, NoSnapshotOfARunningServerThatReachesOnlyItsPeersIsIns
 
 TEST_P(StoreRollbackTest, RunningServerThatReachesNoCoordinatorAnswersNoPull) {
   crash_hosts(cluster.workers);
-  int pull_reply_count = 0;
+  std::map<pb::PullReply::Outcome, int> reply_counts;
   scenario.set_action(PacketAction::kDrop, [&](const Packet& packet) {
     if (packet.sender != cluster.servers[0].name) return false;
-    if (packet.message.has_pull_reply()) ++pull_reply_count;
+    if (packet.message.has_pull_reply()) ++reply_counts[packet.message.pull_reply().outcome()];
     return true;
   });
   restore_disk(1);
   restore_disk(2);
   for (Host* host : cluster.list_hosts()) cluster.start_host(*host);
   scenario.simulator.run_for(10s);
-  // Open: see journal/bugs/restored-log-running-server-answers-pulls.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pull_reply_count, 0), "pull_reply_count");
+  EXPECT_EQ(reply_counts[pb::PullReply::OK], 0);
+  EXPECT_GT(reply_counts[pb::PullReply::NOT_READY], 0);
   restore_disk(0);
   scenario.set_action(PacketAction::kDrop, [](const Packet&) { return false; });
 }

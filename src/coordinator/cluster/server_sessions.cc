@@ -8,6 +8,14 @@
 #include "protocol/shard_map.h"
 
 namespace spotps::coordinator {
+namespace {
+
+Status make_duplicate_name_error(ErrorCode code, const pb::ShardMap::Server& server) {
+  return make_error(code, "another server named {} has started at {}; server names must be unique",
+                    server.name(), server.address());
+}
+
+}  // namespace
 
 ServerSessions::ServerSessions(CoordinatorContext& context, LogWriter& log,
                                std::set<uint64_t> searching_nonces)
@@ -206,9 +214,8 @@ Status ServerSessions::check_server_name(const pb::ServerHello& hello, uint64_t 
   // The start of a superseded process would make its successor exit.
   const bool is_superseded = job_id == log_.get_pending_state().get_spec().job_id();
   if (!is_superseded && !hello.can_rename()) return {};
-  return make_error(is_superseded ? ErrorCode::kFailedPrecondition : ErrorCode::kAborted,
-                    "another server named {} has started at {}; server names must be unique",
-                    server->name(), server->address());
+  return make_duplicate_name_error(
+      is_superseded ? ErrorCode::kFailedPrecondition : ErrorCode::kAborted, *server);
 }
 
 void ServerSessions::admit_waiting_servers() {
@@ -235,7 +242,7 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   if (log_.is_job_open() && !hosts_ended_job) {
     const int server_count = get_pending_map().servers_size();
     session.server_id = register_server(session);
-    if (!session.server_id) return warn_of_duplicate_name(session);
+    if (!session.server_id) return handle_duplicate_name(connection, session);
     session.job_id = state.get_spec().job_id();
     if (get_pending_map().servers_size() > server_count) {
       arrival_time_ = std::max(arrival_time_, session.hello_time);
@@ -253,12 +260,22 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
   }
 }
 
-void ServerSessions::warn_of_duplicate_name(Session& session) {
+// A server's files may have the only copy of a shard, which it can offer only under its name.
+void ServerSessions::handle_duplicate_name(net::ConnectionId connection, Session& session) {
   if (context_.get_time_since(session.hello_time) < rpc::kWarningInterval) return;
   const auto& servers = get_pending_map().servers();
   const auto server = std::ranges::find(servers, session.hello.name(), &pb::ShardMap::Server::name);
-  if (server->address() == session.hello.address() || std::exchange(session.has_warned, true))
+  if (server->address() == session.hello.address()) return;
+  if (session.hello.has_default_name() &&
+      get_servers()[server - servers.begin()].liveness == Liveness::kLive &&
+      log_.get_durable_state().count_under_replicated_shards() == 0) {
+    const Status error = make_duplicate_name_error(ErrorCode::kAborted, *server);
+    protocol::send_message(context_.transport, connection, protocol::make_refusal({}, error));
+    context_.transport.close(connection);
+    sessions_.erase(connection);
     return;
+  }
+  if (std::exchange(session.has_warned, true)) return;
   spdlog::warn("the server at {} cannot join while the server at {} has its name, {}",
                session.hello.address(), server->address(), server->name());
 }

@@ -39,6 +39,8 @@ void LogWriter::start_term() {
   term.set_term(pending_state_.get_term().term() + 1);
   term.set_nonce(context_.executor.generate_random());
   term.set_coordinator_address(context_.options.address);
+  const uint64_t cluster_id = pending_state_.get_term().cluster_id();
+  term.set_cluster_id(cluster_id != 0 ? cluster_id : term.nonce());
   append(std::move(record));
 }
 

@@ -23,6 +23,7 @@ Result<pb::LogBatch> RetainedLog::append_batch(std::string_view serialized_batch
     reset_entries();
     return batch;
   }
+  term_nonces_.insert(state_.get_term().nonce());
   LogEntry& entry = entries_.emplace_back(make_entry());
   for (const pb::LogRecord& record : batch.records()) {
     if (!record.has_unit_committed()) continue;
@@ -52,6 +53,7 @@ LogEntry RetainedLog::make_entry() const {
 void RetainedLog::reset_entries() {
   entries_.assign(1, make_entry());
   commit_indexes_.clear();
+  term_nonces_ = {state_.get_term().nonce()};
 }
 
 }  // namespace spotps::server

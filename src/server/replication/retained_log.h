@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <optional>
@@ -49,6 +50,9 @@ class RetainedLog {
             get_entry(position.index).position.hash != position.hash);
   }
 
+  // Returns whether the log has been in that term since the job's start or the last snapshot.
+  bool has_term(uint64_t term_nonce) const { return term_nonces_.contains(term_nonce); }
+
   bool is_decided(protocol::AttemptId attempt_id) const {
     return state_.get_attempt_outcome(attempt_id) != protocol::AttemptOutcome::kUndecided;
   }
@@ -68,6 +72,7 @@ class RetainedLog {
   protocol::JobState state_;
   std::deque<LogEntry> entries_;
   absl::flat_hash_map<protocol::AttemptId, protocol::LogIndex> commit_indexes_;
+  absl::flat_hash_set<uint64_t> term_nonces_;
 };
 
 }  // namespace spotps::server

@@ -280,6 +280,12 @@ PullService::PullService(NodeContext& context, net::Transport& transport,
       retained_pulls_(retained_pulls) {}
 
 void PullService::handle_request(const Request& request) {
+  const uint64_t term_nonce = request.message.pull_request().term_nonce();
+  if (term_nonce != 0 && !replicas_.get_log().has_term(term_nonce)) {
+    pb::Message reply = protocol::make_reply(request.message);
+    reply.mutable_pull_reply()->set_outcome(pb::PullReply::NOT_READY);
+    return protocol::send_message(transport_, request.connection, reply);
+  }
   add_pull(std::make_shared<Pull>(request, replicas_.get_log().get_state()));
   start_due_group();
 }
