@@ -35,7 +35,7 @@ class LogSizeTest : public testing::Test {
     spec.set_job_id(7);
     spec.set_partition_count(kPartitionCount);
     spec.set_clock_count(100);
-    writer.create_job(spec);
+    SPOTPS_CHECK(writer.create_job(spec).ok());
     wait_until_durable();
   }
 

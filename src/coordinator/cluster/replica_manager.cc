@@ -436,6 +436,9 @@ void ReplicaManager::rebalance_replicas() {
 
 void ReplicaManager::append_change(pb::ShardMapChanged change) {
   if (change.placements().empty()) return;
+  if (const Status error = log_.check_size("the shard map", change.ByteSizeLong()); !error.ok()) {
+    return log_.pause_job(error.message());
+  }
   spdlog::info("shard map version {} places {} of {} shards", get_map().version() + 1,
                change.placements_size(), log_.get_pending_state().get_spec().shard_count());
   pb::LogRecord record;

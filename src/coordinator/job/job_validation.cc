@@ -53,6 +53,8 @@ Status validate_splits(const pb::JobSpec& spec) {
   return {};
 }
 
+}  // namespace
+
 // Uses the least size of the history: that of the longest runs, in order. See HistoryPage.runs.
 Status validate_history_size(const pb::JobSpec& spec) {
   constexpr int64_t kQuotaBytes = int64_t{2} << 30;
@@ -65,17 +67,6 @@ Status validate_history_size(const pb::JobSpec& spec) {
                     "the history of {} clocks of {} partitions needs at least {} bytes, and etcd's "
                     "quota is {}. Use fewer, larger units",
                     spec.clock_count(), spec.partition_count(), byte_count, kQuotaBytes);
-}
-
-}  // namespace
-
-Status validate_log_size(const pb::JobSpec& spec, size_t max_transaction_bytes) {
-  if (spec.ByteSizeLong() <= max_transaction_bytes) return validate_history_size(spec);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the job specification has {} bytes, and etcd has refused a request of about "
-                    "that size. Use fewer files, or set etcd's --max-request-bytes to its default "
-                    "and restart the coordinators",
-                    spec.ByteSizeLong());
 }
 
 Status validate_job_spec(const pb::JobSpec& spec) {

@@ -13,7 +13,7 @@ constexpr size_t kMaxJobSpecBytes = size_t{768} << 10;
 Status validate_job_spec(const pb::JobSpec& spec);
 
 // For a new job only: an earlier release's job may exceed these limits. Requires a valid spec.
-Status validate_log_size(const pb::JobSpec& spec, size_t max_transaction_bytes);
+Status validate_history_size(const pb::JobSpec& spec);
 
 // map is the shard map that the server would join.
 Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& map);

@@ -52,12 +52,11 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
     if (has_unfinished_job(log_.get_durable_state())) {
       return log_.call_when_durable([=, this] { submit_job(connection, request); });
     }
-    if (const Status error = validate_log_size(spec, context_.max_transaction_bytes); !error.ok()) {
-      return send_reply(connection, protocol::make_refusal(request, error));
-    }
+    Status error = validate_history_size(spec);
+    if (error.ok()) error = log_.create_job(spec);
+    if (!error.ok()) return send_reply(connection, protocol::make_refusal(request, error));
     spdlog::info("job {} starts: model {}, {} partitions, {} clocks", spec.job_id(), spec.model(),
                  spec.partition_count(), spec.clock_count());
-    log_.create_job(spec);
   }
   reply_when_durable(connection, request, {});
 }
@@ -97,6 +96,7 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   pb::JobResumed& resumed = *record.mutable_job_resumed();
   if (request.has_spec()) {
     RETURN_IF_ERROR(validate_job_spec(request.spec()));
+    RETURN_IF_ERROR(log_.check_size("the job specification", request.spec().ByteSizeLong()));
     *resumed.mutable_spec() = request.spec();
   }
   const protocol::JobState& state = log_.get_pending_state();

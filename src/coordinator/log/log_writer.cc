@@ -55,8 +55,12 @@ bool LogWriter::is_job_running() const {
 }
 
 void LogWriter::append(pb::LogRecord record) {
+  const size_t record_bytes = record.ByteSizeLong();
+  if (record_bytes > context_.max_transaction_bytes / 2 && !open_batch_.records().empty()) {
+    close_write();
+  }
   pending_state_.apply_record(record);
-  open_batch_bytes_ += record.ByteSizeLong();
+  open_batch_bytes_ += record_bytes;
   *open_batch_.add_records() = std::move(record);
   if (open_batch_bytes_ >=
       std::min(context_.options.log.max_batch_bytes, context_.max_transaction_bytes / 2)) {
@@ -65,15 +69,33 @@ void LogWriter::append(pb::LogRecord record) {
   schedule_write();
 }
 
-void LogWriter::create_job(const pb::JobSpec& spec) {
+Status LogWriter::check_size(std::string_view subject, size_t byte_count) const {
+  if (byte_count <= context_.max_transaction_bytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} has {} bytes, and etcd has refused a request of about that size. Use fewer "
+                    "files, tables or shards, or set etcd's --max-request-bytes to its default and "
+                    "restart the coordinators",
+                    subject, byte_count);
+}
+
+Status LogWriter::check_snapshot_size(const pb::LogRecord& record) const {
+  protocol::JobState state = pending_state_;
+  state.apply_record(record);
+  return check_size("the job's state", encode_snapshot(state).size());
+}
+
+Status LogWriter::create_job(const pb::JobSpec& spec) {
   SPOTPS_CHECK(!has_unfinished_job(get_durable_state()) && !has_unfinished_job(pending_state_));
   pb::LogRecord record;
   *record.mutable_job_created() = spec;
+  RETURN_IF_ERROR(check_snapshot_size(record));
   append_and_replace_log(std::move(record));
+  return {};
 }
 
 void LogWriter::end_job(pb::LogRecord record) {
   SPOTPS_CHECK(is_job_open());
+  if (!check_snapshot_size(record).ok()) return append(std::move(record));
   append_and_replace_log(std::move(record));
   call_when_durable([this] { context_.store.compact(); });
 }
@@ -284,7 +306,7 @@ void LogWriter::handle_result(const Result<etcd::TransactionResult>& result) {
     for (const auto& put : closed_writes_.front().transaction.puts) byte_count += put.value.size();
     spdlog::error("etcd refuses a transaction of {} bytes: {}", byte_count,
                   result.status().message());
-    context_.max_transaction_bytes = std::min(context_.max_transaction_bytes, byte_count) * 7 / 8;
+    context_.max_transaction_bytes = std::min(context_.max_transaction_bytes, byte_count * 7 / 8);
     const auto on_conflict = callbacks_.on_conflict;  // Outlives this writer.
     on_conflict();
   } else if (!result.ok()) {

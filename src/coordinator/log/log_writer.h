@@ -44,8 +44,12 @@ class LogWriter {
   // See LogOptions::group_fraction.
   void set_units_in_flight(size_t unit_count) { in_flight_unit_count_ = unit_count; }
 
-  // Both replace the log and the history with a snapshot, in the transaction of their record.
-  void create_job(const pb::JobSpec& spec);
+  // Fails if etcd is known to refuse a value of byte_count bytes. subject starts the message.
+  Status check_size(std::string_view subject, size_t byte_count) const;
+
+  // Both replace the log and the history with a snapshot, in the transaction of their record. If
+  // that snapshot is too large, create_job fails, and end_job leaves this to the next job.
+  Status create_job(const pb::JobSpec& spec);
   void end_job(pb::LogRecord record);
 
   // Pauses the job if it is open and not paused yet. Its open attempts are aborted, its workers
@@ -84,6 +88,7 @@ class LogWriter {
   base::Duration measure_paused_time() const;
   void start_term();
   void pause_job_if_store_is_full();
+  Status check_snapshot_size(const pb::LogRecord& record) const;
   void append_and_replace_log(pb::LogRecord record);
   void close_write();
   void schedule_write();
