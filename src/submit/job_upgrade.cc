@@ -50,6 +50,8 @@ Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSp
       plan_predictive_job(options, get_validation_scratch_directory(run), new_workload, new_spec));
   *spec.mutable_tables(0)->mutable_column_groups() = new_spec.tables(0).column_groups();
   *workload.mutable_training() = new_workload.training();
+  // It counts the new plan's units. In the job's release, every unit counts towards admission.
+  workload.mutable_training()->clear_admission_unit_count();
   options.unit_size = migration::get_unit_row_count(spec);
   const uint32_t staleness_bound = spec.staleness_bound();
   plan_delay(options, workload, spec);

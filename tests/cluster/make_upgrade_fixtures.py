@@ -70,7 +70,8 @@ def write_input(job_name, arguments):
         if job_name == "warm-start":  # Its wide table then has three load units.
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
         train_model(initial_arguments, "initial")
-    if job_name in ("text", "lr", "fm", "custom", "ftrl", "gzip", "sealed", "explicit-rate"):
+    if job_name in ("text", "lr", "fm", "custom", "ftrl", "gzip", "sealed", "explicit-rate",
+                    "admission"):
         write_text(directory, has_values=job_name == "lr")
     for path in directory.iterdir():
         if job_name == "gzip":
@@ -123,6 +124,7 @@ def make_archive(release, job_name):
     write_input(job_name, arguments)
     interrupt_job(arguments, {"warm-start": wait_for_partial_load,
                               "long-list": TrainProcess.wait_for_commits,
+                              "admission": TrainProcess.wait_for_commits,
                               "sealed": wait_for_seal}.get(job_name, train_half))
     fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
     assert release == "0.1.0" or fingerprint in Path("out/cluster/job.pb").read_bytes()

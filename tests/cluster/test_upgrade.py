@@ -18,7 +18,7 @@ from model_files import load_records
 
 JOBS = [(release, job_name) for release in upgrade_jobs.RELEASES
         for job_name in upgrade_jobs.describe_jobs(release)
-        if job_name not in ("sealed", "long-list")]
+        if job_name not in ("sealed", "long-list", "admission")]
 
 
 class UnfinishedJob:
@@ -132,6 +132,12 @@ def test_job_finishes_with_the_rows_of_its_release(extract_job, start_process, r
         counts = collections.Counter(key for index in range(upgrade_jobs.TEXT_ROW_COUNT)
                                      for key in upgrade_jobs.list_text_keys(index))
         assert {key: row[0] for key, row in train.read_export()["sums"].items()} == counts + counts
+
+
+def test_job_of_several_epochs_admits_the_keys_of_its_release(extract_job, tmp_path):
+    extract_job("0.1.0", "admission").start_train().wait_for_success()
+    np.testing.assert_array_equal(load_records(tmp_path / "out" / "model", 0)["key"],
+                                  load_records(tmp_path / "expected", 0)["key"])
 
 
 @pytest.mark.parametrize("job_name", upgrade_jobs.describe_jobs("0.3.0"))

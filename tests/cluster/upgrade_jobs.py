@@ -77,6 +77,8 @@ def describe_jobs(release):
     elif release == "0.1.0":
         jobs["sealed"] = ["--model", "lr", *one_pass]
         jobs["explicit-rate"] = ["--model", "lr", *one_pass, "--learning-rate", 2]
+        jobs["admission"] = ["--model", "lr", *data, "--unit-size", 100, "--epochs", 2,
+                             "--admission-count", 3]
     else:
         jobs["long-list"] = ["--model", "integer", *data, "--unit-size", 2]
         for order in ("time", "shuffle"):
