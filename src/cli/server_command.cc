@@ -1,14 +1,17 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
 #include <ctime>
+#include <fstream>
 
 #include "base/background_threads.h"
 #include "base/cpu_load_meter.h"
 #include "base/directory_lock.h"
 #include "base/free_memory.h"
+#include "base/hash.h"
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
@@ -51,6 +54,15 @@ size_t count_data_threads(const server::ServerOptions& options) {
   return std::max(1U, std::min(options.compute_pool.thread_count, options.descriptor_limit / 512));
 }
 
+// A device number is unique within one boot of one kernel, which containers share.
+Result<uint64_t> read_file_system_id(const std::string& path) {
+  struct stat attributes {};
+  if (::stat(path.c_str(), &attributes) != 0) return make_errno_error("stat", path);
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id.empty() ? 0 : base::hash_bytes(boot_id, attributes.st_dev);
+}
+
 // Fills in the options that default to other values.
 Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
@@ -83,6 +95,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
       const server::ServerName name,
       server::resolve_server_name(base::get_posix_file_system(), options.data_directory,
                                   options.name, options.address));
+  ASSIGN_OR_RETURN(options.file_system_id, read_file_system_id(options.data_directory));
   options.has_default_name = options.name.empty();
   options.has_job_files = name.has_job_files;
   options.name = name.name;

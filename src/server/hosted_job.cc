@@ -75,11 +75,11 @@ void HostedJob::handle_close(net::ConnectionId connection) {
   snapshots_.handle_close(connection);
 }
 
-pb::ServerReport HostedJob::run_maintenance() {
+pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   // The recovery checks each entry of the WAL against the log.
   if (storage_.is_recovered()) log_.advance_base(replicas_.get_lowest_applied_index());
   replicas_.start_sweeps();
-  storage_.run_maintenance();
+  storage_.run_maintenance(disk_server_count);
   pulls_.check_all_pulls();
   retained_pulls_.drop_decided_attempts(log_);
   snapshots_.release_idle_sessions();

@@ -34,7 +34,7 @@ class HostedJob {
   void handle_close(net::ConnectionId connection);
 
   // Runs the periodic work and returns the heartbeat.
-  pb::ServerReport run_maintenance();
+  pb::ServerReport run_maintenance(uint32_t disk_server_count);
 
   // Stops all work. No other call may follow, and on_idle may destroy this object.
   void end(base::Task on_idle);

@@ -116,6 +116,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_is_draining(is_draining_);
     hello.set_can_rename(get_options().has_default_name && !has_job_files_);
     hello.set_has_default_name(get_options().has_default_name);
+    hello.set_file_system_id(get_options().file_system_id);
     hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
@@ -175,7 +176,8 @@ class ServerNode::Implementation final : public net::TransportHandler,
     message.mutable_server_report()->set_received_index(log_.get_last_index());
     if (job_) {
       message.set_job_id(job_->get_job_id());
-      pb::ServerReport& report = *message.mutable_server_report() = job_->run_maintenance();
+      pb::ServerReport& report = *message.mutable_server_report() =
+          job_->run_maintenance(disk_server_count_);
       if (report.has_resources()) {
         report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
         report.mutable_resources()->set_busy_seconds(get_options().measure_busy_seconds());
@@ -223,6 +225,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
 
     const pb::LogUpdate& update = message.log_update();
     if (update.server_speed() != 0) speed_ = update.server_speed();
+    if (update.disk_server_count() != 0) disk_server_count_ = update.disk_server_count();
     const uint64_t previous_map_version = get_state().get_shard_map().version();
     const bool had_job = job_ != nullptr;
     RETURN_IF_ERROR(apply_log_update(update));
@@ -358,6 +361,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   net::Transport& transport_;
   uint64_t process_nonce_;
   float speed_ = 0;  // See ServerHello.
+  uint32_t disk_server_count_ = 1;
   uint64_t pull_bytes_ = 0;
   RetainedLog log_;
   rpc::RunningClock clock_;

@@ -44,9 +44,10 @@ struct ServerOptions {
   std::string machine;  // A shard's two replicas are on different machines.
   std::vector<std::string> coordinator_addresses;
   std::string data_directory;
+  uint64_t file_system_id = 0;  // Equal for servers that share free space; 0 if unknown.
   // If set, the server records name in data_directory once a job has confirmed it (server_name.h).
   bool must_record_name = false;
-  // If set, the server takes another name if its own is in use while it has no job files.
+  // If set, the server takes another name if its own is in use and no job needs its files.
   bool has_default_name = false;
   bool has_job_files = false;  // At its start.
 

@@ -1,9 +1,12 @@
 """A server recovers within the memory in which it has run, and serves many tables and shards."""
 
 import resource
+import sys
 
+import numpy
 import pytest
 
+from check_integer_sums import mix64
 from harness import read_export, wait_until
 from server_group import MEBIBYTE, ServerGroup, read_data_bytes
 
@@ -68,3 +71,36 @@ def test_pull_may_have_more_pairs_of_a_table_and_a_shard_than_one_payload(group)
 def test_empty_tables_take_no_memory(group):
     group.start_servers("ab", limits=[f"--data={512 * MEBIBYTE}"])
     check_job_with_many_tables(group, table_count=2048, shard_count=256, key_count=1)
+
+
+# Writes a row of 64 KiB for each key in its arguments, and then keeps committing.
+SKEWED_WORKER_SOURCE = """
+import sys, time, numpy, spotps
+keys = numpy.array(sys.argv[1:], numpy.uint64)
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        rows = keys[unit.clock * 50:(unit.clock + 1) * 50]
+        if len(rows):
+            unit.update("rows", rows, numpy.ones((len(rows), 8192), numpy.int64))
+        time.sleep(0.03)
+        unit.push()
+"""
+
+
+def test_lost_replica_is_placed_by_its_own_size(group):
+    """Each server has room for fewer than two replicas of the large shard. The other is empty."""
+    keys = numpy.arange(10_000, dtype=numpy.uint64)
+    first_shard_keys = keys[mix64(keys) < numpy.uint64(2**63)][:1600]
+    group.start_servers("a")
+    group.wait_for_server("a", state="live")
+    idle_bytes = read_data_bytes(group.servers["a"].pid)
+    group.start_servers("abcd", limits=[f"--data={idle_bytes + RESERVE_BYTES + 185 * MEBIBYTE}"])
+    group.start_command("submit", "--model=custom", "--partitions=1", "--clocks=100000",
+                        "--table=rows:int64:8192:add", "--shards=2", "--servers=4", "--output",
+                        group.output_directory)
+    group.start_process([sys.executable, "-c", SKEWED_WORKER_SOURCE, *map(str, first_shard_keys)],
+                        {"SPOTPS_COORDINATORS": group.address})
+    status = group.wait_for_commits(60)
+    group.kill_servers([min(status["servers"], key=lambda server: server["table_bytes"])["name"]])
+    group.wait_for_commits(10)
+    group.wait_for_redundancy()

@@ -13,14 +13,15 @@ from server_group import MEBIBYTE, ServerGroup
 DISK_FAULT_ENVIRONMENT = {"LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so")}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="each server counts the disk's free space as its own")
-def test_servers_that_share_a_disk_do_not_fill_it(start_process, tmp_path):
+@pytest.mark.parametrize("compute_time_ms", [200, pytest.param(0, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="pushes can fill the disk before grants stop"))])
+def test_servers_that_share_a_disk_do_not_fill_it(start_process, tmp_path, compute_time_ms):
     group = ServerGroup(start_process, tmp_path)
     group.start_servers("abcd", environment={
         **DISK_FAULT_ENVIRONMENT, "JOB_DISK_BYTES": str(140 * MEBIBYTE), "JOB_DISK_IS_SHARED": "1"})
     group.start_integer_job(clock_count=30, key_count=1 << 20, keys_per_unit=300_000,
-                            compute_time_ms=0)
+                            compute_time_ms=compute_time_ms)
+    group.wait_for_status(lambda status: status["phase"] == "exported", "the export")
     group.check_job_finishes()
 
 

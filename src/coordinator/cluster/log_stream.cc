@@ -55,6 +55,7 @@ void LogStream::send_update() {
   }
   update.set_tail_index(cache_.get_tail_index());
   update.set_server_speed(server_speed_);
+  update.set_disk_server_count(disk_server_count_);
   send_time_ = context_.get_running_time();
   protocol::send_message(context_.transport, connection_, message);
 }

@@ -12,8 +12,9 @@ class LogStream {
   LogStream(CoordinatorContext& context, const LogCache& cache, net::ConnectionId connection,
             protocol::LogIndex received_index);
 
-  // The next updates carry it.
+  // The next updates carry these.
   void set_server_speed(float speed) { server_speed_ = speed; }
+  void set_disk_server_count(uint32_t count) { disk_server_count_ = count; }
 
   // Sends new batches while the connection's queue is not full, or else a heartbeat if one is due.
   void send_updates();
@@ -30,6 +31,7 @@ class LogStream {
   protocol::LogIndex sent_index_;
   protocol::LogIndex acknowledged_index_;
   float server_speed_ = 0;
+  uint32_t disk_server_count_ = 0;
   base::TimePoint send_time_;
   base::TimePoint progress_time_;
 };

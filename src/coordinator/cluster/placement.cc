@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cmath>
 #include <functional>
 #include <map>
@@ -36,12 +37,15 @@ std::vector<protocol::ServerId> list_targets(const pb::ShardMap& map,
 // A shard map under modification, with the counts that placement decisions compare.
 class Layout {
  public:
-  Layout(const pb::ShardMap& map, uint32_t shard_count, std::span<const ServerCapacity> capacities)
+  Layout(const pb::ShardMap& map, uint32_t shard_count, std::span<const ServerCapacity> capacities,
+         std::span<const double> shard_weights)
       : map_(map),
         capacities_(capacities),
+        shard_weights_(shard_weights),
         replica_counts_(capacities.size()),
         preferred_counts_(capacities.size()),
-        retained_counts_(capacities.size()) {
+        replica_weights_(capacities.size()),
+        retained_weights_(capacities.size()) {
     double total_speed = 0;
     for (const protocol::ServerId server : list_targets(map, capacities))
       total_speed += capacities[server].speed;
@@ -52,8 +56,10 @@ class Layout {
           -static_cast<int>(std::lround(shards_per_speed * capacities[server].speed));
     }
     for (const auto& shard : map.shards()) {
+      for (const protocol::ServerId server : shard.retired_server_ids()) {
+        retained_weights_[server] += get_weight(get_shard_count());
+      }
       add_shard({shard.replicas(0).server_id(), shard.replicas(1).server_id()});
-      for (const protocol::ServerId server : shard.retired_server_ids()) ++retained_counts_[server];
     }
     original_pairs_ = pairs_;
   }
@@ -71,16 +77,17 @@ class Layout {
     return shard >= original_pairs_.size() || pairs_[shard] != original_pairs_[shard];
   }
 
-  bool has_room(protocol::ServerId server) const {
-    return count_stored_replicas(server) < capacities_[server].max_replica_count;
+  bool has_room(protocol::ServerId server, protocol::ShardId shard) const {
+    return get_stored_weight(server) + get_weight(shard) <= capacities_[server].max_replica_count;
   }
-  bool is_below_limit(protocol::ServerId server) const {
+  bool is_below_limit(protocol::ServerId server, protocol::ShardId shard) const {
     return replica_counts_[server] < get_share_limit(server) &&
-           count_stored_replicas(server) < capacities_[server].max_balanced_replica_count;
+           get_stored_weight(server) + get_weight(shard) <=
+               capacities_[server].max_balanced_replica_count;
   }
   bool is_above_limit(protocol::ServerId server) const {
-    return replica_counts_[server] >
-           std::min(get_share_limit(server), capacities_[server].max_replica_count);
+    return replica_counts_[server] > get_share_limit(server) ||
+           replica_weights_[server] > capacities_[server].max_replica_count;
   }
 
   int get_shared_count(protocol::ServerId left, protocol::ServerId right) const {
@@ -90,16 +97,16 @@ class Layout {
 
   void add_shard(ServerPair pair) {
     pairs_.push_back(pair);
-    add_counts(pair, 1);
+    add_counts(get_shard_count() - 1, 1);
   }
 
   void set_pair(protocol::ShardId shard, ServerPair pair) {
     for (const protocol::ServerId server : pairs_[shard]) {
-      if (std::ranges::count(pair, server) == 0) ++retained_counts_[server];
+      if (std::ranges::count(pair, server) == 0) retained_weights_[server] += get_weight(shard);
     }
-    add_counts(pairs_[shard], -1);
+    add_counts(shard, -1);
     pairs_[shard] = pair;
-    add_counts(pair, 1);
+    add_counts(shard, 1);
   }
 
   // Returns the live server, of another machine than partner's, with the lowest rank.
@@ -117,10 +124,12 @@ class Layout {
     return best;
   }
 
-  std::optional<protocol::ServerId> select_partner(protocol::ServerId partner) const {
+  std::optional<protocol::ServerId> select_replacement(protocol::ShardId shard,
+                                                       protocol::ServerId partner) const {
     return select_partner(partner, [&](protocol::ServerId server) {
-      return std::tuple(!has_room(server), !is_below_limit(server), get_share_limit(server) == 0,
-                        get_load(server, 1), get_shared_count(server, partner));
+      return std::tuple(!has_room(server, shard), !is_below_limit(server, shard),
+                        get_share_limit(server) == 0, get_load(server, 1),
+                        get_shared_count(server, partner));
     });
   }
 
@@ -133,12 +142,12 @@ class Layout {
                                                            protocol::ServerId partner) const {
     const auto can_store = [&](protocol::ServerId server) {
       return !is_stalled(shard, server) &&
-             (has_room(server) ||
+             (has_room(server, shard) ||
               std::ranges::count(map_.shards(shard).retired_server_ids(), server) > 0);
     };
     const auto best = select_partner(partner, [&](protocol::ServerId server) {
-      return std::tuple(!can_store(server), !has_room(server), !is_below_limit(server),
-                        get_load(server, 1));
+      return std::tuple(!can_store(server), !has_room(server, shard),
+                        !is_below_limit(server, shard), get_load(server, 1));
     });
     return best && can_store(*best) ? best : std::nullopt;
   }
@@ -166,8 +175,12 @@ class Layout {
   }
 
  private:
-  int count_stored_replicas(protocol::ServerId server) const {
-    return replica_counts_[server] + retained_counts_[server];
+  double get_weight(protocol::ShardId shard) const {
+    return shard_weights_.empty() ? 1 : shard_weights_[shard];
+  }
+
+  double get_stored_weight(protocol::ServerId server) const {
+    return replica_weights_[server] + retained_weights_[server];
   }
 
   int get_share_limit(protocol::ServerId server) const {
@@ -210,33 +223,37 @@ class Layout {
     return false;
   }
 
-  void add_counts(ServerPair pair, int count) {
-    replica_counts_[pair[0]] += count;
-    replica_counts_[pair[1]] += count;
+  void add_counts(protocol::ShardId shard, int count) {
+    const ServerPair pair = pairs_[shard];
+    for (const protocol::ServerId server : pair) {
+      replica_counts_[server] += count;
+      replica_weights_[server] += count * get_weight(shard);
+    }
     preferred_counts_[pair[0]] += count;
     shared_counts_[std::minmax(pair[0], pair[1])] += count;
   }
 
   const pb::ShardMap& map_;
   const std::span<const ServerCapacity> capacities_;
+  const std::span<const double> shard_weights_;
   std::vector<ServerPair> original_pairs_;
   std::vector<ServerPair> pairs_;
   std::vector<int> replica_counts_;
   std::vector<int> preferred_counts_;  // In excess of an even number.
-  std::vector<int> retained_counts_;   // Of retired replicas.
-  double even_count_ = 0;              // At speed 1.
+  std::vector<double> replica_weights_;
+  std::vector<double> retained_weights_;  // Of retired replicas.
+  double even_count_ = 0;                 // At speed 1.
   std::map<std::pair<protocol::ServerId, protocol::ServerId>, int> shared_counts_;
 };
 
 // Moves the most useful replica of a movable shard to target, if that relieves a server or narrows
 // a difference in loads. Returns whether it moved one.
 bool move_replica_to(protocol::ServerId target, const ShardPredicate& is_movable, Layout& layout) {
-  if (!layout.is_below_limit(target)) return false;
   std::optional<std::tuple<bool, double, int>> best_gain;
   protocol::ShardId best_shard = 0;
   protocol::ServerId best_partner = 0;
   for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
-    if (!is_movable(shard)) continue;
+    if (!layout.is_below_limit(target, shard) || !is_movable(shard)) continue;
     const ServerPair pair = layout.get_pair(shard);
     for (int index = 0; index < protocol::kReplicaCount; ++index) {
       const protocol::ServerId source = pair[index];
@@ -276,7 +293,7 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
                                    std::span<const ServerCapacity> capacities) {
   const std::vector<protocol::ServerId> servers = list_targets(map, capacities);
   if (servers.empty()) return {};
-  Layout layout(map, shard_count, capacities);
+  Layout layout(map, shard_count, capacities, /*shard_weights=*/{});
   for (protocol::ShardId shard = 0; shard < shard_count; ++shard) {
     const protocol::ServerId first = servers[shard % servers.size()];
     const auto second = layout.select_partner(first, [&](protocol::ServerId server) {
@@ -291,9 +308,9 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
   return layout.make_change();
 }
 
-Replacements plan_replacements(const pb::ShardMap& map,
-                               std::span<const ServerCapacity> capacities) {
-  Layout layout(map, map.shards_size(), capacities);
+Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
+                               std::span<const double> shard_weights) {
+  Layout layout(map, map.shards_size(), capacities, shard_weights);
   const auto is_lost = [&](protocol::ServerId server) {
     return capacities[server].availability == Availability::kLost;
   };
@@ -318,8 +335,8 @@ Replacements plan_replacements(const pb::ShardMap& map,
       continue;
     }
     if (is_lost(replaced) || layout.are_colocated(kept, replaced)) {
-      const auto target = layout.select_partner(kept);
-      if (target && !layout.has_room(*target)) return {.lacks_capacity = true};
+      const auto target = layout.select_replacement(shard, kept);
+      if (target && !layout.has_room(*target, shard)) return {.lacks_capacity = true};
       if (target) layout.set_pair(shard, {kept, *target});
     } else if (layout.is_stalled(shard, replaced) &&
                protocol::find_replica(map.shards(shard), kept)->synced()) {
@@ -330,8 +347,8 @@ Replacements plan_replacements(const pb::ShardMap& map,
     }
   }
   for (const auto& [shard, kept] : evictions) {
-    const auto target = layout.select_partner(kept);
-    if (target && layout.is_below_limit(*target)) layout.set_pair(shard, {kept, *target});
+    const auto target = layout.select_replacement(shard, kept);
+    if (target && layout.is_below_limit(*target, shard)) layout.set_pair(shard, {kept, *target});
   }
   if (layout.make_change().placements().empty()) return {};
   layout.balance_read_preferences();
@@ -340,8 +357,9 @@ Replacements plan_replacements(const pb::ShardMap& map,
 
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
-                                     uint32_t max_move_count) {
-  Layout layout(map, map.shards_size(), capacities);
+                                     uint32_t max_move_count,
+                                     std::span<const double> shard_weights) {
+  Layout layout(map, map.shards_size(), capacities, shard_weights);
   const auto is_healthy = [&](protocol::ShardId shard) {
     const auto [first, second] = layout.get_pair(shard);
     return protocol::is_fully_synced(map, map.shards(shard)) && is_live(capacities[first]) &&
@@ -356,7 +374,7 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
 }
 
 bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,
-                      protocol::ServerId server) {
+                      protocol::ServerId server, std::span<const double> shard_weights) {
   map.mutable_servers(server)->set_draining(true);
   // Probations, suspicions and retired replicas are temporary.
   for (ServerCapacity& capacity : capacities) {
@@ -364,15 +382,15 @@ bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,
     capacity.share = 1;
   }
   for (auto& shard : *map.mutable_shards()) shard.clear_retired_server_ids();
-  Layout layout(map, map.shards_size(), capacities);
+  Layout layout(map, map.shards_size(), capacities, shard_weights);
   for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
     for (int index = 0; index < protocol::kReplicaCount; ++index) {
       ServerPair pair = layout.get_pair(shard);
       if (!layout.is_draining(pair[index])) continue;
       const auto target = layout.select_partner(pair[1 - index], [&](protocol::ServerId candidate) {
-        return std::pair(!layout.is_below_limit(candidate), layout.get_load(candidate, 1));
+        return std::pair(!layout.is_below_limit(candidate, shard), layout.get_load(candidate, 1));
       });
-      if (!target || !layout.is_below_limit(*target)) return false;
+      if (!target || !layout.is_below_limit(*target, shard)) return false;
       pair[index] = *target;
       layout.set_pair(shard, pair);
     }

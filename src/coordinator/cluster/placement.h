@@ -1,6 +1,6 @@
 #pragma once
 
-#include <climits>
+#include <cmath>
 #include <span>
 #include <vector>
 
@@ -10,6 +10,7 @@
 // Pure functions that decide where replicas go. Each takes one ServerCapacity for each server of
 // the map, and returns a change without placements if there is nothing that it can do. A change
 // makes all workers repeat their stages, so each also evens out the read preferences.
+// shard_weights has the number of replicas that each shard's size counts as; empty means 1 for all.
 
 namespace spotps::coordinator {
 
@@ -25,9 +26,9 @@ struct ServerCapacity {
   // replace a lost replica that fits nowhere else.
   double share = 1;
   // The replicas, retired ones included, that fit into its memory and disk. It never receives more.
-  int max_replica_count = INT_MAX;
+  double max_replica_count = INFINITY;
   // The same with room to grow. It receives more only to replace a lost replica.
-  int max_balanced_replica_count = INT_MAX;
+  double max_balanced_replica_count = INFINITY;
   // The shards that cannot catch up there, for lack of memory or of a source, in ascending order.
   std::span<const protocol::ShardId> stalled_shards;
   // Positive. An even number of replicas, or of read preferences, is in proportion to it.
@@ -48,19 +49,21 @@ struct Replacements {
 // Replaces at most one replica of each shard: one that is lost, on the same machine as its partner,
 // stalled beside a synced partner, or on a server with a share of 0. A shard whose replicas are
 // both lost waits for one of them or, if neither was synced, for a retired one.
-Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities);
+Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
+                               std::span<const double> shard_weights = {});
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their
 // capacity, and from servers with many replicas for their speed to those with few; at most
 // max_move_count to each.
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const ServerCapacity> capacities,
-                                     uint32_t max_move_count);
+                                     uint32_t max_move_count,
+                                     std::span<const double> shard_weights = {});
 
 // Returns whether the replicas of server, and of those that are draining already, fit on the other
 // live servers.
 bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,
-                      protocol::ServerId server);
+                      protocol::ServerId server, std::span<const double> shard_weights = {});
 
 // Returns whether both replicas of some shard are on one machine.
 bool has_colocated_replicas(const pb::ShardMap& map);

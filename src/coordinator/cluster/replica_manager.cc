@@ -104,12 +104,11 @@ Status ReplicaManager::drain_server(const std::string& name) {
                       "without server \"{}\" live servers remain on {} machine; {} are required",
                       name, machine_count, protocol::kReplicaCount);
   }
-  if (!can_drain_server(get_map(), list_capacities(), server_id)) {
+  if (!can_drain_server(get_map(), list_capacities(), server_id, list_shard_weights())) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the replicas of server \"{}\" need {}, which the other servers lack; add a "
                       "server first",
-                      name,
-                      describe_requirement(servers_.get_servers(), count_replicas()[server_id]));
+                      name, describe_replica_sizes(server_id));
   }
   pb::LogRecord record;
   record.mutable_server_draining()->set_server_id(server_id);
@@ -230,6 +229,19 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
     capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }
   return capacities;
+}
+
+std::vector<double> ReplicaManager::list_shard_weights() const {
+  return estimate_shard_weights(servers_.get_servers(), get_map().shards_size());
+}
+
+std::string ReplicaManager::describe_replica_sizes(protocol::ServerId server_id) const {
+  const std::vector<double> weights = list_shard_weights();
+  double total_weight = 0;
+  for (int shard = 0; shard < get_map().shards_size(); ++shard) {
+    if (protocol::find_replica(get_map().shards(shard), server_id)) total_weight += weights[shard];
+  }
+  return describe_requirement(servers_.get_servers(), total_weight);
 }
 
 std::vector<int> ReplicaManager::count_replicas() const {
@@ -410,7 +422,7 @@ void ReplicaManager::replace_replicas() {
       })) {
     return;
   }
-  Replacements replacements = plan_replacements(get_map(), capacities);
+  Replacements replacements = plan_replacements(get_map(), capacities, list_shard_weights());
   lacks_capacity_ = replacements.lacks_capacity;
   append_change(std::move(replacements.change));
 }
@@ -431,7 +443,8 @@ void ReplicaManager::rebalance_replicas() {
   }
   // After the seal, balance is not worth a delay of the export.
   if (state.get_phase() == pb::PHASE_SEALED && !is_draining) return;
-  append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count));
+  append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count,
+                                 list_shard_weights()));
 }
 
 void ReplicaManager::append_change(pb::ShardMapChanged change) {
@@ -527,7 +540,7 @@ std::string ReplicaManager::find_pause_reason() const {
         lacks_capacity_
             ? fmt::format(
                   "its replicas need {}, which the other servers lack; restart it or add a server",
-                  describe_requirement(servers_.get_servers(), replica_counts[server_id]))
+                  describe_replica_sizes(server_id))
             : fmt::format(
                   "{} of the servers with replicas are lost, and {} machines have a live server",
                   lost_holders_.size(),

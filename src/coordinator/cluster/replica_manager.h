@@ -53,6 +53,8 @@ class ReplicaManager {
   // With availability and speed only.
   std::vector<ServerCapacity> list_liveness() const;
   std::vector<ServerCapacity> list_capacities() const;
+  std::vector<double> list_shard_weights() const;
+  std::string describe_replica_sizes(protocol::ServerId server_id) const;
   std::vector<int> count_replicas() const;
   bool is_any_server_lost() const;
   bool has_unreachable_source(protocol::ServerId server_id) const;

@@ -1,5 +1,7 @@
 #include "coordinator/cluster/server_resources.h"
 
+#include <limits>
+
 #include "net/connection_limits.h"
 
 namespace spotps::coordinator {
@@ -21,14 +23,41 @@ ReplicaSize estimate_replica_size(std::span<const ServerHealth> servers) {
   return size;
 }
 
-int count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
-                           double utilization) {
-  const double ratio = std::min(compute_ratio(resources.memory_capacity_bytes(), size.memory_bytes),
-                                compute_ratio(resources.disk_capacity_bytes(), size.disk_bytes));
-  return static_cast<int>(std::min<double>(utilization * ratio, INT_MAX));
+std::vector<double> estimate_shard_weights(std::span<const ServerHealth> servers,
+                                           size_t shard_count) {
+  // Smaller differences come from the rounding to pages and from the times of the reports.
+  constexpr double kMinSkew = 1.5;
+  const ReplicaSize size = estimate_replica_size(servers);
+  const auto compute_weight = [](uint64_t shard_bytes, uint64_t replica_bytes) {
+    return static_cast<double>(shard_bytes) / std::max<uint64_t>(replica_bytes, 1);
+  };
+  std::vector<double> weights(shard_count);
+  for (const ServerHealth& server : servers) {
+    const pb::ServerResources& resources = server.report.resources();
+    const int entry_count = std::min({resources.shards_size(), resources.shard_memory_bytes_size(),
+                                      resources.shard_disk_bytes_size()});
+    for (int index = 0; index < entry_count; ++index) {
+      if (resources.shards(index) >= shard_count) continue;
+      double& weight = weights[resources.shards(index)];
+      weight = std::max({weight, std::numeric_limits<double>::min(),
+                         compute_weight(resources.shard_memory_bytes(index), size.memory_bytes),
+                         compute_weight(resources.shard_disk_bytes(index), size.disk_bytes)});
+    }
+  }
+  for (double& weight : weights) {
+    if (weight == 0 || (weight > 1 / kMinSkew && weight < kMinSkew)) weight = 1;
+  }
+  return weights;
 }
 
-std::string describe_requirement(std::span<const ServerHealth> servers, int replica_count) {
+double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
+                              double utilization) {
+  const double ratio = std::min(compute_ratio(resources.memory_capacity_bytes(), size.memory_bytes),
+                                compute_ratio(resources.disk_capacity_bytes(), size.disk_bytes));
+  return utilization * ratio;
+}
+
+std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count) {
   const ReplicaSize size = estimate_replica_size(servers);
   int memory_majority = 0;
   for (const ServerHealth& server : servers) {
@@ -40,7 +69,8 @@ std::string describe_requirement(std::span<const ServerHealth> servers, int repl
     memory_majority += is_limited_by_memory ? 1 : -1;
   }
   const uint64_t replica_bytes = memory_majority >= 0 ? size.memory_bytes : size.disk_bytes;
-  return fmt::format("{} MiB of {}", (replica_count * replica_bytes >> 20) + 1,
+  return fmt::format("{} MiB of {}",
+                     (static_cast<uint64_t>(replica_count * replica_bytes) >> 20) + 1,
                      memory_majority >= 0 ? "memory" : "disk space");
 }
 

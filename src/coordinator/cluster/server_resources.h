@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "coordinator/cluster/server_monitor.h"
 
@@ -8,21 +9,27 @@
 
 namespace spotps::coordinator {
 
-// Keys are spread by hash, so all replicas have about the same size.
 struct ReplicaSize {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
 };
 
+// Returns the highest of the servers' mean replica sizes.
 ReplicaSize estimate_replica_size(std::span<const ServerHealth> servers);
 
+// Returns each shard's size as a multiple of estimate_replica_size. Keys are spread by hash, so
+// that is 1 unless the rows are few or the keys skewed. It is also 1 if no server reports the
+// shard.
+std::vector<double> estimate_shard_weights(std::span<const ServerHealth> servers,
+                                           size_t shard_count);
+
 // Returns how many replicas fit into `utilization` (at most 1) of a server's memory and disk.
-int count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
-                           double utilization);
+double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
+                              double utilization);
 
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that
 // limits most of the live servers.
-std::string describe_requirement(std::span<const ServerHealth> servers, int replica_count);
+std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count);
 
 // Returns the highest limit on file descriptors that half of the live servers, and at least two,
 // reach. Every worker connects to every server that has a replica.

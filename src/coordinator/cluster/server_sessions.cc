@@ -10,9 +10,10 @@
 namespace spotps::coordinator {
 namespace {
 
-Status make_duplicate_name_error(ErrorCode code, const pb::ShardMap::Server& server) {
+Status make_duplicate_name_error(ErrorCode code, const std::string& name,
+                                 const std::string& address) {
   return make_error(code, "another server named {} has started at {}; server names must be unique",
-                    server.name(), server.address());
+                    name, address);
 }
 
 }  // namespace
@@ -130,8 +131,14 @@ void ServerSessions::tick() {
     return context_.get_time_since(session.contact_time) >= 2 * rpc::kNodeTimeout;
   });
   admit_waiting_servers();
+  rename_idle_namesakes();
+  std::map<uint64_t, uint32_t> server_counts;  // By file system ID.
+  for (const auto& [connection, session] : sessions_) {
+    if (session.hello.file_system_id() != 0) ++server_counts[session.hello.file_system_id()];
+  }
   for (auto& [connection, session] : sessions_) {
     if (session.stream) {
+      session.stream->set_disk_server_count(server_counts[session.hello.file_system_id()]);
       session.stream->send_updates();
     } else if (context_.get_time_since(session.heartbeat_time) >= rpc::kHeartbeatInterval &&
                context_.transport.get_queued_bytes(connection) == 0) {
@@ -215,7 +222,8 @@ Status ServerSessions::check_server_name(const pb::ServerHello& hello, uint64_t 
   const bool is_superseded = job_id == log_.get_pending_state().get_spec().job_id();
   if (!is_superseded && !hello.can_rename()) return {};
   return make_duplicate_name_error(
-      is_superseded ? ErrorCode::kFailedPrecondition : ErrorCode::kAborted, *server);
+      is_superseded ? ErrorCode::kFailedPrecondition : ErrorCode::kAborted, server->name(),
+      server->address());
 }
 
 void ServerSessions::admit_waiting_servers() {
@@ -269,15 +277,37 @@ void ServerSessions::handle_duplicate_name(net::ConnectionId connection, Session
   if (session.hello.has_default_name() &&
       get_servers()[server - servers.begin()].liveness == Liveness::kLive &&
       log_.get_durable_state().count_under_replicated_shards() == 0) {
-    const Status error = make_duplicate_name_error(ErrorCode::kAborted, *server);
-    protocol::send_message(context_.transport, connection, protocol::make_refusal({}, error));
-    context_.transport.close(connection);
-    sessions_.erase(connection);
-    return;
+    return request_rename(connection, server->address());
   }
   if (std::exchange(session.has_warned, true)) return;
   spdlog::warn("the server at {} cannot join while the server at {} has its name, {}",
                session.hello.address(), server->address(), server->name());
+}
+
+// The delay outlasts the session of a server's previous process.
+void ServerSessions::rename_idle_namesakes() {
+  if (has_unfinished_job(log_.get_durable_state())) return;
+  std::map<std::string, std::string> addresses_by_name;
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    const auto& [connection, session] = *entry++;
+    const pb::ServerHello& hello = session.hello;
+    const std::string& address =
+        addresses_by_name.try_emplace(hello.name(), hello.address()).first->second;
+    if (address != hello.address() && hello.can_rename() && session.job_id == 0 &&
+        context_.get_time_since(session.hello_time) >= rpc::kWarningInterval) {
+      request_rename(connection, address);
+    }
+  }
+}
+
+// Ends the session, which has no server_id.
+void ServerSessions::request_rename(net::ConnectionId connection,
+                                    const std::string& namesake_address) {
+  const Status error = make_duplicate_name_error(
+      ErrorCode::kAborted, sessions_.at(connection).hello.name(), namesake_address);
+  protocol::send_message(context_.transport, connection, protocol::make_refusal({}, error));
+  context_.transport.close(connection);
+  sessions_.erase(connection);
 }
 
 void ServerSessions::start_stream(net::ConnectionId connection) {

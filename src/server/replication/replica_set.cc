@@ -314,19 +314,20 @@ void ReplicaSet::finish_sweeps(uint64_t swept_bytes) {
 }
 
 pb::ServerResources ReplicaSet::measure_replica_size() const {
-  uint64_t replica_count = 0;
+  pb::ServerResources size;
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
   for (const auto& [shard, replica] : replicas_) {
     if (!replica->can_serve_pulls()) continue;
-    ++replica_count;
     const ShardExecutor::Sizes sizes = replica->get_executor()->get_sizes();
     memory_bytes += sizes.memory_bytes;
     disk_bytes += sizes.packed_bytes;
+    size.add_shards(shard);
+    size.add_shard_memory_bytes(sizes.memory_bytes);
+    size.add_shard_disk_bytes(sizes.packed_bytes);
   }
-  pb::ServerResources size;
-  size.set_replica_memory_bytes(memory_bytes / std::max<uint64_t>(replica_count, 1));
-  size.set_replica_disk_bytes(disk_bytes / std::max<uint64_t>(replica_count, 1));
+  size.set_replica_memory_bytes(memory_bytes / std::max(size.shards_size(), 1));
+  size.set_replica_disk_bytes(disk_bytes / std::max(size.shards_size(), 1));
   return size;
 }
 

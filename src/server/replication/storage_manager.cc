@@ -115,7 +115,8 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
   replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
 }
 
-void StorageManager::run_maintenance() {
+void StorageManager::run_maintenance(uint32_t disk_server_count) {
+  disk_server_count_ = disk_server_count;
   measure_capacity();
   replicas_.get_memory().measure_free_memory();
   release_wal_segments();
@@ -187,6 +188,8 @@ void StorageManager::measure_capacity() {
 
 WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
+  sizes.other_server_bytes =
+      free_disk_bytes_.value_or(0) / disk_server_count_ * (disk_server_count_ - 1);
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     const uint64_t shard_bytes = replica->get_executor()->get_sizes().packed_bytes;
     sizes.row_bytes += shard_bytes;
@@ -199,7 +202,7 @@ WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
     spdlog::warn(
         "{} has only {} MiB of disk space for {} MiB of rows; checkpoints will be more frequent, "
         "which can slow the job",
-        job_directory_, capacity_bytes_ >> 20, sizes.row_bytes >> 20);
+        job_directory_, (capacity_bytes_ - sizes.other_server_bytes) >> 20, sizes.row_bytes >> 20);
   }
   return limits;
 }

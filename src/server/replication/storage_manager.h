@@ -29,7 +29,8 @@ class StorageManager {
   bool is_recovered() const { return is_replaying_ && wal_.is_recovered(); }
 
   // Starts the work that is due. Call it periodically.
-  void run_maintenance();
+  // disk_server_count servers, this one included, use the file system.
+  void run_maintenance(uint32_t disk_server_count);
 
   // True while the WAL exceeds its limits. Checkpoints and catch-up end that without any grant;
   // undecided slices might need one, and so do not count.
@@ -104,6 +105,7 @@ class StorageManager {
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   std::optional<uint64_t> free_disk_bytes_;
   uint64_t file_bytes_ = 0;
+  uint32_t disk_server_count_ = 1;
   uint64_t row_bytes_ = 0;
   uint64_t max_row_bytes_ = 0;
   bool is_measuring_capacity_ = false;

@@ -8,8 +8,8 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
   constexpr uint64_t kMinSegmentBytes = uint64_t{1} << 20;
   const uint64_t unfinished_checkpoint_bytes =
       std::min(sizes.row_bytes, options.max_checkpoint_count * sizes.max_shard_bytes);
-  const uint64_t reserved_bytes =
-      sizes.row_bytes + unfinished_checkpoint_bytes + sizes.undecided_wal_bytes;
+  const uint64_t reserved_bytes = sizes.row_bytes + unfinished_checkpoint_bytes +
+                                  sizes.undecided_wal_bytes + sizes.other_server_bytes;
   // The other half is for the units already granted, and for other users of the file system.
   const uint64_t usable_bytes =
       (sizes.capacity_bytes - std::min(sizes.capacity_bytes, reserved_bytes)) / 2;

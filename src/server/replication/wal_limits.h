@@ -16,6 +16,8 @@ struct StorageSizes {
   uint64_t undecided_wal_bytes = 0;
   // The job's files plus the free space of their file system.
   uint64_t capacity_bytes = std::numeric_limits<uint64_t>::max();
+  // The part of that free space that the WAL leaves to other servers on the file system.
+  uint64_t other_server_bytes = 0;
 };
 
 struct WalLimits {

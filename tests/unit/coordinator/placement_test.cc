@@ -189,6 +189,20 @@ TEST(PlacementTest, LostReplicasMoveOnlyIfAllOfThemFit) {
   EXPECT_EQ(test.count_replicas(), (std::vector{0, 9, 9, 9, 9, 4}));
 }
 
+TEST(PlacementTest, ALargeShardGoesOnlyToAServerWithRoomForIt) {
+  TestMap test(4, 1, 4);
+  const std::vector<double> shard_weights = {10, 0.1, 0.1, 0.1};
+  const protocol::ServerId holder = test.map.shards(0).replicas(0).server_id();
+  test.capacities.assign(4, {.max_replica_count = 9, .max_balanced_replica_count = 9});
+  EXPECT_FALSE(can_drain_server(test.map, test.capacities, holder, shard_weights));
+  test.capacities[holder].availability = Availability::kLost;
+  EXPECT_TRUE(plan_replacements(test.map, test.capacities, shard_weights).lacks_capacity);
+  test.start_server(4, "machine-4");
+  test.capacities[4] = {.max_replica_count = 10.5, .max_balanced_replica_count = 10.5};
+  test.apply(plan_replacements(test.map, test.capacities, shard_weights).change);
+  EXPECT_NE(protocol::find_replica(test.map.shards(0), 4), nullptr);
+}
+
 TEST(PlacementTest, AFullServerShedsReplicasOnlyToServersWithRoom) {
   TestMap test(4, 1, 20);
   test.capacities[0] = {.max_replica_count = 7, .max_balanced_replica_count = 6};

@@ -35,6 +35,15 @@ TEST(WalLimitsTest, LeaveSpaceForCheckpointsAndUndecidedSlices) {
   }
 }
 
+TEST(WalLimitsTest, OtherServersOnTheDiskLimitTheWalButNotTheRows) {
+  StorageSizes sizes{.row_bytes = 100 * kMebibyte, .capacity_bytes = 1000 * kMebibyte};
+  const WalLimits exclusive_limits = compute_wal_limits({}, sizes);
+  sizes.other_server_bytes = 600 * kMebibyte;
+  const WalLimits limits = compute_wal_limits({}, sizes);
+  EXPECT_EQ(limits.max_committed_bytes, 150 * kMebibyte);
+  EXPECT_EQ(limits.max_row_bytes, exclusive_limits.max_row_bytes);
+}
+
 TEST(WalLimitsTest, SpaceCheckpointsOverTheGrowthOfTheWal) {
   constexpr uint64_t kCheckpointBytes = 1200;
   constexpr size_t kReplicaCount = 12;
