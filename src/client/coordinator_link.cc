@@ -137,6 +137,7 @@ pb::Message CoordinatorLink::make_hello(bool has_silent_session) const {
   hello.set_term_nonce(term_nonce_);
   hello.set_log_index(log_index_);
   hello.set_has_silent_session(has_silent_session);
+  hello.set_coordinator_silence_ms(get_silence_duration() / std::chrono::milliseconds(1));
   return message;
 }
 

@@ -515,6 +515,7 @@ void WorkerSession::run_tick() {
   const bool is_silent = link_.is_coordinator_suspected();
   if (!std::exchange(is_coordinator_silent_, is_silent) && is_silent)
     channels_.probe_idle_servers();
+  if (gap > rpc::get_failure_timeout(rpc::kWorkerHeartbeatInterval)) deduct_suspended_time(gap);
   update_activity(gap);
   channels_.check_timeouts();
   if (link_.is_awaiting_admission()) channels_.close_idle_connections();
@@ -522,6 +523,15 @@ void WorkerSession::run_tick() {
   // The next tick would be late, so a heartbeat that is due before it is sent now.
   if (now - last_report_time_ + kTickInterval > rpc::kWorkerHeartbeatInterval) send_report();
   link_.check_timeouts();
+}
+
+// The time for which the whole process was stopped is no sign that a unit hangs.
+void WorkerSession::deduct_suspended_time(base::Duration duration) {
+  last_activity_time_ = last_tick_time_;
+  for (auto& [attempt_id, attempt] : attempts_) {
+    if (attempt.phase != pb::ATTEMPT_COMPUTING) continue;
+    attempt.compute_time -= std::min(duration, last_tick_time_ - attempt.phase_start_time);
+  }
 }
 
 void WorkerSession::update_activity(base::Duration elapsed_time) {
@@ -575,6 +585,10 @@ void WorkerSession::send_report() {
     pb::WorkerReport::Attempt& entry = *report.add_attempts();
     entry.set_attempt_id(attempt_id);
     entry.set_phase(attempt.phase);
+    if (attempt.is_revoked) {
+      entry.add_revoked_unit_bounds(get_units(attempt.grant).begin);
+      entry.add_revoked_unit_bounds(get_units(attempt.grant).end);
+    }
     entry.set_pulled_us(convert_to_microseconds(attempt.pull_time));
     const base::Duration phase_time = last_report_time_ - attempt.phase_start_time;
     const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;

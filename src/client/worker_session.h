@@ -172,6 +172,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void notify_event(const Attempt& attempt, AttemptEvent event) const;
   void remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event);
   void run_tick();
+  void deduct_suspended_time(base::Duration duration);
   void update_activity(base::Duration elapsed_time);
   void schedule_report();
   void send_report();

@@ -4,6 +4,7 @@ import gzip
 import os
 import random
 import re
+import signal
 import sys
 import time
 from pathlib import Path
@@ -25,6 +26,20 @@ import spotps
 with spotps.Worker() as worker:
     while unit := worker.next_unit():
         unit.fail("the unit's input is unavailable")
+"""
+# Its third unit creates the file sys.argv[1], and lasts for as long as that exists.
+HANGING_WORKER_SCRIPT = """
+import pathlib, sys, time
+import spotps
+path = pathlib.Path(sys.argv[1])
+with spotps.Worker() as worker:
+    while unit := worker.next_unit():
+        if unit.clock == 2 and not path.with_suffix(".done").exists():
+            path.with_suffix(".done").touch()
+            path.touch()
+            while path.exists():
+                time.sleep(0.5)
+        unit.push()
 """
 
 
@@ -154,13 +169,51 @@ def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotp
     cluster.wait_for_status(lambda status: status["min_clock"] > min_clock + 4)
     status = cluster.wait_for_status(lambda status: status["counters"]["reassignment_count"] > 0)
     assert status["counters"]["revocation_count"] > 0
+    cluster.wait_for_status(
+        lambda status: status["counters"]["max_reassignment_seconds"] > MAX_REASSIGNMENT_SECONDS)
+
+
+def start_cluster(start_spotps, directory, outage_timeout_ms):
+    def start_with_timeout(command, *arguments, **options):
+        if command == "coordinator":
+            arguments = (*arguments, f"--outage-timeout-ms={outage_timeout_ms}")
+        return start_spotps(command, *arguments, **options)
+    return StandingCluster(start_with_timeout, directory)
+
+
+def start_hanging_job(start_spotps, start_process, directory):
+    """Returns the cluster, the only worker and the submitter, once the worker hangs."""
+    cluster = start_cluster(start_spotps, directory, outage_timeout_ms=8000)
+    worker = start_process([sys.executable, "-c", HANGING_WORKER_SCRIPT, directory / "hang"],
+                           {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
+    submitter = cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
+                                      "--partitions=1", "--clocks=3", "--staleness=0",
+                                      "--workers=1", "--output", directory / "out")
+    wait_until((directory / "hang").exists)
+    return cluster, worker, submitter
+
+
+def test_unit_that_hangs_through_a_failover_pauses_the_job(start_spotps, start_process, tmp_path):
+    cluster, _, _ = start_hanging_job(start_spotps, start_process, tmp_path)
+    cluster.coordinators.kill(cluster.find_active_index())
+    status = cluster.wait_for_status(lambda status: status["phase"] == "paused")
+    assert "unit (partition 0, clock 2) hangs" in status["failure_reason"]
+
+
+def test_stopped_worker_gets_no_unit_blamed_for_a_hang(start_spotps, start_process, tmp_path):
+    cluster, worker, submitter = start_hanging_job(start_spotps, start_process, tmp_path)
+    os.kill(worker.pid, signal.SIGSTOP)
+    time.sleep(9)
+    cluster.wait_for_status(lambda status: status["worker_count"] == 0)
+    os.kill(worker.pid, signal.SIGCONT)
+    cluster.wait_for_status(lambda status: status["worker_count"] == 1)
+    time.sleep(1.5)  # The coordinator looks for hangs every 0.5 s.
+    (tmp_path / "hang").unlink()
+    submitter.wait_for_success()
 
 
 def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_process, tmp_path):
-    def start_with_timeout(command, *arguments, **options):
-        timeout_arguments = ["--outage-timeout-ms=16000"] if command == "coordinator" else []
-        return start_spotps(command, *arguments, *timeout_arguments, **options)
-    cluster = StandingCluster(start_with_timeout, tmp_path)
+    cluster = start_cluster(start_spotps, tmp_path, outage_timeout_ms=16000)
     start_process([sys.executable, "-c", FAILING_WORKER_SCRIPT],
                   {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
     cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",

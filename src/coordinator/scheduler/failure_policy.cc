@@ -226,12 +226,40 @@ bool FailurePolicy::has_suspect(protocol::UnitRange units) const {
       [](const auto& entry) { return entry.second.fault_count >= kConfirmationCount; });
 }
 
+void FailurePolicy::restore_unit(const pb::SchedulerCheckpoint::FailingUnit& unit,
+                                 base::TimePoint now) {
+  units_[unit.unit_index()] = {
+      .fault_count = unit.fault_count(),
+      .failure_count = unit.failure_count(),
+      .reproducible_failure_count = unit.reproducible_failure_count(),
+      .isolated_failure_count = unit.isolated_failure_count(),
+      .first_failed_at = now,
+      .last_failed_at = now,
+      .failing_time = base::from_seconds(unit.failing_seconds()),
+      .last_failure = "under the previous coordinator",
+      .loss_count = unit.loss_count(),
+      .fleet_exposure_at_first_loss = {-unit.worker_seconds(),
+                                       -static_cast<int64_t>(unit.departure_count())},
+      .lost_attempt_seconds = unit.lost_attempt_seconds()};
+  if (unit.failure_count() > 0) ++failing_unit_count_;
+}
+
 void FailurePolicy::fill_checkpoint(pb::SchedulerCheckpoint& checkpoint) const {
   for (const auto& [index, history] : units_) {
-    if (history.failing_time == base::Duration{0}) continue;
+    // One lost worker is an ordinary revocation.
+    if (history.failure_count == 0 && history.loss_count <= 1) continue;
     pb::SchedulerCheckpoint::FailingUnit& unit = *checkpoint.add_failing_units();
     unit.set_unit_index(index);
     unit.set_failing_seconds(base::to_seconds(history.failing_time));
+    unit.set_fault_count(history.fault_count);
+    unit.set_failure_count(history.failure_count);
+    unit.set_reproducible_failure_count(history.reproducible_failure_count);
+    unit.set_isolated_failure_count(history.isolated_failure_count);
+    unit.set_loss_count(history.loss_count);
+    unit.set_lost_attempt_seconds(history.lost_attempt_seconds);
+    const Exposure& start = history.fleet_exposure_at_first_loss;
+    unit.set_worker_seconds(fleet_exposure_.worker_seconds - start.worker_seconds);
+    unit.set_departure_count(fleet_exposure_.departure_count - start.departure_count);
     if (checkpoint.failing_units_size() == kMaxCheckpointUnitCount) return;
   }
 }

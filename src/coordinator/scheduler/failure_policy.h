@@ -28,14 +28,6 @@ struct JobPause {
   bool has_error_message = false;  // A worker has reported the cause.
 };
 
-// An attempt or a read.
-struct UnitTask {
-  protocol::UnitRange units;
-  base::TimePoint started_at;
-  base::Duration compute_time{0};
-  base::Duration inactive_time{0};
-};
-
 // Returns the delay after fault_count consecutive faults, which is within kReassignmentDeadline.
 base::Duration compute_backoff(uint32_t fault_count);
 
@@ -77,11 +69,9 @@ class FailurePolicy {
   // workers also depart while no suspect runs.
   bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
 
-  // Continues the outage timeout of a unit that was failing under the previous coordinator.
-  void restore_failing_time(protocol::UnitIndex index, base::Duration failing_time) {
-    units_[index].failing_time = failing_time;
-  }
-  // Adds the oldest failing units.
+  // Continues the outage timeout and the counts of a unit from the previous coordinator.
+  void restore_unit(const pb::SchedulerCheckpoint::FailingUnit& unit, base::TimePoint now);
+  // Adds the oldest units that fail or lose their workers.
   void fill_checkpoint(pb::SchedulerCheckpoint& checkpoint) const;
 
   // Set once the job must pause.
@@ -97,7 +87,7 @@ class FailurePolicy {
   // Worker time, and the workers that departed during it.
   struct Exposure {
     double worker_seconds = 0;
-    uint64_t departure_count = 0;
+    int64_t departure_count = 0;
   };
 
   // The first unit, still uncommitted, of a task that has failed or lost its worker.
@@ -116,7 +106,7 @@ class FailurePolicy {
 
     // This group omits workers that may be the cause of their own departure.
     uint32_t loss_count = 0;
-    Exposure fleet_exposure_at_first_loss;
+    Exposure fleet_exposure_at_first_loss;  // Negative if that preceded this term.
     double lost_attempt_seconds = 0;  // After the first loss.
   };
 

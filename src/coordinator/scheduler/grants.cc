@@ -208,6 +208,8 @@ void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
   record_reassignment_time(run.retry.interrupted_at);
   if (units.begin >= run.retry.aborted_end) run.retry.aborted_at.reset();
   record_reassignment_time(run.retry.aborted_at);
+  if (!first_oldest_granted_at_ && units.contains(first_oldest_index_))
+    first_oldest_granted_at_ = now_;
   if (!run.attempt_ids.empty()) {
     counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
     backup_requests_.erase(units.begin);

@@ -7,10 +7,6 @@ namespace {
 
 constexpr uint32_t kMaxReadDepth = 1024;
 
-base::Duration convert_milliseconds(uint64_t milliseconds) {
-  return std::chrono::milliseconds(std::min<uint64_t>(milliseconds, UINT32_MAX));
-}
-
 // Ignores units if they overlap ranges or exceed valid_units.
 void add_range(protocol::UnitRange units, protocol::UnitRange valid_units,
                protocol::RangeSet& ranges) {

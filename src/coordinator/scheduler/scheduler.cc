@@ -92,10 +92,11 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
   const pb::SchedulerCheckpoint& checkpoint = state.get_scheduler_checkpoint();
   missing_worker_count_ = checkpoint.worker_count();
   previous_busy_worker_count_ = checkpoint.busy_worker_count();
+  earlier_failover_seconds_ = checkpoint.failover_seconds();
+  first_oldest_index_ = get_oldest_index();
   for (const auto& unit : checkpoint.failing_units()) {
-    if (uncommitted_units_.find(unit.unit_index()) == nullptr) continue;
-    failure_policy_.restore_failing_time(unit.unit_index(),
-                                         base::from_seconds(unit.failing_seconds()));
+    if (uncommitted_units_.find(unit.unit_index()) != nullptr)
+      failure_policy_.restore_unit(unit, now);
   }
 }
 
@@ -117,7 +118,7 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
     // Emulated compute takes one run at a time, whatever a worker says before it knows the job.
     if (emulated_time_ > base::Duration{0}) worker.pipeline_depth = 1;
     ++trainer_count_;
-    if (hello.term() != 0 && missing_worker_count_ > 0) --missing_worker_count_;
+    if (hello.term() != 0) record_rejoin(hello);
     slot_count_ += worker.pipeline_depth;
     if (fixed_assignment_) {
       fixed_assignment_->add_worker(worker.id, now_);
@@ -249,9 +250,29 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
   return std::exchange(counters_, {});
 }
 
+// Coordinators share no clock, so the workers tell when the previous one was last heard.
+void Scheduler::record_rejoin(const pb::WorkerHello& hello) {
+  if (missing_worker_count_ > 0) --missing_worker_count_;
+  const base::Duration outage_time =
+      convert_milliseconds(hello.coordinator_silence_ms()) - (now_ - started_at_);
+  if (outage_time > base::Duration{0})
+    outage_time_ = std::min(outage_time, outage_time_.value_or(outage_time));
+}
+
+// Returns the time from the previous coordinator's end to the next grant of the oldest unit, or 0
+// if no busy worker is missing. The log has no leases, so that unit stands for those workers'.
+double Scheduler::get_failover_seconds() const {
+  if (std::min(missing_worker_count_, previous_busy_worker_count_) == 0) return 0;
+  return std::max(earlier_failover_seconds_,
+                  base::to_seconds(outage_time_.value_or(base::Duration{0}) +
+                                   (first_oldest_granted_at_.value_or(now_) - started_at_)));
+}
+
 // A worker that was lost while no coordinator was active never has a session with this one.
 void Scheduler::count_missing_workers() {
   if (now_ - started_at_ < rpc::kReassignmentDeadline || min_clock_ >= clock_count_) return;
+  counters_.set_max_reassignment_seconds(
+      std::max(counters_.max_reassignment_seconds(), get_failover_seconds()));
   const uint32_t lost_count = std::exchange(missing_worker_count_, 0);
   counters_.set_revocation_count(counters_.revocation_count() + lost_count);
   counters_.set_reassignment_count(counters_.reassignment_count() +
@@ -269,6 +290,7 @@ pb::SchedulerCheckpoint Scheduler::make_checkpoint() const {
   checkpoint.set_worker_count(trainer_count_ + missing_worker_count_);
   checkpoint.set_busy_worker_count(busy_count +
                                    std::min(missing_worker_count_, previous_busy_worker_count_));
+  checkpoint.set_failover_seconds(get_failover_seconds());
   failure_policy_.fill_checkpoint(checkpoint);
   return checkpoint;
 }
@@ -357,11 +379,20 @@ void Scheduler::erase_worker(WorkerState& worker) {
 
 void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& report) {
   worker.has_aborted_attempt = false;
+  worker.aborted_computations.clear();
   for (const auto& reported_attempt : report.attempts()) {
     if (AttemptState* attempt = worker.find_attempt(reported_attempt.attempt_id())) {
       update_attempt(worker, *attempt, reported_attempt);
     } else if (reported_attempt.phase() != pb::ATTEMPT_PUSHING) {
       worker.has_aborted_attempt = true;
+      const auto& bounds = reported_attempt.revoked_unit_bounds();
+      if (bounds.size() != 2 || reported_attempt.phase() != pb::ATTEMPT_COMPUTING) continue;
+      const base::Duration compute_time = std::chrono::microseconds(reported_attempt.compute_us());
+      worker.aborted_computations.push_back(
+          {.units = {bounds[0], bounds[1]},
+           .started_at = now_ - compute_time,
+           .compute_time = compute_time,
+           .inactive_time = std::chrono::microseconds(reported_attempt.inactive_us())});
     }
   }
   // The grant was lost, or the report of its release was.

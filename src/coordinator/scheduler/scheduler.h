@@ -135,6 +135,8 @@ class Scheduler {
   void advance_time(base::TimePoint now);
   void count_elapsed_time(base::Duration duration);
   void count_reassignment(WorkerState& worker);
+  void record_rejoin(const pb::WorkerHello& hello);
+  double get_failover_seconds() const;
   void count_missing_workers();
   pb::SchedulerCheckpoint make_checkpoint() const;
   void record_reassignment_time(std::optional<base::TimePoint>& interrupted_at);
@@ -313,6 +315,10 @@ class Scheduler {
   // The previous coordinator's workers that have neither rejoined nor been counted as lost.
   uint32_t missing_worker_count_ = 0;
   uint32_t previous_busy_worker_count_ = 0;
+  double earlier_failover_seconds_ = 0;
+  std::optional<base::Duration> outage_time_;  // Without an active coordinator, before started_at_.
+  UnitIndex first_oldest_index_ = 0;           // The oldest uncommitted unit at started_at_.
+  std::optional<base::TimePoint> first_oldest_granted_at_;
 
   TimingModel timing_;
   BackupBudget backup_budget_;

@@ -327,22 +327,28 @@ bool Scheduler::has_unblocked_worker() {
                              [](const auto& entry) { return entry.second->attempts.empty(); });
 }
 
-// Examines the run with the most attempts. Others may only be queued behind it in a pipeline.
+// Examines the run with the most attempts. Others may only be queued behind it in a pipeline. An
+// attempt that a failover has aborted counts for as long as its worker computes it.
 void Scheduler::check_for_hung_attempts() {
-  if (runs_.empty()) return;
-  const auto run = std::ranges::max_element(
-      runs_, {}, [](const auto& entry) { return entry.second.value.attempt_ids.size(); });
-  std::vector<UnitTask> tasks;
-  for (const protocol::AttemptId attempt_id : run->second.value.attempt_ids) {
-    const AttemptState& attempt =
-        *workers_.at(leases_.at(attempt_id).worker_id).find_attempt(attempt_id);
-    const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
-    tasks.push_back(
-        {.units = attempt.units,
-         .started_at = attempt.granted_at,
-         .compute_time = is_computing ? attempt.get_compute_time(now_) : base::Duration{0},
-         .inactive_time = attempt.inactive_time});
+  std::map<UnitIndex, std::vector<UnitTask>> tasks_by_index;
+  for (const auto& [worker_id, worker] : workers_) {
+    for (const UnitTask& task : worker.aborted_computations) {
+      if (uncommitted_units_.covers(task.units)) tasks_by_index[task.units.begin].push_back(task);
+    }
+    for (const AttemptState& attempt : worker.attempts) {
+      const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
+      tasks_by_index[attempt.units.begin].push_back(
+          {.units = attempt.units,
+           .started_at = attempt.granted_at,
+           .compute_time = is_computing ? attempt.get_compute_time(now_) : base::Duration{0},
+           .inactive_time = attempt.inactive_time});
+    }
   }
+  if (tasks_by_index.empty()) return;
+  std::vector<UnitTask>& tasks = std::ranges::max_element(tasks_by_index, {}, [](const auto& entry) {
+                                   return entry.second.size();
+                                 })->second;
+  std::ranges::sort(tasks, {}, &UnitTask::started_at);
   const base::Duration typical_time = timing_.get_typical_compute_time();
   failure_policy_.check_for_hang(
       tasks, typical_time > base::Duration{0} ? typical_time : logged_unit_time_, now_);

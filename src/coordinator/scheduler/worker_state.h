@@ -22,6 +22,11 @@ constexpr WorkerId kNoWorker = 0;
 constexpr base::Duration kSuspicionTimeout =
     rpc::get_suspicion_timeout(rpc::kWorkerHeartbeatInterval);
 
+// Converts a duration that a worker reports.
+inline base::Duration convert_milliseconds(uint64_t milliseconds) {
+  return std::chrono::milliseconds(std::min<uint64_t>(milliseconds, UINT32_MAX));
+}
+
 struct WorkerFailures;
 
 // A live attempt, as of its worker's last report.
@@ -53,6 +58,14 @@ struct AttemptState {
   }
 };
 
+// An attempt or a read.
+struct UnitTask {
+  protocol::UnitRange units;
+  base::TimePoint started_at;
+  base::Duration compute_time{0};
+  base::Duration inactive_time{0};
+};
+
 // An assignment that its worker has not finished preparing.
 struct ReadState {
   protocol::UnitRange units;
@@ -77,6 +90,8 @@ struct WorkerState {
   std::vector<AttemptState> attempts;
   // It still reports an aborted attempt as queued or running, so a new one would wait behind that.
   bool has_aborted_attempt = false;
+  // Those of them that compute. They still show whether their units hang.
+  std::vector<UnitTask> aborted_computations;
   protocol::Clock clock = 0;
   uint64_t committed_unit_count = 0;
   // Per unit. Zero until three attempts have been measured.

@@ -1,7 +1,6 @@
 // What a scheduler takes over from the previous coordinator's.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "fleet_simulation.h"
 
@@ -21,10 +20,12 @@ class SchedulerCheckpointTest : public ::testing::Test {
     start_term(/*worker_count=*/3, /*known_term=*/0);
   }
 
-  void start_term(WorkerId worker_count, uint64_t known_term = 1) {
+  void start_term(WorkerId worker_count, uint64_t known_term = 1,
+                  base::Duration coordinator_silence = 0s) {
     scheduler_.emplace(state_, SchedulerOptions{.outage_timeout = 20s}, now_);
     pb::WorkerHello hello;
     hello.set_term(known_term);
+    hello.set_coordinator_silence_ms(coordinator_silence / 1ms);
     for (WorkerId id = 1; id <= worker_count; ++id) scheduler_->add_worker(id, hello, now_);
     effects_ = scheduler_->take_effects(now_);
   }
@@ -36,13 +37,13 @@ class SchedulerCheckpointTest : public ::testing::Test {
   }
 
   // Fails worker 1's attempts for duration. Returns whether the job has paused.
-  bool fail_attempts_for(base::Duration duration) {
+  bool fail_attempts_for(base::Duration duration, pb::FailureKind kind = pb::FAILURE_RETRYABLE) {
     for (const base::TimePoint end_time = now_ + duration; now_ < end_time;) {
       pb::WorkerReport report;
       for (const auto& grant : effects_.updates[1].grants()) {
         pb::WorkerReport::Failure& failure = *report.add_failures();
         failure.set_attempt_id(grant.attempt_id());
-        failure.set_kind(pb::FAILURE_RETRYABLE);
+        failure.set_kind(kind);
       }
       if (send_report_after(100ms, report)) return true;
     }
@@ -61,6 +62,23 @@ class SchedulerCheckpointTest : public ::testing::Test {
         attempt.set_compute_us(static_cast<uint32_t>(elapsed_time / 1us));
         attempt.set_inactive_us(attempt.compute_us());
       }
+      if (send_report_after(500ms, report)) return true;
+    }
+    return false;
+  }
+
+  // Reports that worker 1 still hangs in an attempt of unit 0 from the previous term, from
+  // elapsed_time until end_time. Returns whether the job has paused.
+  bool continue_hang(base::Duration elapsed_time, base::Duration end_time) {
+    for (; elapsed_time <= end_time; elapsed_time += 500ms) {
+      pb::WorkerReport report;
+      pb::WorkerReport::Attempt& attempt = *report.add_attempts();
+      attempt.set_attempt_id(1);
+      attempt.set_phase(pb::ATTEMPT_COMPUTING);
+      attempt.set_compute_us(static_cast<uint32_t>(elapsed_time / 1us));
+      attempt.set_inactive_us(attempt.compute_us());
+      attempt.add_revoked_unit_bounds(0);
+      attempt.add_revoked_unit_bounds(1);
       if (send_report_after(500ms, report)) return true;
     }
     return false;
@@ -130,21 +148,42 @@ TEST_F(SchedulerCheckpointTest, HangTimeoutContinuesAfterAFailover) {
   start_term(/*worker_count=*/1);
   ASSERT_FALSE(hang_attempts_for(70s));
   start_term(/*worker_count=*/1);
-  const bool is_paused = hang_attempts_for(70s);
-  // Known issue: journal/bugs/failover-restarts-failure-timeouts.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paused), "is_paused");
+  EXPECT_FALSE(continue_hang(70s, 95s));
+  EXPECT_TRUE(continue_hang(95s, 110s));
+}
+
+TEST_F(SchedulerCheckpointTest, FailureCountContinuesAfterAFailover) {
+  for (const bool is_third_failure : {false, false, true}) {
+    start_term(/*worker_count=*/1);
+    EXPECT_EQ(fail_attempts_for(100ms, pb::FAILURE_REPRODUCIBLE), is_third_failure);
+    log_counters_after(1s);
+  }
 }
 
 TEST_F(SchedulerCheckpointTest, ReassignmentTimeIncludesACoordinatorOutage) {
   log_counters_after(1s);
   now_ += 30s;  // No coordinator is active, and workers 2 and 3 are lost.
-  start_term(/*worker_count=*/1);
+  start_term(/*worker_count=*/1, /*known_term=*/1, /*coordinator_silence=*/30s);
   ASSERT_FALSE(effects_.updates[1].grants().empty());
   log_counters_after(10s);
   ASSERT_EQ(state_.get_counters().reassignment_count(), 2);
-  const double reassignment_seconds = state_.get_counters().max_reassignment_seconds();
-  // Known issue: journal/bugs/known-overlapping-faults.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reassignment_seconds, 30), "reassignment_seconds");
+  EXPECT_EQ(state_.get_counters().max_reassignment_seconds(), 30);
+}
+
+TEST_F(SchedulerCheckpointTest, ReassignmentTimeSurvivesASecondFailover) {
+  log_counters_after(1s);
+  start_term(/*worker_count=*/1, /*known_term=*/1, /*coordinator_silence=*/30s);
+  log_counters_after(1s);
+  start_term(/*worker_count=*/1, /*known_term=*/1, /*coordinator_silence=*/2s);
+  log_counters_after(10s);
+  EXPECT_EQ(state_.get_counters().max_reassignment_seconds(), 30);
+}
+
+TEST_F(SchedulerCheckpointTest, OutageWithoutALostWorkerIsNoReassignment) {
+  log_counters_after(1s);
+  start_term(/*worker_count=*/3, /*known_term=*/1, /*coordinator_silence=*/30s);
+  log_counters_after(10s);
+  EXPECT_EQ(state_.get_counters().max_reassignment_seconds(), 0);
 }
 
 }  // namespace
