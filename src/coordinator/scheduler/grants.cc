@@ -15,7 +15,7 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
   uint32_t busy_count = 0;
   uint32_t finishing_count = 0;
   for (const AttemptState& attempt : worker.attempts) {
-    if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
+    if (attempt.phase == pb::ATTEMPT_PUSHING || attempt.is_reserved) continue;
     ++busy_count;
     if (timing_.get_time_to_next_grant(worker, attempt, now_) == base::Duration{0}) {
       ++finishing_count;
@@ -135,9 +135,7 @@ Constraint Scheduler::grant_unassigned_units() {
         find_unassigned_units(*worker, protocol::kAllUnits.begin);
     std::optional<Constraint> constraint = Constraint::kRamp;
     if (units) {
-      const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units->begin)->value;
-      const UnitRange run = numbering_.get_first_run(
-          *units, retry.is_retried_singly ? 1 : choose_run_length(*worker, units->begin));
+      const UnitRange run = choose_run(*worker, *units);
       constraint = find_constraint(run);
       if (!constraint) {
         start_run(*worker, run);
@@ -197,21 +195,22 @@ std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
   return std::nullopt;
 }
 
-void Scheduler::start_run(WorkerState& worker, UnitRange units) {
-  runs_.insert(units, {.retry = open_units_.erase_units(units)});
-  in_flight_unit_count_ += units.size();
-  grant_attempt(worker, units);
+// Returns the first run of the unassigned units.
+protocol::UnitRange Scheduler::choose_run(const WorkerState& worker, UnitRange units) const {
+  const RetryState& retry = open_units_.get_ranges(kNoWorker).find(units.begin)->value;
+  return numbering_.get_first_run(
+      units, retry.is_retried_singly ? 1 : choose_run_length(worker, units.begin));
 }
 
-void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
+void Scheduler::start_run(WorkerState& worker, UnitRange units, bool is_reserved) {
+  runs_.insert(units, {.retry = open_units_.erase_units(units)});
+  in_flight_unit_count_ += units.size();
+  grant_attempt(worker, units, is_reserved);
+}
+
+void Scheduler::grant_attempt(WorkerState& worker, UnitRange units, bool is_reserved) {
   RunState& run = runs_.at(units.begin);
-  record_reassignment_time(run.retry.interrupted_at);
-  if (units.begin >= run.retry.aborted_end) run.retry.aborted_at.reset();
-  record_reassignment_time(run.retry.aborted_at);
-  if (!first_oldest_granted_at_ && units.contains(first_oldest_index_))
-    first_oldest_granted_at_ = now_;
   if (!run.attempt_ids.empty()) {
-    counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
     backup_requests_.erase(units.begin);
     run.backup_reader_id = kNoWorker;
   }
@@ -226,10 +225,16 @@ void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
                              .units = units,
                              .prior_attempt_count = run.attempt_ids.size(),
                              .is_retry = run.retry.is_retry,
+                             .is_reserved = is_reserved,
                              .granted_at = now_,
                              .started_at = now_,
                              .listed_at = now_});
   run.attempt_ids.push_back(attempt_id);
+  if (is_reserved) {
+    reserved_attempt_ids_.insert(attempt_id);
+  } else {
+    activate_attempt(worker.attempts.back());
+  }
   worker.ready_runs.erase(units);
   worker.clock = std::max(worker.clock, unit.clock);
   if (!clock_advanced_at_) clock_advanced_at_ = now_;
@@ -240,6 +245,19 @@ void Scheduler::grant_attempt(WorkerState& worker, UnitRange units) {
   grant.set_partition(unit.partition);
   grant.set_clock(unit.clock);
   grant.set_further_unit_count(unit_count - 1);
+}
+
+// The attempt has a compute slot, or is about to get one, which ends the reassignment of its units.
+void Scheduler::activate_attempt(AttemptState& attempt) {
+  if (std::exchange(attempt.is_reserved, false)) reserved_attempt_ids_.erase(attempt.id);
+  attempt.granted_at = attempt.started_at = now_;
+  RetryState& retry = runs_.at(attempt.units.begin).retry;
+  record_reassignment_time(retry.interrupted_at);
+  if (attempt.units.begin >= retry.aborted_end) retry.aborted_at.reset();
+  record_reassignment_time(retry.aborted_at);
+  if (!first_oldest_granted_at_ && attempt.units.contains(first_oldest_index_))
+    first_oldest_granted_at_ = now_;
+  if (attempt.is_backup()) counters_.set_backup_attempt_count(counters_.backup_attempt_count() + 1);
 }
 
 void Scheduler::withdraw_backup_request(UnitIndex index) {

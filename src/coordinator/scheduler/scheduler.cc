@@ -230,6 +230,7 @@ SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
       numbering_.get_index(pause->unit) >= get_window_end(get_oldest_index());
   if (pause && !is_pause_early && !std::exchange(has_failed_, true)) effects_.job_pause = pause;
   if (!has_failed_) {
+    move_reserved_runs();
     grant_backups();
     grant_constraint_ = requires_preparation() ? grant_ready_runs() : grant_unassigned_units();
     assign_units();
@@ -340,7 +341,7 @@ void Scheduler::erase_worker(WorkerState& worker) {
   std::vector<UnitTask> lost_tasks;
   lost_tasks.reserve(worker.attempts.size() + worker.reads.size());
   for (const AttemptState& attempt : worker.attempts) {
-    lost_tasks.push_back({attempt.units, attempt.granted_at});
+    if (!attempt.is_reserved) lost_tasks.push_back({attempt.units, attempt.granted_at});
   }
   for (const ReadState& read : worker.reads) {
     const std::vector<UnitRange> parts = open_units_.get_assignees().list_overlaps(read.units);
@@ -415,6 +416,7 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
   attempt.max_inactive_time = std::max(attempt.max_inactive_time, attempt.inactive_time);
   attempt.blocked_since = now_ - blocked_time;
   if (attempt.phase == previous_phase) return;
+  if (attempt.is_reserved) activate_attempt(attempt);
   worker.progressed_at = now_;
   if (previous_phase == pb::ATTEMPT_QUEUED) attempt.started_at = now_;
   if (attempt.phase == pb::ATTEMPT_PUSHING) timing_.record_computation(worker, attempt);
@@ -509,6 +511,7 @@ void Scheduler::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_i
   const UnitRange units = attempt->units;
   worker.attempts.erase(attempt);
   leases_.erase(attempt_id);
+  reserved_attempt_ids_.erase(attempt_id);
   RunState& run = runs_.at(units.begin);
   run.attempt_ids.erase(std::ranges::find(run.attempt_ids, attempt_id));
   if (!run.attempt_ids.empty()) return;

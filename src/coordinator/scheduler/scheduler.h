@@ -182,9 +182,17 @@ class Scheduler {
   Constraint grant_ready_runs();
   Constraint grant_unassigned_units();
   std::optional<Constraint> find_constraint(UnitRange units) const;
-  void start_run(WorkerState& worker, UnitRange units);
-  void grant_attempt(WorkerState& worker, UnitRange units);
+  UnitRange choose_run(const WorkerState& worker, UnitRange units) const;
+  void start_run(WorkerState& worker, UnitRange units, bool is_reserved = false);
+  void grant_attempt(WorkerState& worker, UnitRange units, bool is_reserved = false);
+  void activate_attempt(AttemptState& attempt);
   void withdraw_backup_request(UnitIndex index);
+
+  // reservations.cc: owners for interrupted runs while every worker is in a long computation.
+  void reserve_interrupted_runs();
+  WorkerState* find_busy_owner(UnitRange units, const RetryState& retry);
+  void move_reserved_runs();
+  void cancel_reservation(WorkerState& owner, protocol::AttemptId attempt_id);
 
   // assignments.cc: which worker reads what.
   std::optional<WorkerQueue::Priority> get_read_priority(const WorkerState& worker) const;
@@ -292,6 +300,7 @@ class Scheduler {
   // The first units of the runs that need one more attempt.
   absl::btree_set<UnitIndex> backup_requests_;
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
+  absl::btree_set<protocol::AttemptId> reserved_attempt_ids_;
   std::vector<WorkerId> partition_owners_;           // The worker of each partition's last grant.
   std::optional<FixedAssignment> fixed_assignment_;  // Unset under POLICY_REASSIGN.
 

@@ -37,6 +37,7 @@ void Scheduler::tick(base::TimePoint now) {
     check_for_hung_attempts();
     check_for_hung_reads();
     request_server_probes();
+    reserve_interrupted_runs();
   }
 }
 
@@ -92,6 +93,14 @@ void Scheduler::check_worker(WorkerState& worker) {
   bool has_missed_deadline = false;
   for (size_t index = 0; index < worker.attempts.size();) {
     AttemptState& attempt = worker.attempts[index];
+    if (attempt.is_reserved) {
+      if (has_missed_deadline || !is_available(worker)) {
+        cancel_reservation(worker, attempt.id);
+      } else {
+        ++index;
+      }
+      continue;
+    }
     if (!attempt.is_blocked() || servers_verified_at_ <= attempt.blocked_since) {
       attempt.isolated_since.reset();
     } else if (!attempt.isolated_since || *attempt.isolated_since < attempt.blocked_since) {
@@ -336,6 +345,9 @@ void Scheduler::check_for_hung_attempts() {
       if (uncommitted_units_.covers(task.units)) tasks_by_index[task.units.begin].push_back(task);
     }
     for (const AttemptState& attempt : worker.attempts) {
+      const bool is_behind_aborted =
+          attempt.phase == pb::ATTEMPT_QUEUED && !worker.aborted_computations.empty();
+      if (attempt.is_reserved || is_behind_aborted) continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(
           {.units = attempt.units,

@@ -7,7 +7,9 @@ namespace spotps::coordinator {
 namespace {
 
 bool has_attempt(const WorkerState& worker, protocol::UnitRange units) {
-  return std::ranges::count(worker.attempts, units, &AttemptState::units) > 0;
+  return std::ranges::any_of(worker.attempts, [units](const AttemptState& attempt) {
+    return attempt.units == units && !attempt.is_reserved;
+  });
 }
 
 bool has_late_attempt(const WorkerState& worker) {

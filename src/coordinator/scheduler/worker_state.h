@@ -36,6 +36,8 @@ struct AttemptState {
   size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
   bool is_retry = false;           // The unit has had another attempt.
   bool is_late = false;            // needs_backup was true at the last tick.
+  // It is queued behind a long computation, and moves to any worker that is free sooner.
+  bool is_reserved = false;
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
   base::TimePoint granted_at;
   base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.

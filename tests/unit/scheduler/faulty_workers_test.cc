@@ -203,6 +203,52 @@ TEST(FaultyWorkersTest, KilledUnitMovesInTimeWhileAllWorkersComputeLongUnits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
 }
 
+TEST(FaultyWorkersTest, LostUnitIsNextOnALiveWorkerInTimeWhileAllWorkersComputeLongUnits) {
+  for (const base::Duration fault_time : {2s, 77s}) {
+    for (const std::string_view fault : {"kill", "silence", "block", "kill_twice"}) {
+      // Until a unit has finished, a blocked thread cannot be told from a unit that sleeps.
+      if (fault == "block" && fault_time < 25s) continue;
+      SCOPED_TRACE(fmt::format("{} after {} s", fault, fault_time / 1s));
+      FleetSimulation fleet({.worker_count = 5,
+                             .partition_count = 8,
+                             .get_unit_time = [](protocol::UnitId) { return 25s; }});
+      fleet.run_for(fault_time);
+      Worker& victim = fleet.get_worker(0);
+      const protocol::UnitId lost_unit = victim.attempts.front().unit;
+      const auto find_owner = [&]() -> Worker* {
+        for (size_t index = 1; index < 5; ++index) {
+          Worker& worker = fleet.get_worker(index);
+          if (worker.is_alive && worker.attempts.size() == 2 &&
+              worker.attempts[1].unit == lost_unit) {
+            return &worker;
+          }
+        }
+        return nullptr;
+      };
+      victim.is_silent = fault == "silence";
+      if (fault == "block") fleet.block_worker(victim);
+      if (fault.starts_with("kill")) fleet.kill_worker(victim);
+      fleet.run_for(7s);
+      if (fault == "kill_twice") {
+        ASSERT_NE(find_owner(), nullptr);
+        fleet.kill_worker(*find_owner());
+      }
+      fleet.run_for(3s);
+      EXPECT_NE(find_owner(), nullptr);
+
+      // A worker that is free before the owner takes the unit over.
+      fleet.take_measurements();
+      const Worker& new_worker = fleet.add_worker();
+      fleet.run_for(1s);
+      ASSERT_EQ(new_worker.attempts.size(), 1);
+      if (fault == "kill_twice") continue;
+      EXPECT_EQ(new_worker.attempts[0].unit, lost_unit);
+      EXPECT_EQ(find_owner(), nullptr);
+      EXPECT_GE(fleet.take_measurements().counters.max_reassignment_seconds(), 9);
+    }
+  }
+}
+
 TEST(FaultyWorkersTest, KilledLongUnitIsTheNextToStartAndASpareStartsItAtOnce) {
   for (const bool has_spare : {false, true}) {
     SCOPED_TRACE(has_spare);
