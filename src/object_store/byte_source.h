@@ -33,6 +33,9 @@ class ByteSource {
   // NOLINTNEXTLINE(performance-unnecessary-value-param): an override takes ownership.
   virtual void prefetch_ranges(std::vector<ByteRange> /*ranges*/) {}
 
+  // The most announced bytes that are fetched ahead of the reads.
+  virtual uint64_t get_prefetch_capacity() const { return UINT64_MAX; }
+
   // The byte count at which the fixed cost of a read is amortized.
   virtual size_t get_preferred_read_size() const = 0;
 };

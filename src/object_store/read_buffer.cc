@@ -98,6 +98,7 @@ class ReadBuffer::Source final : public ByteSource {
     buffer_->queue_ranges(*this, std::move(ranges));
   }
 
+  uint64_t get_prefetch_capacity() const override { return buffer_->get_prefetch_capacity(); }
   size_t get_preferred_read_size() const override { return kCopySize; }
 
  private:
@@ -200,7 +201,7 @@ void ReadBuffer::start_request(Block& block, const Source& source) {
 
 void ReadBuffer::start_queued_requests() {
   while (!is_cancelled_ && !queued_blocks_.keys.empty() &&
-         unread_blocks_.byte_count < capacity_ / 2) {
+         unread_blocks_.byte_count < get_prefetch_capacity()) {
     Block& block = blocks_.at(queued_blocks_.keys.front());
     start_request(block, *block.source);
     move_block(block, unread_blocks_);

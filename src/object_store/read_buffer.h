@@ -31,6 +31,8 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
   // The source holds a reference to the buffer. A local file is read directly.
   Result<std::unique_ptr<ByteSource>> open_source(const FileInfo& file);
 
+  uint64_t get_prefetch_capacity() const { return capacity_ / 2; }
+
   // Returns whether any request is unfinished.
   bool is_fetching();
 

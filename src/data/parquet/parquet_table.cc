@@ -139,11 +139,13 @@ Status ParquetTable::prefetch_rows(std::span<const PositionRange> ranges) {
       row = group[1];
     }
   }
+  // The ranges of one call are fetched side by side, in short requests unless all of them fit.
+  const uint64_t min_size = std::min(kMinPrefetchSize, source_.get_prefetch_capacity() / 8);
   std::vector<object_store::ByteRange> byte_ranges;
   for (const auto& [group_index, rows] : rows_by_group) {
     is_prefetched_[group_index] = true;
     RETURN_IF_ERROR(append_byte_ranges(group_index, rows, byte_ranges));
-    if (!byte_ranges.empty() && byte_ranges.back().end - byte_ranges[0].begin >= kMinPrefetchSize) {
+    if (!byte_ranges.empty() && byte_ranges.back().end - byte_ranges[0].begin >= min_size) {
       source_.prefetch_ranges(std::exchange(byte_ranges, {}));
     }
   }
