@@ -30,9 +30,17 @@ void HeldInput::stop() {
 void HeldInput::reset_sequence() {
   sequence_ = 0;
   for (auto& [index, hint] : seek_hints_) hint.is_reported = false;
+  for (auto& [split_end, hint] : standby_hints_) hint.is_reported = false;
+}
+
+void HeldInput::update_standby_hint(const pb::HeldUnits::SeekHint& hint) {
+  standby_hints_.erase(hint.standby_split_end());
+  if (!hint.words().empty()) standby_hints_[hint.standby_split_end()] = {hint};
+  callbacks_.on_standby_hint(hint.unit_index(), {hint.words().begin(), hint.words().end()});
 }
 
 bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint now) {
+  for (const auto& hint : update.standby_hints()) update_standby_hint(hint);
   if (update.input_sequence() <= sequence_) return false;
   sequence_ = update.input_sequence();
   for (const auto& range : update.revoked_ranges()) release_units({range.begin(), range.end()});
@@ -92,6 +100,12 @@ bool HeldInput::holds_any_unit(protocol::UnitRange units) const {
 
 void HeldInput::add_seek_hints(pb::HeldUnits& input) {
   size_t word_count = 0;
+  for (auto& [split_end, standby] : standby_hints_) {
+    if (word_count >= kMaxReportedHintWordCount || std::exchange(standby.is_reported, true))
+      continue;
+    *input.add_seek_hints() = standby.hint;
+    word_count += standby.hint.words_size();
+  }
   for (auto entry = seek_hints_.begin();
        entry != seek_hints_.end() && word_count < kMaxReportedHintWordCount;) {
     auto& [index, hint] = *entry;
@@ -104,6 +118,7 @@ void HeldInput::add_seek_hints(pb::HeldUnits& input) {
       pb::HeldUnits::SeekHint& reported = *input.add_seek_hints();
       reported.set_unit_index(index);
       reported.mutable_words()->Assign(hint.words.begin(), hint.words.end());
+      reported.set_standby_need(callbacks_.get_standby_need(index, hint.words));
       word_count += hint.words.size();
       hint.is_reported = true;
     }

@@ -39,6 +39,11 @@ struct InputCallbacks {
   // The range may cover any parts of any assignments.
   std::function<void(protocol::UnitRange)> on_revoked;
   std::function<InputProgress()> get_progress;
+  // These two take a seek hint and the unit that it serves. An empty one ends a standby's role.
+  std::function<pb::HeldUnits::StandbyNeed(protocol::UnitIndex, const std::vector<uint64_t>&)>
+      get_standby_need = [](auto&&...) { return pb::HeldUnits::STANDBY_NONE; };
+  std::function<void(protocol::UnitIndex, const std::vector<uint64_t>&)> on_standby_hint =
+      [](auto&&...) {};
 };
 
 struct HeldRead {
@@ -64,7 +69,7 @@ class HeldInput {
   // Call when a new session with a coordinator starts.
   void reset_sequence();
 
-  // Applies the revoked ranges and the assignments. Returns whether a report is due.
+  // Applies standby hints, revoked ranges and assignments. Returns whether a report is due.
   bool handle_update(const pb::WorkerUpdate& update, base::TimePoint now);
 
   // Releases the units instead, unless all of them are assigned and unprepared.
@@ -93,6 +98,12 @@ class HeldInput {
     bool is_reported = false;
   };
 
+  struct StandbyHint {
+    pb::HeldUnits::SeekHint hint;
+    bool is_reported = true;
+  };
+
+  void update_standby_hint(const pb::HeldUnits::SeekHint& hint);
   bool holds_any_unit(protocol::UnitRange units) const;
   void add_seek_hints(pb::HeldUnits& input);
   void add_assignment(const Assignment& assignment, base::TimePoint now);
@@ -105,6 +116,7 @@ class HeldInput {
   uint64_t assignment_count_ = 0;
   protocol::RangeMap<HeldRun> runs_;
   std::map<protocol::UnitIndex, HeldHint> seek_hints_;
+  std::map<protocol::UnitIndex, StandbyHint> standby_hints_;  // By the end of the split.
   uint64_t progress_counter_ = 0;
   base::TimePoint progress_time_;
 };

@@ -33,6 +33,10 @@ constexpr size_t kFirstReadSize = 16 << 10;
 // The first line of a compressed file needs its whole first block.
 constexpr size_t kMaxFirstBlockSize = 256 << 10;
 
+// A zstd frame is slow to resume in beyond either limit. A read ahead can hide the download's time.
+constexpr std::chrono::seconds kMaxFrameTime(2);
+constexpr uint64_t kMaxStoredFrameSize = 256 << 20;
+
 // Identifies the size of inflate_state and the encoding of its Huffman tables in the loaded ISA-L.
 uint64_t get_inflate_layout_hash() {
   static const uint64_t kHash = [] {
@@ -182,11 +186,19 @@ bool ByteStream::can_resume(const pb::ByteStreamState& state) {
 
 Result<std::unique_ptr<ByteStream>> ByteStream::resume(const pb::InputFile& file,
                                                        object_store::ByteSource& source,
-                                                       const pb::ByteStreamState& state) {
+                                                       const pb::ByteStreamState& state,
+                                                       std::unique_ptr<ByteStream> earlier) {
   std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
   stream->next_offset_ = state.stored_offset();
+  uint64_t rest = state.skipped_byte_count();
+  if (state.is_slow_to_resume()) stream->frame_time_ = kMaxFrameTime;
   bool is_valid = state.stored_offset() <= file.byte_count();
-  if (state.compression() == pb::ByteStreamState::GZIP) {
+  if (earlier) {
+    SPOTPS_CHECK(earlier->precedes(state));
+    rest -= earlier->save_state().skipped_byte_count();
+    stream->next_offset_ = earlier->get_stored_offset();
+    stream->decompressor_ = std::move(earlier->decompressor_);
+  } else if (state.compression() == pb::ByteStreamState::GZIP) {
     auto decompressor = std::make_unique<GzipDecompressor>();
     is_valid &= decompressor->restore_state(state.inflate_state());
     stream->decompressor_ = std::move(decompressor);
@@ -194,7 +206,7 @@ Result<std::unique_ptr<ByteStream>> ByteStream::resume(const pb::InputFile& file
     stream->decompressor_ = std::make_unique<ZstdDecompressor>();
   }
   std::string text;
-  for (uint64_t rest = state.skipped_byte_count(); is_valid && rest > 0; rest -= text.size()) {
+  for (; is_valid && rest > 0; rest -= text.size()) {
     text.clear();
     RETURN_IF_ERROR(stream->append_to(text, std::min(rest, kMaxFirstBlockSize)).status());
     is_valid = !text.empty();
@@ -208,17 +220,31 @@ pb::ByteStreamState ByteStream::save_state() const {
   pb::ByteStreamState state;
   state.set_stored_offset(get_stored_offset());
   if (decompressor_) decompressor_->save_state(state);
+  state.set_is_slow_to_resume(state.compression() == pb::ByteStreamState::ZSTD &&
+                              (frame_time_ >= kMaxFrameTime ||
+                               get_stored_offset() - state.stored_offset() > kMaxStoredFrameSize));
   return state;
+}
+
+bool ByteStream::precedes(const pb::ByteStreamState& state) const {
+  const pb::ByteStreamState own_state = save_state();
+  return own_state.compression() == pb::ByteStreamState::ZSTD &&
+         state.compression() == pb::ByteStreamState::ZSTD &&
+         own_state.stored_offset() == state.stored_offset() &&
+         own_state.skipped_byte_count() <= state.skipped_byte_count();
 }
 
 Result<size_t> ByteStream::append_to(std::string& output, size_t byte_count) {
   output.resize(output.size() + byte_count);
   std::span<char> remaining = std::span(output).last(byte_count);
   while (!remaining.empty()) {
+    if (is_compressed() && decompressor_->is_at_frame_end) frame_time_ = {};
+    const auto start_time = std::chrono::steady_clock::now();
     if (input_.empty()) RETURN_IF_ERROR(refill_input());
     const bool is_input_exhausted = input_.empty();
     const size_t previous_size = remaining.size();
     RETURN_IF_ERROR(produce_output(remaining));
+    frame_time_ += std::chrono::steady_clock::now() - start_time;
     if (!is_input_exhausted || remaining.size() < previous_size) continue;
     if (is_compressed() && !decompressor_->is_at_frame_end) {
       return make_error(ErrorCode::kDataLoss,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <span>
 #include <string>
@@ -19,13 +20,18 @@ class ByteStream {
   // Returns false if state comes from a process with an incompatible gzip library.
   static bool can_resume(const pb::ByteStreamState& state);
   // As open, at the position of a save_state for the same file. Requires can_resume(state).
+  // If earlier is set, it must precede state, and the new stream continues its decompression.
   static Result<std::unique_ptr<ByteStream>> resume(const pb::InputFile& file,
                                                     object_store::ByteSource& source,
-                                                    const pb::ByteStreamState& state);
+                                                    const pb::ByteStreamState& state,
+                                                    std::unique_ptr<ByteStream> earlier = nullptr);
 
   ~ByteStream();
 
   pb::ByteStreamState save_state() const;
+
+  // Returns whether the stream is in the zstd frame of state, and not beyond state.
+  bool precedes(const pb::ByteStreamState& state) const;
 
   bool is_compressed() const { return decompressor_ != nullptr; }
 
@@ -50,6 +56,8 @@ class ByteStream {
   std::string input_buffer_;
   std::string_view input_;  // The unconsumed part of input_buffer_.
   uint64_t next_offset_ = 0;
+  // The time that the current frame has taken to read and to decompress.
+  std::chrono::steady_clock::duration frame_time_{0};
 };
 
 }  // namespace spotps::data

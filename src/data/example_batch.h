@@ -32,11 +32,14 @@ struct ExampleBatch {
 };
 
 class SeekIndex;
+class StandbyDecoder;
 
 struct ReaderOptions {
   bool includes_fields = false;
   // If set, readers of compressed or multiline text use and extend it. It must outlive them.
   SeekIndex* seek_index = nullptr;
+  // If set, it may have decoded up to a point of seek_index. It must outlive the readers.
+  StandbyDecoder* standby_decoder = nullptr;
 };
 
 // An error stops the read and is returned unchanged.

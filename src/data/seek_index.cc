@@ -15,6 +15,11 @@ constexpr size_t kMaxHintSize = 1 << 20;
 
 }  // namespace
 
+uint64_t hash_file(const pb::InputFile& file) {
+  return base::hash_bytes(
+      fmt::format("{} {} {}", file.location(), file.byte_count(), file.end_position()));
+}
+
 SeekIndex::SeekIndex(const SeekHint& hint) {
   if (hint.size() <= kHeaderWordCount) return;
   const std::string_view bytes(reinterpret_cast<const char*>(&hint[kHeaderWordCount]),

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "data/manifest.pb.h"
 #include "data/seek_hint.h"
 #include "data/seek_points.pb.h"
 
@@ -11,6 +12,9 @@ namespace spotps::data {
 
 // A reader records a seek point after this many bytes of text. One of gzip takes about 20 KB.
 inline constexpr uint64_t kSeekPointInterval = 64 << 20;
+
+// Returns the SeekPoint.file_hash of file.
+uint64_t hash_file(const pb::InputFile& file);
 
 // The seek points that the readers of some units share. Thread-safe.
 class SeekIndex {

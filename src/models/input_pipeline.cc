@@ -15,6 +15,7 @@
 #include "base/free_memory.h"
 #include "data/input_segments.h"
 #include "models/memory_reservation.h"
+#include "models/standby_reads.h"
 #include "object_store/http_client.h"
 #include "object_store/read_buffer.h"
 
@@ -27,6 +28,7 @@ constexpr uint64_t kBuilderEntrySize = 24;
 constexpr uint64_t kPreparedEntrySize = 8;
 constexpr uint64_t kShuffledEntrySize = 10;
 constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
+constexpr uint64_t kMaxStandbyBufferCapacity = 32 << 20;
 constexpr size_t kMaxRetainedBufferCount = 2;
 // A unit cannot be divided, so it may exceed the budget.
 constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
@@ -97,7 +99,9 @@ struct Stream {
   MemoryReservation memory;  // Of source.
   data::SeekHint seek_hint;
   std::shared_ptr<SplitBuffer> buffer = nullptr;
+  std::shared_ptr<data::StandbyDecoder> standby_decoder = nullptr;  // Must outlive source.
   std::optional<UnitSource> source = std::nullopt;
+  bool has_read_rows = false;  // Its last task has succeeded.
   bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
 };
 
@@ -146,6 +150,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     start_tasks();
   }
 
+  pb::HeldUnits::StandbyNeed get_standby_need(uint64_t unit, const data::SeekHint& hint) const {
+    const UnitInput* input = find_input(unit);
+    if (input == nullptr) return pb::HeldUnits::STANDBY_NONE;
+    if (input->is_shuffled()) return pb::HeldUnits::STANDBY_COPY;
+    const data::SeekIndex::Point point = find_resume_point(*input, unit, hint);
+    if (!point) return pb::HeldUnits::STANDBY_NONE;
+    return point->stream().is_slow_to_resume() ? pb::HeldUnits::STANDBY_DECODER
+                                               : pb::HeldUnits::STANDBY_COPY;
+  }
+
+  void follow_hint(uint64_t unit, const data::SeekHint& hint) {
+    if (const UnitInput* input = find_input(unit)) standby_reads_.follow_hint(*input, unit, hint);
+    const std::lock_guard lock(mutex_);
+    start_tasks();
+  }
+
   void remove_units(UnitRange units) {
     const std::lock_guard lock(mutex_);
     std::erase_if(urgent_ranges_, std::bind_front(ranges_overlap, units));
@@ -173,6 +193,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   void shut_down() {
     remove_units({0, UINT64_MAX});
+    standby_reads_.shut_down();
     threads_.shut_down();
     const std::lock_guard lock(mutex_);
     tasks_.clear();
@@ -202,6 +223,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   }
 
  private:
+  const UnitInput* find_input(uint64_t unit) const {
+    const auto input = std::ranges::find_if(options_.inputs, [unit](const UnitInput& candidate) {
+      return ranges_overlap(candidate.get_units(), {unit, unit + 1});
+    });
+    return input == options_.inputs.end() ? nullptr : &*input;
+  }
+
   // The functions up to open_source require mutex_.
 
   void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
@@ -247,7 +275,37 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
            });
   }
 
+  // A standby's decoder serves one source, so the streams of its split use that in turn.
+  static bool inherits_source(const Stream& stream, const Stream& previous) {
+    return previous.standby_decoder && !stream.source && !stream.is_busy &&
+           &stream.traits == &previous.traits && stream.units.get_length() > 0 &&
+           stream.units.begin >= previous.units.end &&
+           stream.traits.input.find_split(stream.units.begin).begin < previous.units.end;
+  }
+
+  void pass_finished_sources() {
+    for (size_t index = 1; index < streams_.size(); ++index) {
+      Stream& previous = *streams_[index - 1];
+      Stream& stream = *streams_[index];
+      if (previous.is_busy || previous.units.get_length() > 0 || !previous.has_read_rows ||
+          !inherits_source(stream, previous)) {
+        continue;
+      }
+      stream.standby_decoder = previous.standby_decoder;
+      stream.buffer = previous.buffer;
+      stream.source = std::exchange(previous.source, std::nullopt);
+      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
+    }
+  }
+
+  bool waits_for_source(const Stream& stream) const {
+    return !stream.source && std::ranges::any_of(streams_, [&](const auto& previous) {
+      return inherits_source(stream, *previous);
+    });
+  }
+
   void start_tasks() {
+    pass_finished_sources();
     // Freeing a stream can take long, and the caller may be the network thread.
     for (std::shared_ptr<Stream>& stream : streams_) {
       if (stream->is_busy || stream->units.get_length() > 0) continue;
@@ -267,7 +325,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
     start_urgent_streams();
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || find_urgent_range(stream->units.begin)) continue;
+      if (stream->is_busy || find_urgent_range(stream->units.begin) || waits_for_source(*stream))
+        continue;
       // An opening can take seconds, so one of later units does not delay this stream.
       const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
         return stream->source ? !task.is_opening()
@@ -285,7 +344,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   void start_urgent_streams() {
     if (urgent_ranges_.empty()) return;
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || !find_urgent_range(stream->units.begin)) continue;
+      if (stream->is_busy || !find_urgent_range(stream->units.begin) || waits_for_source(*stream))
+        continue;
       const auto is_urgent_run = [this](const Task& task) {
         return task.stream && !task.is_opening() && find_urgent_range(task.units.begin);
       };
@@ -382,7 +442,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     if (units.end < stream->units.end) divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
     if (needs_buffer) stream->buffer = make_buffer(traits, split, units);
+    stream->standby_decoder = standby_reads_.find_decoder(traits.input, units.begin);
     const data::RangeScanOptions options = {
+        .reader = {.standby_decoder = stream->standby_decoder.get()},
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};
     add_task(stream, units.begin, [=, this](Task& task) {
@@ -571,7 +633,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mutex_);
     Stream& stream = *std::exchange(task.stream, nullptr);
     stream.is_busy = false;
-    if (!task.is_cancelled && has_succeeded) {
+    stream.has_read_rows = !task.is_cancelled && has_succeeded;
+    if (stream.has_read_rows) {
       stream.units.begin = task.units.end = end_unit;
     } else if (!task.is_cancelled) {
       stream.units.end = stream.units.begin;
@@ -606,6 +669,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   // Of one run. It drops after a run with too many keys, and then recovers.
   std::atomic<uint64_t> entry_limit_;
   std::atomic<uint64_t> progress_count_ = 0;
+  StandbyReads standby_reads_{used_size_, std::min(budget_ / 4, kMaxStandbyBufferCapacity)};
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
@@ -635,6 +699,15 @@ void InputPipeline::remove_units(UnitRange units) {
 }
 
 void InputPipeline::prioritize_units(UnitRange units) { state_->prioritize_units(units); }
+
+pb::HeldUnits::StandbyNeed InputPipeline::get_standby_need(uint64_t unit,
+                                                           const data::SeekHint& hint) const {
+  return state_->get_standby_need(unit, hint);
+}
+
+void InputPipeline::follow_hint(uint64_t unit, const data::SeekHint& hint) {
+  state_->follow_hint(unit, hint);
+}
 
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 

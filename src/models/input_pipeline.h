@@ -6,6 +6,7 @@
 
 #include "models/run_builder.h"
 #include "models/unit_source.h"
+#include "protocol/messages.pb.h"
 
 namespace spotps::models {
 
@@ -40,6 +41,11 @@ class InputPipeline {
   // Prepares these few units before older ones, with one more thread and beyond the budget. Call
   // before their add_split.
   void prioritize_units(UnitRange units);
+
+  // Returns what a second worker must do with a hint for unit, to take over its split in time.
+  pb::HeldUnits::StandbyNeed get_standby_need(uint64_t unit, const data::SeekHint& hint) const;
+  // Does that as the second worker. An empty hint ends it for the split of unit.
+  void follow_hint(uint64_t unit, const data::SeekHint& hint);
 
   // Returns a number that grows while rows are decoded, or requests receive bytes or responses.
   uint64_t get_progress_count() const;

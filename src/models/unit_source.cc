@@ -23,7 +23,7 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
                                     const data::SeekHint& seek_hint) {
   UnitSource source(input, units);
   source.seek_index_ = std::make_unique<data::SeekIndex>(seek_hint);
-  options.reader = input.get_reader_options();
+  options.reader.includes_fields = input.get_reader_options().includes_fields;
   options.reader.seek_index = source.seek_index_.get();
   if (!input.is_shuffled()) {
     source.reader_ =

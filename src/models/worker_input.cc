@@ -55,7 +55,9 @@ class WorkerInput {
              },
          .on_revoked =
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
-         .get_progress = [this] { return get_progress(); }});
+         .get_progress = [this] { return get_progress(); },
+         .get_standby_need = std::bind_front(&InputPipeline::get_standby_need, &pipeline_),
+         .on_standby_hint = std::bind_front(&InputPipeline::follow_hint, &pipeline_)});
   }
 
   WorkerInput(const WorkerInput&) = delete;

@@ -31,9 +31,7 @@ int64_t get_even_length(int64_t unit_count, int64_t max_length) {
 
 // Orders workers by the time that they would take for one more assignment.
 std::optional<WorkerQueue::Priority> Scheduler::get_read_priority(const WorkerState& worker) const {
-  if (worker.read_depth == 0 || !is_available(worker) || worker.has_hung_reader()) {
-    return std::nullopt;
-  }
+  if (!can_read(worker)) return std::nullopt;
   if (has_late_read(worker)) return WorkerQueue::Priority{2, std::ssize(worker.reads)};
   if (!has_read_capacity(worker, protocol::kAllUnits.end)) {
     const base::TimePoint free_at = now_ + estimate_backlog(worker, protocol::kAllUnits.end);
@@ -266,10 +264,13 @@ protocol::UnitIndex Scheduler::find_read_end(const WorkerState& worker, UnitRang
   return std::min(units.end, split_end);
 }
 
-// Assigns the first split, part of a split or run of the unassigned units.
-void Scheduler::assign_split(WorkerState& worker, UnitRange units) {
+// Assigns the first split, part of a split or run of the unassigned units to next_worker, unless a
+// standby has decoded their split in advance.
+void Scheduler::assign_split(WorkerState& next_worker, UnitRange units) {
   const OpenUnits::Ranges& ranges = open_units_.get_ranges(kNoWorker);
   const RetryState& first_retry = ranges.find(units.begin)->value;
+  WorkerState* const standby = find_standby_decoder(units, first_retry);
+  WorkerState& worker = standby != nullptr ? *standby : next_worker;
   const bool is_retried_singly = first_retry.is_retried_singly;
   const bool is_suspect = first_retry.is_retry && failure_policy_.has_suspect(units);
   const std::optional<UnitIndex> split_end = find_split_end(units.begin);

@@ -101,7 +101,8 @@ void Scheduler::grant_prepared_backup(UnitRange units) {
     run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
     run.backup_reader_id = kNoWorker;
   }
-  if (WorkerState* reader = find_backup_worker(read_queue_, units)) {
+  WorkerState* const standby = find_standby_decoder(units, run.retry);
+  if (WorkerState* reader = standby != nullptr ? standby : find_backup_worker(read_queue_, units)) {
     run.backup_reader_id = reader->id;
     reader->backup_index = units.begin;
     assign_backup(*reader, units);

@@ -112,6 +112,7 @@ class Scheduler {
  private:
   using UnitIndex = protocol::UnitIndex;
   using UnitRange = protocol::UnitRange;
+  using StandbyReaders = std::map<WorkerId, UnitIndex>;  // With the index of each one's hint.
 
   // A search among workers or units looks at this many, which bounds an event's cost.
   static constexpr size_t kMaxCandidateCount = 64;
@@ -159,6 +160,7 @@ class Scheduler {
   // worker_choice.cc: which workers take which units.
   bool is_eligible(const WorkerState& worker) const;
   bool is_available(const WorkerState& worker) const;
+  bool can_read(const WorkerState& worker) const;
   bool has_late_read(const WorkerState& worker) const;
   bool is_preferred(const WorkerState& worker) const;
   bool has_healthier_worker(const WorkerState& worker, std::span<const UnitTask> lost_tasks) const;
@@ -209,7 +211,7 @@ class Scheduler {
                                                 std::optional<UnitRange> units);
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   void assign_units();
-  void assign_split(WorkerState& worker, UnitRange units);
+  void assign_split(WorkerState& next_worker, UnitRange units);
   void assign_backup(WorkerState& worker, UnitRange run);
   UnitIndex find_read_end(const WorkerState& worker, UnitRange units, const RetryState& retry);
   void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
@@ -225,6 +227,16 @@ class Scheduler {
   void add_read(WorkerState& worker, const ReadState& read);
   void finish_fetch(const WorkerState& worker, ReadState& read);
   void adopt_units(WorkerState& worker, UnitRange units);
+
+  // standby_readers.cc: second workers that hold the seek hints of splits.
+  void adopt_standby_hints(const WorkerState& worker, const pb::HeldUnits& input);
+  void update_standby_readers();
+  UnitIndex find_oldest_split_unit(UnitIndex split_end) const;
+  const pb::HeldUnits::SeekHint* find_standby_hint(UnitIndex split_end) const;
+  void send_standby_hint(UnitIndex split_end, const pb::HeldUnits::SeekHint& hint,
+                         StandbyReaders& readers);
+  const WorkerState* choose_standby_reader(WorkerId holder_id) const;
+  WorkerState* find_standby_decoder(UnitRange units, const RetryState& retry);
 
   // lengths.cc: the limits, and how many units a run or an assignment covers.
   uint64_t get_in_flight_limit(UnitIndex index) const;
@@ -294,6 +306,7 @@ class Scheduler {
   // The units without a winner. Each is in exactly one of open_units_ and runs_.
   protocol::RangeSet uncommitted_units_;
   SeekHints seek_hints_;
+  std::map<UnitIndex, StandbyReaders> standby_readers_;  // By the end of the split.
   OpenUnits open_units_;
   protocol::RangeMap<RunState> runs_;
   uint64_t in_flight_unit_count_ = 0;  // In all of runs_.

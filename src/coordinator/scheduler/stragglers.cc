@@ -38,6 +38,7 @@ void Scheduler::tick(base::TimePoint now) {
     check_for_hung_reads();
     request_server_probes();
     reserve_interrupted_runs();
+    update_standby_readers();
   }
 }
 

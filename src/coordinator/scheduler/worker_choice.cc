@@ -6,12 +6,6 @@
 namespace spotps::coordinator {
 namespace {
 
-bool has_attempt(const WorkerState& worker, protocol::UnitRange units) {
-  return std::ranges::any_of(worker.attempts, [units](const AttemptState& attempt) {
-    return attempt.units == units && !attempt.is_reserved;
-  });
-}
-
 bool has_late_attempt(const WorkerState& worker) {
   return std::ranges::any_of(worker.attempts, &AttemptState::is_late);
 }
@@ -33,6 +27,10 @@ bool Scheduler::is_eligible(const WorkerState& worker) const {
 bool Scheduler::is_available(const WorkerState& worker) const {
   return !worker.is_draining && !worker.is_silent && !worker.is_stalled &&
          !worker.has_aborted_attempt && now_ >= worker.suspended_until;
+}
+
+bool Scheduler::can_read(const WorkerState& worker) const {
+  return worker.read_depth > 0 && is_available(worker) && !worker.has_hung_reader();
 }
 
 bool Scheduler::has_late_read(const WorkerState& worker) const {
@@ -99,7 +97,7 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
   }
   if (fixed_assignment_) return true;
   const auto can_retry = [&](const WorkerState* candidate) {
-    return candidate != nullptr && is_preferred(*candidate) && !has_attempt(*candidate, units);
+    return candidate != nullptr && is_preferred(*candidate) && !candidate->has_attempt(units);
   };
   const auto is_candidate = [&](const WorkerState* candidate) {
     return can_retry(candidate) && !retry.avoids_worker(candidate->id);
@@ -173,7 +171,7 @@ WorkerState* Scheduler::find_backup_worker(const WorkerQueue& queue, UnitRange u
   for (const auto& [key, worker] : queue) {
     const auto* run = runs_.find(worker->backup_index);
     const bool prepares_backup = run != nullptr && run->value.backup_reader_id == worker->id;
-    if (!prepares_backup && !has_attempt(*worker, units) && !has_late_attempt(*worker) &&
+    if (!prepares_backup && !worker->has_attempt(units) && !has_late_attempt(*worker) &&
         units.size() <= worker->max_run_length &&
         accepts_units(*worker, units, runs_.at(units.begin).retry)) {
       return worker;
@@ -203,9 +201,8 @@ void Scheduler::release_held_suspects() {
 void Scheduler::update_preferred_workers() {
   preferred_worker_ids_.clear();
   for (const auto& [worker_id, worker] : workers_) {
-    const bool can_read = worker.read_depth > 0 && !worker.has_hung_reader();
     if (is_eligible(worker) && is_available(worker) && is_preferred(worker) &&
-        (can_read || !requires_preparation())) {
+        (can_read(worker) || !requires_preparation())) {
       preferred_worker_ids_.push_back(worker_id);
       if (preferred_worker_ids_.size() == kMaxCandidateCount) break;
     }

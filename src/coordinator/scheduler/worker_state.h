@@ -149,6 +149,12 @@ struct WorkerState {
     return attempt == attempts.end() ? nullptr : &*attempt;
   }
 
+  bool has_attempt(protocol::UnitRange units) const {
+    return std::ranges::any_of(attempts, [units](const AttemptState& attempt) {
+      return attempt.units == units && !attempt.is_reserved;
+    });
+  }
+
   bool is_computing() const {
     return has_aborted_attempt ||
            (find_pull() == nullptr &&

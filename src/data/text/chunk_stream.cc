@@ -22,8 +22,9 @@ Result<std::unique_ptr<ChunkStream>> ChunkStream::open(const pb::InputFile& file
 Result<std::unique_ptr<ChunkStream>> ChunkStream::resume(const pb::InputFile& file,
                                                          object_store::ByteSource& source,
                                                          const pb::SeekPoint& point,
-                                                         RowDelimiter delimiter) {
-  ASSIGN_OR_RETURN(auto bytes, ByteStream::resume(file, source, point.stream()));
+                                                         RowDelimiter delimiter,
+                                                         std::unique_ptr<ByteStream> earlier) {
+  ASSIGN_OR_RETURN(auto bytes, ByteStream::resume(file, source, point.stream(), std::move(earlier)));
   std::unique_ptr<ChunkStream> stream(new ChunkStream(file, std::move(bytes), delimiter));
   stream->line_number_ = point.line_number();
   stream->incomplete_row_ = point.row_prefix();

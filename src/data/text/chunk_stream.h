@@ -32,11 +32,12 @@ class ChunkStream {
                                                    object_store::ByteSource& source,
                                                    uint64_t data_offset, RowDelimiter delimiter);
 
-  // As open, at a result of save_point for the same file.
+  // As open, at a result of save_point for the same file. See ByteStream::resume for earlier.
   static Result<std::unique_ptr<ChunkStream>> resume(const pb::InputFile& file,
                                                      object_store::ByteSource& source,
                                                      const pb::SeekPoint& point,
-                                                     RowDelimiter delimiter);
+                                                     RowDelimiter delimiter,
+                                                     std::unique_ptr<ByteStream> earlier);
 
   // Returns the start of the next chunk, without the file's hash and the row counts.
   pb::SeekPoint save_point() const;

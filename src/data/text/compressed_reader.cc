@@ -3,8 +3,8 @@
 #include <optional>
 #include <utility>
 
-#include "base/hash.h"
 #include "data/seek_index.h"
+#include "data/standby_decoder.h"
 #include "data/stored_batch.h"
 #include "data/text/chunk_stream.h"
 #include "data/text/text_header.h"
@@ -29,9 +29,7 @@ class CompressedReader final : public FileReader {
  public:
   explicit CompressedReader(OpenFile file)
       : file_(std::move(file)),
-        file_hash_(
-            base::hash_bytes(fmt::format("{} {} {}", file_.entry.location(),
-                                         file_.entry.byte_count(), file_.entry.end_position()))),
+        file_hash_(hash_file(file_.entry)),
         delimiter_(make_file_delimiter(file_)),
         decoder_(file_.manifest.schema(), file_.layout, file_.manifest.label_type(), delimiter_,
                  file_.options) {}
@@ -78,7 +76,12 @@ class CompressedReader final : public FileReader {
         byte_ranges_.push_back(bytes);
       byte_ranges_.back().end = std::max(byte_ranges_.back().end, bytes.end);
     }
-    prefetch_bytes();
+    SeekIndex::Point first_point;
+    if (row_count > 0 && !ranges.empty()) {
+      ASSIGN_OR_RETURN(const uint64_t row, find_row(ranges[0].begin));
+      first_point = find_point(row);
+    }
+    prefetch_bytes(claim_start_offset(first_point));
     return {};
   }
 
@@ -175,7 +178,18 @@ class CompressedReader final : public FileReader {
     pass_.text_size = 0;
   }
 
-  void prefetch_bytes(uint64_t min_offset = 0) {
+  // Returns the first stored byte that a pass from point needs, which may be null. Takes over a
+  // standby's stream for that pass.
+  uint64_t claim_start_offset(const SeekIndex::Point& point) {
+    if (standby_stream_ && !(point && standby_stream_->precedes(point->stream())))
+      standby_stream_.reset();
+    if (!point) return 0;
+    if (!standby_stream_ && file_.options.standby_decoder != nullptr)
+      standby_stream_ = file_.options.standby_decoder->take_stream(file_.entry, point->stream());
+    return standby_stream_ ? standby_stream_->get_stored_offset() : point->stream().stored_offset();
+  }
+
+  void prefetch_bytes(uint64_t min_offset) {
     for (const auto [begin, end] : byte_ranges_)
       file_.source->prefetch_ranges({{std::max(begin, min_offset), end}});
   }
@@ -185,9 +199,9 @@ class CompressedReader final : public FileReader {
              .bad_row_count = point->bad_row_count(),
              .is_resumed = true,
              .point = point};
-    prefetch_next_bytes(point->stream().stored_offset());
+    prefetch_next_bytes(claim_start_offset(point));
     ASSIGN_OR_RETURN(pass_.stream,
-                     ChunkStream::resume(file_.entry, *file_.source, *point, delimiter_));
+                     ChunkStream::resume(file_.entry, *file_.source, *point, delimiter_, std::move(standby_stream_)));
     return {};
   }
 
@@ -198,7 +212,7 @@ class CompressedReader final : public FileReader {
   // Starts at the last seek point before row, or else at the file's start.
   Status start_pass(uint64_t row) {
     const SeekIndex::Point point = find_point(row);
-    prefetch_bytes(point ? point->stream().stored_offset() : 0);
+    prefetch_bytes(claim_start_offset(point));
     if (point) return resume_pass(point);
     pass_ = {};
     ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
@@ -235,6 +249,7 @@ class CompressedReader final : public FileReader {
   const RowDelimiter delimiter_;
   TextDecoder decoder_;
   std::vector<object_store::ByteRange> byte_ranges_ = {{0, UINT64_MAX}};  // To be prefetched.
+  std::unique_ptr<ByteStream> standby_stream_;  // Until the next pass starts.
   Pass pass_;
   std::optional<uint64_t> row_count_;
   std::vector<uint32_t> row_offsets_;

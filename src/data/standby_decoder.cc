@@ -1,0 +1,43 @@
+#include "data/standby_decoder.h"
+
+namespace spotps::data {
+namespace {
+
+constexpr uint64_t kStepSize = 4 << 20;  // Of text. take_stream waits for at most one step.
+constexpr uint64_t kRequestSize = 2 << 20;
+
+}  // namespace
+
+void StandbyDecoder::cancel_decoding() {
+  is_suspended_ = true;
+  buffer_->cancel_reads();
+}
+
+Status StandbyDecoder::advance_to(const pb::ByteStreamState& state) {
+  while (!is_suspended_) {
+    const std::lock_guard lock(mutex_);
+    if (!source_) {
+      ASSIGN_OR_RETURN(source_, open_input_file(file_, buffer_.get()));
+    }
+    if (stream_ && !stream_->precedes(state)) stream_.reset();
+    const uint64_t text_offset = stream_ ? stream_->save_state().skipped_byte_count() : 0;
+    if (text_offset == state.skipped_byte_count()) break;
+    const uint64_t offset = stream_ ? stream_->get_stored_offset() : state.stored_offset();
+    const uint64_t end = offset + source_->get_prefetch_capacity();
+    source_->prefetch_ranges({{offset, end - end % kRequestSize}});
+    pb::ByteStreamState step = state;
+    step.set_skipped_byte_count(std::min(text_offset + kStepSize, state.skipped_byte_count()));
+    ASSIGN_OR_RETURN(stream_, ByteStream::resume(file_, *source_, step, std::move(stream_)));
+  }
+  return {};
+}
+
+std::unique_ptr<ByteStream> StandbyDecoder::take_stream(const pb::InputFile& file,
+                                                        const pb::ByteStreamState& state) {
+  if (&file != &file_) return nullptr;
+  is_suspended_ = true;
+  const std::lock_guard lock(mutex_);
+  return stream_ && stream_->precedes(state) ? std::move(stream_) : nullptr;
+}
+
+}  // namespace spotps::data
