@@ -49,10 +49,14 @@ uint64_t measure_rlimit(const std::string& root_directory, int resource, const c
 
 }  // namespace
 
-uint64_t measure_free_memory(const std::string& root_directory) {
+uint64_t measure_shared_free_memory(const std::string& root_directory) {
   const auto available_kibibytes = read_number(root_directory + "/proc/meminfo", "MemAvailable:");
   return std::min({available_kibibytes ? *available_kibibytes << 10 : kUnlimitedBytes,
-                   measure_cgroups(root_directory),
+                   measure_cgroups(root_directory)});
+}
+
+uint64_t measure_free_memory(const std::string& root_directory) {
+  return std::min({measure_shared_free_memory(root_directory),
                    measure_rlimit(root_directory, RLIMIT_AS, "VmSize:"),
                    measure_rlimit(root_directory, RLIMIT_DATA, "VmData:")});
 }

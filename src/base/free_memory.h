@@ -10,4 +10,7 @@ namespace spotps::base {
 // free, and swap space does not. root_directory contains proc/ and sys/.
 uint64_t measure_free_memory(const std::string& root_directory = "");
 
+// As measure_free_memory, without the two limits that each process has for itself.
+uint64_t measure_shared_free_memory(const std::string& root_directory = "");
+
 }  // namespace spotps::base

@@ -1,5 +1,6 @@
 #include "models/input_pipeline.h"
 
+#include <absl/strings/numbers.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -12,6 +13,7 @@
 #include <set>
 
 #include "base/background_threads.h"
+#include "base/environment.h"
 #include "base/free_memory.h"
 #include "data/input_segments.h"
 #include "models/memory_reservation.h"
@@ -38,12 +40,21 @@ constexpr std::chrono::seconds kRetryTimeout(3);
 // Gives an attempt three quarters of a core that it shares with a preparing thread.
 constexpr int kNicenessIncrement = 5;
 
+// Returns the bytes that `spotps train` leaves to each of its workers, or else UINT64_MAX.
+uint64_t read_memory_share() {
+  constexpr uint64_t kMinShare = 16 << 20;
+  uint64_t share = 0;
+  return absl::SimpleAtoi(base::get_environment_value({"SPOTPS_INPUT_MEMORY_SHARE"}), &share)
+             ? std::max(share, kMinShare)
+             : UINT64_MAX;
+}
+
 // A worker with fewer threads than cores probably shares its machine with other workers.
 uint64_t choose_default_budget(uint32_t thread_count) {
   constexpr uint64_t kMinSharedBudget = 2ULL << 30;  // Holds a shuffled split.
   const uint64_t byte_count = base::measure_free_memory() / 2;
-  return std::min(byte_count,
-                  std::max(byte_count * thread_count / base::get_cpu_count(), kMinSharedBudget));
+  return std::min({byte_count, read_memory_share(),
+                   std::max(byte_count * thread_count / base::get_cpu_count(), kMinSharedBudget)});
 }
 
 bool ranges_overlap(UnitRange first, UnitRange second) {
@@ -136,7 +147,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                                : choose_default_budget(options_.thread_count)),
         max_entry_count_(std::clamp<uint64_t>(
             budget_ / 3 / (kBuilderEntrySize + kPreparedEntrySize), 1, kMaxRunEntryCount)),
-        entry_limit_(max_entry_count_) {}
+        entry_limit_(max_entry_count_) {
+    spdlog::debug("the input memory is {} MiB", budget_ >> 20);
+  }
 
   void add_split(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
     const std::lock_guard lock(mutex_);

@@ -7,6 +7,7 @@
 
 #include "base/background_threads.h"
 #include "base/file_system.h"
+#include "base/free_memory.h"
 #include "etcd/member_addresses.h"
 #include "net/tcp_transport.h"
 
@@ -89,6 +90,7 @@ class NodeDescriber {
     NodeDescription node = describe_node("worker", index, machine_count + index);
     const std::string name = fmt::format("worker-{}", index);
     node.environment["SPOTPS_WORKER_NAME"] = name;
+    node.environment["SPOTPS_INPUT_MEMORY_SHARE"] = std::to_string(input_memory_share_);
     if (!options_.worker_command.empty()) {
       // bash executes a simple command without forking, so the worker itself has the listed PID.
       const char* shell = std::filesystem::exists("/bin/bash") ? "/bin/bash" : "/bin/sh";
@@ -123,6 +125,9 @@ class NodeDescriber {
   const std::string executable_;
   const std::vector<std::string> coordinator_addresses_;
   const std::string coordinator_list_;
+  // Each worker inherits its own RLIMIT_AS and RLIMIT_DATA, so those are not divided.
+  const uint64_t input_memory_share_ =
+      base::measure_shared_free_memory() / 2 / std::max(options_.worker_count, 1U);
 };
 
 }  // namespace
