@@ -1,24 +1,20 @@
 # 100 workers on one machine exhaust 32 GiB on remote Parquet
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** a reading of the journal (K28)
 - **Test:** `tests/cluster/test_reassignment.py::test_train_divides_the_input_memory_among_its_workers`
-- **Known issue:** Each worker's default input memory is half of the machine's, so many workers on one machine can exhaust it on remote Parquet.
 
-Reproduced at a quarter of the size, with `benchmarks/scheduling/run remote-revocations --workers 24 --servers 2` on
-4 shared cores, once for each build. The total is the anonymous memory of all processes, the mock store included.
+With `benchmarks/scheduling/run remote-revocations --workers 24 --servers 2`, each worker took 189 to 500 MiB, which
+would be 25 to 29 GiB for 100. Each one's default budget was at least 2 GiB, so nothing bounded the sum.
 
-| Build | Peak of each worker | Total | Stopped |
-|---|---|---|---|
-| ff7886e | 189 to 317 MiB | 8.4 GiB | after 75 s |
-| f81d6a9 | 205 to 500 MiB | 10 GiB | at that limit, after 20 s |
+`train` now divides half of the memory that the machine and its control groups have free, and passes each worker its
+share in `SPOTPS_INPUT_MEMORY_SHARE`. That caps the default, also of custom workers. An earlier division was withdrawn
+because it divided `ulimit`'s limits too, which each process has for itself; the test covers that case. It now reads each
+worker's budget from its log, instead of an option from one command line, and allows half of the machine instead of all.
 
-The mean peaks, 257 and 298 MiB, would be 25 and 29 GiB for 100 workers. One run each does not show whether the
-builds differ. Cause, from reading: each worker's default budget is half of the memory that it may use, and `train`
-passes no `--input-memory-mib`, so nothing bounds the sum. Dividing the budget is not yet tried. It would not be a
-bound either, because the oldest two runs and one decoder may exceed a budget.
+The benchmark was not run again. A worker also needs memory beyond its budget, and separately started workers do not
+know of each other.
 
-Letting `train` divide `measure_free_memory()` among its workers was tried, and withdrawn: that figure includes the limits of
-one process, so under `ulimit` each worker would get far too little.
+**Cost:** a share under 2 GiB cannot hold the largest shuffled split, which is then read more than once.

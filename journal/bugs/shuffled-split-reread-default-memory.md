@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_gzip_object_is_replaced_in_time` (expected to fail)
+- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd)
 - **Known issue:** With several GB of shuffled remote zstd, or of gzip that is sorted by label, a lost worker's unit can start again after more than 10 s.
 
 A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.
@@ -15,7 +15,10 @@ the next reader skips the text between them. The original script's wait is 5.7 s
 Still open, from reading: a zstd frame has no seek points inside it, and a hint omits points beyond 1 MiB, which
 the 256 stripes of input that is sorted by label can exceed.
 
-The cluster test withholds the object's first quarter for 11 s. Every shuffled unit has rows there, so
-no new worker can pass it. It stays until a test as strict replaces it: the unit test has no kill, coordinator or deadline.
+A standby, as in time order, would have to scan and hold each such split at the same time as its reader, since a unit's
+ranges lie before and after each other. That doubles the scans and the memory, and is not implemented.
+
+The earlier cluster test withheld the object's first quarter, where every one of its units had rows, so no system could
+pass it. Its replacement has the same kill and limit, and withholds all but 40% of the bytes, which a read from the start exceeds.
 
 **Cost:** see that fix.

@@ -173,7 +173,9 @@ ByteStream::~ByteStream() = default;
 Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file,
                                                      object_store::ByteSource& source) {
   std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
+  const auto start_time = std::chrono::steady_clock::now();
   RETURN_IF_ERROR(stream->refill_input());
+  stream->frame_time_ = std::chrono::steady_clock::now() - start_time;
   stream->decompressor_ = select_decompressor(stream->input_);
   if (stream->is_compressed()) source.prefetch_ranges({{0, kMaxFirstBlockSize}});
   return stream;

@@ -98,8 +98,8 @@ class MultiFileReader final : public ExampleReader {
     const uint64_t max_byte_count =
         std::min(kMaxOpenByteCount, buffer_ ? 2 * buffer_->get_prefetch_capacity() : UINT64_MAX);
     uint64_t byte_count = 0;
-    for (size_t count = 0;
-         entry != announced_files_.end() && count < kMaxOpenFileCount && byte_count < max_byte_count;
+    for (size_t count = 0; entry != announced_files_.end() && count < kMaxOpenFileCount &&
+                           byte_count < max_byte_count;
          ++entry, ++count) {
       const std::vector<PositionRange>& ranges = entry->second.ranges;
       // An open Parquet file holds its footer, which grows with the file.

@@ -1,5 +1,7 @@
 #include "data/standby_decoder.h"
 
+#include "data/seek_index.h"
+
 namespace spotps::data {
 namespace {
 
@@ -23,7 +25,7 @@ Status StandbyDecoder::advance_to(const pb::ByteStreamState& state) {
     const uint64_t text_offset = stream_ ? stream_->save_state().skipped_byte_count() : 0;
     if (text_offset == state.skipped_byte_count()) break;
     const uint64_t offset = stream_ ? stream_->get_stored_offset() : state.stored_offset();
-    const uint64_t end = offset + source_->get_prefetch_capacity();
+    const uint64_t end = offset + buffer_->get_prefetch_capacity();
     source_->prefetch_ranges({{offset, end - end % kRequestSize}});
     pb::ByteStreamState step = state;
     step.set_skipped_byte_count(std::min(text_offset + kStepSize, state.skipped_byte_count()));
@@ -34,7 +36,7 @@ Status StandbyDecoder::advance_to(const pb::ByteStreamState& state) {
 
 std::unique_ptr<ByteStream> StandbyDecoder::take_stream(const pb::InputFile& file,
                                                         const pb::ByteStreamState& state) {
-  if (&file != &file_) return nullptr;
+  if (hash_file(file) != hash_file(file_)) return nullptr;
   is_suspended_ = true;
   const std::lock_guard lock(mutex_);
   return stream_ && stream_->precedes(state) ? std::move(stream_) : nullptr;

@@ -113,7 +113,7 @@ struct Stream {
   std::shared_ptr<data::StandbyDecoder> standby_decoder = nullptr;  // Must outlive source.
   std::optional<UnitSource> source = std::nullopt;
   bool has_read_rows = false;  // Its last task has succeeded.
-  bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
+  bool is_busy = false;        // A task opens source, or reads the units that end at units.begin.
 };
 
 struct PooledBuilder {
@@ -297,16 +297,16 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   }
 
   void pass_finished_sources() {
-    for (size_t index = 1; index < streams_.size(); ++index) {
-      Stream& previous = *streams_[index - 1];
-      Stream& stream = *streams_[index];
-      if (previous.is_busy || previous.units.get_length() > 0 || !previous.has_read_rows ||
-          !inherits_source(stream, previous)) {
+    for (const std::shared_ptr<Stream>& previous : streams_) {
+      if (previous->is_busy || previous->units.get_length() > 0 || !previous->has_read_rows)
         continue;
-      }
-      stream.standby_decoder = previous.standby_decoder;
-      stream.buffer = previous.buffer;
-      stream.source = std::exchange(previous.source, std::nullopt);
+      const auto next = std::ranges::find_if(
+          streams_, [&](const auto& stream) { return inherits_source(*stream, *previous); });
+      if (next == streams_.end()) continue;
+      Stream& stream = **next;
+      stream.standby_decoder = previous->standby_decoder;
+      stream.buffer = previous->buffer;
+      stream.source = std::exchange(previous->source, std::nullopt);
       stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
     }
   }
@@ -455,7 +455,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     if (units.end < stream->units.end) divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
     if (needs_buffer) stream->buffer = make_buffer(traits, split, units);
-    stream->standby_decoder = standby_reads_.find_decoder(traits.input, units.begin);
+    // An ordinary part of the split leaves the decoder at the oldest part.
+    if (find_urgent_range(units.begin))
+      stream->standby_decoder = standby_reads_.find_decoder(traits.input, units.begin);
     const data::RangeScanOptions options = {
         .reader = {.standby_decoder = stream->standby_decoder.get()},
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,

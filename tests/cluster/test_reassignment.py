@@ -6,12 +6,12 @@ import random
 import re
 import signal
 import sys
+import threading
 import time
-from pathlib import Path
 
 import pytest
 
-from harness import make_command, read_trace_events, wait_until
+from harness import DEFAULT_TIMEOUT_SECONDS, make_command, read_trace_events, wait_until
 from input_files import check_feature_counts
 from integer_job import make_job_arguments
 from parquet_files import write_parquet_files
@@ -27,6 +27,15 @@ with spotps.Worker() as worker:
     while unit := worker.next_unit():
         unit.fail("the unit's input is unavailable")
 """
+TIMED_WORKER_SCRIPT = """
+import sys, time
+import spotps
+with spotps.Worker() as worker:
+    while unit := worker.next_unit():
+        print("unit started", flush=True)
+        time.sleep(float(sys.argv[1]))
+        unit.push()
+"""
 # Its third unit creates the file sys.argv[1], and lasts for as long as that exists.
 HANGING_WORKER_SCRIPT = """
 import pathlib, sys, time
@@ -41,30 +50,6 @@ with spotps.Worker() as worker:
                 time.sleep(0.5)
         unit.push()
 """
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a compressed object is read again from its start")
-@pytest.mark.parametrize("order", ["shuffle"])
-def test_lost_reader_of_a_long_gzip_object_is_replaced_in_time(server, start_job,  # noqa: F811
-                                                               order):
-    contents = gzip.compress(make_libsvm_text(100_000)[0], 1)
-    server.put_object("/bucket/clicks", contents)
-    train = start_job("--order", order, "--compute-time-ms", 20)
-    (reader,) = train.start_workers(1)
-    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
-    # Stands for an object so large that reading its first quarter outlasts the deadline.
-    available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
-
-    def delay_first_quarter(request):
-        if int(request.headers["Range"].removeprefix("bytes=").split("-")[0]) < len(contents) / 4:
-            time.sleep(max(available_time - time.monotonic(), 0))
-    server.select_request_fault = delay_first_quarter
-    reader.kill()
-    train.start_workers(1)
-    target = train.wait_for_status(bool)["committed_unit_count"] + 10
-    train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
-    assert time.monotonic() < available_time - 1
 
 
 def put_long_object(storage_server, compress, repeat_count):
@@ -84,29 +69,110 @@ def get_first_offset(request):
     return int(request.headers["Range"].removeprefix("bytes=").split("-")[0])
 
 
-@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
-    compress_with_zstd, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                                reason="a zstd frame is read from its start"))])
-def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
-                                                          compress):
-    rows = put_long_object(server, compress, 25)
-    object_size = len(server.objects["/bucket/clicks"][0])
-    train = start_job("--order", "time", "--compute-time-ms", 20)
-    (reader,) = train.start_workers(1)
-    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+def check_takeover(storage_server, train, lose_reader):
+    """Calls lose_reader, and checks that the job goes on in time without the object's start."""
+    object_size = len(storage_server.objects["/bucket/clicks"][0])
     # Stands for an object so large that reading its first quarter outlasts the deadline.
     available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
 
     def delay_first_quarter(request):
         if "Range" in request.headers and get_first_offset(request) < object_size / 4:
             time.sleep(max(available_time - time.monotonic(), 0))
-    server.select_request_fault = delay_first_quarter
-    reader.kill()
-    train.start_workers(1)
-    target = train.wait_for_status(bool)["committed_unit_count"] + 10
+    storage_server.select_request_fault = delay_first_quarter
+    lose_reader()
+    status = train.wait_for_status(bool)
+    target = min(status["committed_unit_count"] + 10, status["total_unit_count"])
     train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
     assert time.monotonic() < available_time - 1
+
+
+def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job):  # noqa: F811
+    rows = put_long_object(server, compress_with_gzip, 25)
+    train = start_job("--order", "time", "--compute-time-ms", 20)
+    (reader,) = train.start_workers(1)
+    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+    check_takeover(server, train, lambda: (reader.kill(), train.start_workers(1)))
     check_feature_counts(train, count_keys(rows))
+
+
+def test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time(server, start_job,  # noqa: F811
+                                                                  start_spotps):
+    rows = put_long_object(server, compress_with_zstd, 40)
+    object_size = len(server.objects["/bucket/clicks"][0])
+    train = start_job("--order", "time")
+    is_reader_lost = threading.Event()
+    start_time = None
+
+    def delay_start_and_end(request):
+        nonlocal start_time
+        start_time = start_time or time.monotonic()
+        time.sleep(max(start_time + 2.5 - time.monotonic(), 0))  # Makes the frame slow.
+        if get_first_offset(request) > object_size * 0.6:
+            is_reader_lost.wait(DEFAULT_TIMEOUT_SECONDS)
+    server.select_request_fault = delay_start_and_end
+    workers = []
+    for _ in range(2):
+        workers.append(start_spotps(
+            "worker", "--coordinators", train.get_coordinators(), "--input-memory-mib", 16,
+            environment=make_environment(server.url, SPDLOG_LEVEL="debug")))
+        train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+    # The second seek point, at 42%, is the first with 9 digits.
+    workers.remove(wait_until(lambda: next(
+        (worker for worker in workers
+         if re.search(r"standby decoding to byte \d{9}", worker.read_log())), None)))
+    check_takeover(server, train, lambda: (workers[0].kill(), is_reader_lost.set()))
+    check_feature_counts(train, count_keys(rows))
+
+
+@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
+    compress_with_zstd, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                                reason="a zstd frame is read from its start"))])
+def test_lost_shuffled_unit_of_a_long_object_starts_in_time(server, start_train,  # noqa: F811
+                                                            start_process, tmp_path, compress):
+    generator = random.Random(1)
+    text = "".join(f"{row % 2} {row}:1 # {generator.randbytes(400).hex()}{'x' * 3200}\n"
+                   for row in range(2000)).encode()
+    # The frame must be one, but gzip members are cheaper to repeat than to compress.
+    contents = compress(text) * 64 if compress is compress_with_gzip else compress(text * 64)
+    server.put_object("/bucket/clicks", contents)
+    # A clock has 256 blocks, so each unit has two.
+    train = start_train("--model=custom", "--table=counts:int64:1:add", "--order=shuffle",
+                        "--data=s3://bucket/clicks", "--partitions=128", "--workers=0",
+                        "--servers=2", environment=make_environment(server.url))
+    environment = make_environment(server.url, SPOTPS_COORDINATORS=train.get_coordinators())
+
+    def start_worker(compute_seconds):
+        return start_process([sys.executable, "-c", TIMED_WORKER_SCRIPT, str(compute_seconds)],
+                             environment)
+    reader = start_worker(600)
+    wait_until(lambda: "unit started" in reader.read_log())
+    # Stands for an object so large that the store sends only 40% of it within the deadline.
+    available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
+    record_request, server.requests = server.select_request_fault, []
+
+    def limit_bytes(request):
+        record_request(request)
+        if sum(size for _, size in server.requests) > len(contents) * 0.4:
+            time.sleep(max(available_time - time.monotonic(), 0))
+    server.select_request_fault = limit_bytes
+    reader.kill()
+    start_worker(0)
+    train.wait_for_status(lambda status: status["committed_unit_count"] > 0)
+    assert time.monotonic() < available_time - 1
+
+
+def test_scan_with_little_memory_fetches_small_row_groups_whole(server, start_job,  # noqa: F811
+                                                                tmp_path):
+    generator = random.Random(1)
+    rows = range(100_000)
+    columns = {"label": [row % 2 for row in rows],
+               "user": [generator.randbytes(64).hex() for _ in rows]}
+    write_parquet_files((tmp_path / "table", columns, {"row_group_size": 4000}))
+    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    train = start_job("--order", "shuffle")
+    train.start_workers(1, "--input-memory-mib", 16)
+    train.wait_for_success()
+    assert sum(size for _, size in server.requests) / len(server.requests) > 200_000
 
 
 def test_shuffled_narrow_rows_stay_within_the_input_memory(server, start_job,  # noqa: F811
@@ -236,13 +302,22 @@ def test_failover_does_not_restart_the_outage_timeout(start_spotps, start_proces
     cluster.wait_for_status(lambda status: status["phase"] == "paused")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="each worker's default input memory is half of the machine's")
-def test_train_divides_the_input_memory_among_its_workers(start_train):
-    train = start_train(*make_job_arguments(100_000, 200))
-    train.wait_for_commits()
-    pid = train.get_process("worker", 0)["pid"]
-    limit = re.search(r"--input-memory-mib[=\0](\d+)", Path(f"/proc/{pid}/cmdline").read_text())
-    machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    worker_count = len(train.get_processes("worker"))
-    assert limit and worker_count * int(limit[1]) * MIB <= machine_bytes
+@pytest.mark.parametrize("data_limit_mib", [None, 2048])
+def test_train_divides_the_input_memory_among_its_workers(start_process, tmp_path, data_limit_mib):
+    worker_count = 4
+    limit_command = ["prlimit", f"--data={data_limit_mib * MIB}"] if data_limit_mib else []
+    command = make_command(["train", "--data=synthetic:rows=100000", "--model=integer",
+                            "--compute-time-ms=60000", f"--workers={worker_count}", "--servers=2",
+                            "--output", tmp_path / "out"])
+    # With one core, each worker has as many threads as if it were alone on the machine.
+    start_process(["taskset", "-c", str(min(os.sched_getaffinity(0))), *limit_command, *command],
+                  {"SPDLOG_LEVEL": "debug"})
+
+    def read_budgets():
+        text = "".join(path.read_text() for path in tmp_path.glob("out/logs/worker-*.log"))
+        budgets = list(map(int, re.findall(r"the input memory is (\d+) MiB", text)))
+        return budgets if len(budgets) == worker_count else None
+    budgets_mib = wait_until(read_budgets)
+    assert sum(budgets_mib) * MIB <= os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2
+    if data_limit_mib:  # Each process has that limit for itself.
+        assert min(budgets_mib) > data_limit_mib / 2 / worker_count

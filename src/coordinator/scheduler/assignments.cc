@@ -294,7 +294,9 @@ void Scheduler::assign_split(WorkerState& next_worker, UnitRange units) {
   set_assignee(worker, units, run_length);
   read_limit_.record_request(fetch_count_, now_);
   const RetryState& retry = open_units_.get_ranges(worker.id).find(units.begin)->value;
-  send_assignment(worker, units, run_length, retry.aborted_end);
+  // A standby gives its decoder only to urgent units.
+  const UnitIndex min_urgent_end = units.begin + (standby != nullptr ? 1 : 0);
+  send_assignment(worker, units, run_length, std::max(retry.aborted_end, min_urgent_end));
 }
 
 // The same read serves the interrupted units that follow, as after a worker's silence.

@@ -107,7 +107,7 @@ class FailurePolicy {
     // This group omits workers that may be the cause of their own departure.
     uint32_t loss_count = 0;
     Exposure fleet_exposure_at_first_loss;  // Negative if that preceded this term.
-    double lost_attempt_seconds = 0;  // After the first loss.
+    double lost_attempt_seconds = 0;        // After the first loss.
   };
 
   void record_unit_failure(const UnitTask& task, pb::FailureKind kind, UnitHistory& history,

@@ -16,7 +16,12 @@ void Scheduler::reserve_interrupted_runs() {
   if (requires_preparation() || fixed_assignment_ || has_failed_ || !pause_reason_.empty()) return;
   for (const UnitIndex index : std::vector(backup_requests_.begin(), backup_requests_.end())) {
     const auto& [units, run] = *runs_.find(index);
-    if (!needs_owner(run.retry, now_)) continue;
+    // An attempt that may still finish is not worth a backup that starts this late.
+    WorkerState& late_worker = workers_.at(leases_.at(run.attempt_ids.back()).worker_id);
+    const Prediction prediction = timing_.predict_finish(
+        late_worker, *late_worker.find_attempt(run.attempt_ids.back()), now_);
+    if (!needs_owner(run.retry, now_) || prediction.remaining_time != Prediction::kInfinite)
+      continue;
     WorkerState* owner = find_busy_owner(units, run.retry);
     if (owner == nullptr) break;
     grant_attempt(*owner, units, /*is_reserved=*/true);
@@ -25,7 +30,8 @@ void Scheduler::reserve_interrupted_runs() {
   while (const auto* entry = open_units_.get_ranges(kNoWorker).find_next(index)) {
     index = entry->units.end;
     if (!needs_owner(entry->value, now_)) continue;
-    WorkerState* owner = find_busy_owner({entry->units.begin, entry->units.begin + 1}, entry->value);
+    WorkerState* owner =
+        find_busy_owner({entry->units.begin, entry->units.begin + 1}, entry->value);
     if (owner == nullptr) return;
     const UnitRange run = choose_run(*owner, entry->units);
     if (find_constraint(run)) return;
@@ -70,7 +76,8 @@ void Scheduler::move_reserved_runs() {
       activate_attempt(attempt);
     } else if (WorkerState* worker = find_backup_worker(grant_queue_, units)) {
       cancel_reservation(owner, attempt_id);
-      runs_.find(units.begin) != nullptr ? grant_attempt(*worker, units) : start_run(*worker, units);
+      runs_.find(units.begin) != nullptr ? grant_attempt(*worker, units)
+                                         : start_run(*worker, units);
     } else {
       continue;
     }

@@ -78,8 +78,9 @@ void Scheduler::send_standby_hint(UnitIndex split_end, const pb::HeldUnits::Seek
   if (readers.size() < kMaxStandbyCount && std::ranges::none_of(readers, is_other_standby)) {
     if (const WorkerState* worker = choose_standby_reader(holder_id)) readers[worker->id] = -1;
   }
+  const bool holds_whole_split = open_units_.get_ranges(holder_id).find(split_end - 1) != nullptr;
   for (auto& [worker_id, hint_index] : readers) {
-    if (worker_id == holder_id || hint_index == hint.unit_index()) continue;
+    if ((worker_id == holder_id && holds_whole_split) || hint_index == hint.unit_index()) continue;
     pb::WorkerUpdate& update = effects_.updates[worker_id];
     if (update.ByteSizeLong() > kMaxUpdateBytes) continue;
     hint_index = hint.unit_index();
@@ -87,17 +88,20 @@ void Scheduler::send_standby_hint(UnitIndex split_end, const pb::HeldUnits::Seek
   }
 }
 
-// Returns the preferred worker that is a standby for the fewest splits, or null.
+// Returns the worker that is a standby for the fewest splits, a preferred one if any, or null.
 const WorkerState* Scheduler::choose_standby_reader(WorkerId holder_id) const {
   absl::flat_hash_map<WorkerId, int> split_counts;
   for (const auto& [split_end, readers] : standby_readers_) {
     for (const auto& [worker_id, hint_index] : readers) ++split_counts[worker_id];
   }
   const WorkerState* reader = nullptr;
+  std::pair<bool, int> min_rank;
   for (const auto& [worker_id, worker] : workers_) {
-    if (worker_id == holder_id || !can_read(worker) || !is_preferred(worker)) continue;
-    const int split_count = split_counts[worker_id];
-    if (reader == nullptr || split_count < split_counts.at(reader->id)) reader = &worker;
+    if (worker_id == holder_id || !can_read(worker)) continue;
+    const std::pair<bool, int> rank = {!is_preferred(worker), split_counts[worker_id]};
+    if (reader != nullptr && rank >= min_rank) continue;
+    reader = &worker;
+    min_rank = rank;
   }
   return reader;
 }
@@ -105,7 +109,8 @@ const WorkerState* Scheduler::choose_standby_reader(WorkerId holder_id) const {
 // Returns a worker that has decoded the split of units in advance, and can retry them, or null.
 WorkerState* Scheduler::find_standby_decoder(UnitRange units, const RetryState& retry) {
   const auto entry = standby_readers_.find(find_split_end(units.begin).value_or(0));
-  if (entry == standby_readers_.end() || !retry.is_retry || failure_policy_.has_suspect(units))
+  const bool is_interrupted = retry.is_retry || units.begin < retry.aborted_end;
+  if (entry == standby_readers_.end() || !is_interrupted || failure_policy_.has_suspect(units))
     return nullptr;
   const pb::HeldUnits::SeekHint* hint = find_standby_hint(entry->first);
   if (hint == nullptr || hint->standby_need() != pb::HeldUnits::STANDBY_DECODER) return nullptr;

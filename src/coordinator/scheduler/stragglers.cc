@@ -358,9 +358,10 @@ void Scheduler::check_for_hung_attempts() {
     }
   }
   if (tasks_by_index.empty()) return;
-  std::vector<UnitTask>& tasks = std::ranges::max_element(tasks_by_index, {}, [](const auto& entry) {
-                                   return entry.second.size();
-                                 })->second;
+  std::vector<UnitTask>& tasks =
+      std::ranges::max_element(tasks_by_index, {}, [](const auto& entry) {
+        return entry.second.size();
+      })->second;
   std::ranges::sort(tasks, {}, &UnitTask::started_at);
   const base::Duration typical_time = timing_.get_typical_compute_time();
   failure_policy_.check_for_hang(

@@ -24,7 +24,8 @@ Result<std::unique_ptr<ChunkStream>> ChunkStream::resume(const pb::InputFile& fi
                                                          const pb::SeekPoint& point,
                                                          RowDelimiter delimiter,
                                                          std::unique_ptr<ByteStream> earlier) {
-  ASSIGN_OR_RETURN(auto bytes, ByteStream::resume(file, source, point.stream(), std::move(earlier)));
+  ASSIGN_OR_RETURN(auto bytes,
+                   ByteStream::resume(file, source, point.stream(), std::move(earlier)));
   std::unique_ptr<ChunkStream> stream(new ChunkStream(file, std::move(bytes), delimiter));
   stream->line_number_ = point.line_number();
   stream->incomplete_row_ = point.row_prefix();

@@ -200,8 +200,8 @@ class CompressedReader final : public FileReader {
              .is_resumed = true,
              .point = point};
     prefetch_next_bytes(claim_start_offset(point));
-    ASSIGN_OR_RETURN(pass_.stream,
-                     ChunkStream::resume(file_.entry, *file_.source, *point, delimiter_, std::move(standby_stream_)));
+    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::resume(file_.entry, *file_.source, *point,
+                                                       delimiter_, std::move(standby_stream_)));
     return {};
   }
 

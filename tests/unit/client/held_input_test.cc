@@ -80,6 +80,23 @@ TEST_F(HeldInputTest, ReportsASeekHintOncePerSessionWhenTrainingReachesIt) {
   EXPECT_THAT(make_report().seek_hints(), IsEmpty());
 }
 
+TEST_F(HeldInputTest, ReportsAStandbyHintToEachNewSessionUntilItIsDropped) {
+  pb::WorkerUpdate update;
+  pb::HeldUnits::SeekHint& hint = *update.add_standby_hints();
+  hint.set_unit_index(24);
+  hint.set_standby_split_end(30);
+  hint.add_words(44);
+  input_.handle_update(update, {});
+  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
+  input_.reset_sequence();
+  EXPECT_THAT(make_report().seek_hints(),
+              ElementsAre(testing::Property(&pb::HeldUnits::SeekHint::words, ElementsAre(44))));
+  hint.clear_words();
+  input_.handle_update(update, {});
+  input_.reset_sequence();
+  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
+}
+
 TEST_F(HeldInputTest, RunServesOneAttemptAtATimeAndOnlyItsOwnUnits) {
   input_.add_ready_run({0, 4}, nullptr);
   EXPECT_FALSE(input_.start_attempt({0, 3}, 1));

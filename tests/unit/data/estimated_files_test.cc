@@ -7,6 +7,7 @@
 #include "data/inspection_sample.h"
 #include "data/range_scan.h"
 #include "data/seek_index.h"
+#include "data/standby_decoder.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -124,6 +125,40 @@ TEST_F(EstimatedFilesTest, AReaderResumesAtASeekPointWithTheSameRowsAndErrors) {
                     .ok());
     ASSERT_EQ(scanned.rows.size(), 200);
     EXPECT_EQ(scanned.rows[100], expected->rows[0]);
+  }
+}
+
+TEST_F(EstimatedFilesTest, AReaderContinuesAStandbysDecoderUnlessThatIsBeyondItsSeekPoint) {
+  constexpr uint64_t kRowCount = 100'000;
+  std::string text = "label,site,user\n";
+  for (uint64_t row = 0; row < kRowCount; ++row)
+    text +=
+        fmt::format("1,{},u{}\n", std::string(kSeekPointInterval / 70'000, 'a' + row % 26), row);
+  const pb::Manifest manifest =
+      make_estimated_manifest(compress_with_zstd(text), kRowCount, kRowCount);
+  const pb::InputFile& file = manifest.files(0);
+  SeekIndex index;
+  const auto read_last_rows = [&](StandbyDecoder* decoder) {
+    Contents contents;
+    const auto reader =
+        make_example_reader(manifest, {.seek_index = &index, .standby_decoder = decoder});
+    const Status status = reader->read_range(80'000, kRowCount, [&](const ExampleBatch& batch) {
+      contents.add_batch(batch);
+      return Status();
+    });
+    EXPECT_TRUE(status.ok()) << status.message();
+    return contents;
+  };
+  const Contents expected = read_last_rows(nullptr);
+  pb::ByteStreamState state = index.find_point(hash_file(file), kRowCount)->stream();
+  const uint64_t point_offset = state.skipped_byte_count();
+  for (const uint64_t offset : {point_offset / 3, point_offset, point_offset + 1}) {
+    SCOPED_TRACE(offset);
+    StandbyDecoder decoder(file, object_store::ReadBuffer::get_shared_buffer());
+    state.set_skipped_byte_count(offset);
+    ASSERT_TRUE(decoder.advance_to(state).ok());
+    EXPECT_TRUE(read_last_rows(&decoder) == expected);
+    EXPECT_EQ(decoder.take_stream(file, state) == nullptr, offset <= point_offset);
   }
 }
 
