@@ -129,8 +129,11 @@ void ActiveCoordinator::tick() {
   rate_meter_.add_sample(log_.get_durable_state(), context_.executor.now());
   update_events();
   max_worker_count_ = std::max(max_worker_count_, workers_.get_session_count());
-  // In a mass join the workers that are still outside are queued, not cut off.
-  if (!is_isolated() || workers_.get_session_count() > connected_worker_count_) {
+  // In a mass join the workers that are still outside are queued, not cut off. A lost server is not
+  // queued: this coordinator's own probe of it fails too.
+  const bool is_admitting = workers_.get_session_count() > connected_worker_count_ &&
+                            !standbys_.has_redirected_server(replicas_->list_awaited_servers());
+  if (!is_isolated() || is_admitting) {
     connected_time_ = context_.get_running_time();
     connected_worker_count_ = workers_.get_session_count();
   }

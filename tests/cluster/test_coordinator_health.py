@@ -183,3 +183,7 @@ def test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled(cluster):
                                  check=False)
     assert result.returncode == 4 and "etcd was rolled back" in result.stderr
     cluster.run_command("cancel")
+    for index in range(3):
+        assert cluster.servers[index].wait_for_exit() == 1
+        cluster.start_server(index)
+    cluster.run_integer_job("second")

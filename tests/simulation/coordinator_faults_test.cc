@@ -166,6 +166,31 @@ TEST_F(CoordinatorFaultsTest, ALeaderThatCannotReachBothServersOfAShardResigns) 
   EXPECT_FALSE(leader.coordinator->is_active());
 }
 
+class GrowingFleetTest : public CoordinatorFaultsTest {
+ protected:
+  GrowingFleetTest()
+      : CoordinatorFaultsTest([] {
+          ClusterShape shape = make_long_job_shape();
+          shape.worker_count = 12;
+          return shape;
+        }()) {}
+};
+
+TEST_F(GrowingFleetTest, ALeaderThatCannotReachBothServersOfAShardResignsWhileWorkersJoin) {
+  for (size_t index = 2; index < cluster.workers.size(); ++index) {
+    cluster.crash_host(cluster.workers[index], /*is_power_loss=*/false);
+    simulator.schedule(index * 2s,
+                       [&hosts = cluster, index] { hosts.start_host(hosts.workers[index]); });
+  }
+  measure_recovery();
+  for (const int index : {0, 1}) {
+    cluster.network.cut_link(leader.name, scenario.get_replica(index).name);
+    cluster.network.cut_link(scenario.get_replica(index).name, leader.name);
+  }
+  EXPECT_LT(measure_recovery(), 15s);
+  EXPECT_FALSE(leader.coordinator->is_active());
+}
+
 TEST_F(CoordinatorFaultsTest, ALeaderThatCannotReachTheWorkersResigns) {
   cut_links(leader, cluster.workers);
   EXPECT_LT(measure_recovery(), 4500ms);
