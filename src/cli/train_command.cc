@@ -73,7 +73,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   // removes what is left. A user's workers may still need the credentials.
   std::jthread remover;
   if (job_status.ok() && launch.worker_command.empty()) {
-    remover = std::jthread([&run] { static_cast<void>(remove_train_state(run.output_directory)); });
+    remover = std::jthread([&run] { static_cast<void>(remove_node_data(run.output_directory)); });
   }
   const Status cluster_status = cluster->stop();
   // The workers of a paused job exit, which is a consequence and not the cause.

@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 constexpr base::Duration kOutputLockTimeout = 500ms;
 // Below the state directory. The job exists once kLayoutFile does.
 constexpr const char* kLayoutFile = "/layout.json";
-// Marks the data of nodes that were started during the planning, and have seen no job.
+// Marks data that belongs to no job: of nodes that started during the planning, or whose job ended.
 constexpr const char* kPendingLayoutFile = "/layout.json.pending";
 constexpr const char* kSpecFile = "/job.pb";
 constexpr const char* kScratchDirectory = "/input";
@@ -128,7 +128,7 @@ Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, Trai
   return start_cluster(launch, state);
 }
 
-// Removes what a command has left that was killed during its planning.
+// Removes the data that kPendingLayoutFile marks, and keeps the marker.
 Status remove_pending_nodes(const std::string& state_directory) {
   base::FileSystem& file_system = base::get_posix_file_system();
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(state_directory));
@@ -165,6 +165,8 @@ Status create_job(const submit::JobCommand& command, LaunchOptions& launch, Trai
   DirectoryRollback log_rollback(launch.output_directory + "/logs");
   if (Status status = plan_on_starting_cluster(command, launch, state); !status.ok()) {
     state.cluster.reset();
+    static_cast<void>(
+        remove_pending_nodes(directory));  // The rollback may remove the marker first.
     return status;
   }
   state_rollback.dismiss();
@@ -192,9 +194,14 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
     // That command may have crashed before it deleted the nodes' data. A work directory may instead
     // hold the job of another --output.
     ASSIGN_OR_RETURN(const bool has_state, submit::check_path_exists(directory + kLayoutFile));
-    if (!has_state) return {};
+    ASSIGN_OR_RETURN(const bool is_pending,
+                     submit::check_path_exists(directory + kPendingLayoutFile));
     const Result<pb::JobSpec> spec = read_spec(directory);
-    if (!spec.ok() || spec->job_id() != job_id) return {};
+    const bool is_obsolete = has_state ? spec.ok() && spec->job_id() == job_id : is_pending;
+    if (!is_obsolete) {
+      ::rmdir(directory.c_str());  // It removes only an empty directory.
+      return {};
+    }
   }
   // NFS cannot delete a directory with an open lock file. The output's lock excludes other
   // machines.
@@ -233,11 +240,24 @@ Result<TrainState> open_train_state(const submit::JobOptions& job_options,
   return status;
 }
 
-Status remove_train_state(const std::string& output_directory) {
-  // After a crash in between, the rest must not be taken for a job to resume.
+Status remove_node_data(const std::string& output_directory) {
+  // After a crash in between, the rest must be taken neither for a job nor for a user's files.
   const std::string directory = get_state_directory(output_directory);
-  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory + kLayoutFile));
-  return base::get_posix_file_system().remove_path(directory);
+  base::FileSystem& file_system = base::get_posix_file_system();
+  ASSIGN_OR_RETURN(const bool has_job, submit::check_path_exists(directory + kLayoutFile));
+  if (has_job) {
+    RETURN_IF_ERROR(
+        file_system.rename_path(directory + kLayoutFile, directory + kPendingLayoutFile));
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
+  }
+  RETURN_IF_ERROR(file_system.remove_path(directory + kScratchDirectory));
+  return remove_pending_nodes(directory);
+}
+
+Status remove_train_state(const std::string& output_directory) {
+  const Status status = remove_node_data(output_directory);
+  if (status.code() != ErrorCode::kNotFound) RETURN_IF_ERROR(status);
+  return base::get_posix_file_system().remove_path(get_state_directory(output_directory));
 }
 
 }  // namespace spotps::cli

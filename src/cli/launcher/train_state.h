@@ -26,7 +26,10 @@ struct TrainState {
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
                                     submit::RunOptions& run_options, LaunchOptions& launch);
 
-// Deletes the nodes' data and the record of the job.
+// Deletes the nodes' data and the record of the job. The nodes may still be running.
+Status remove_node_data(const std::string& output_directory);
+
+// As remove_node_data, and then deletes their directory. Requires that the nodes have ended.
 Status remove_train_state(const std::string& output_directory);
 
 }  // namespace spotps::cli
