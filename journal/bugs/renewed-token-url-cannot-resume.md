@@ -8,6 +8,6 @@
 
 A regression from the fix for [other queries](other-command-reported-as-published.md): every parameter outside a
 list of signing parameters selects the contents, so a renewed token of another scheme was another input. A longer
-list would still miss some. A resume now adopts any query that answers with the job's size and ETag.
+list would still miss some. A resume now adopts any query that answers with [the job's contents](same-etag-other-query-exits-0.md).
 
-**Cost:** one more request for each such URL. Without an ETag, only the listed parameters may change.
+**Cost:** one more request for each such URL.

@@ -86,7 +86,7 @@ bool has_same_contents(const pb::InputFile& stored_file, const pb::InputFile& fi
   const Result<uint64_t> stored_hash = stored_file.url_sample_hash() != 0
                                            ? Result<uint64_t>(stored_file.url_sample_hash())
                                            : hash_url_sample(stored_file);
-  if (!stored_hash.ok()) return true;
+  if (!stored_hash.ok()) return !file.version().empty();
   const Result<uint64_t> hash = hash_url_sample(file);
   return hash.ok() && *hash == *stored_hash;
 }
@@ -139,8 +139,7 @@ void adopt_equivalent_urls(const std::vector<std::string>& locations,
   for (pb::InputFile* file : files) {
     const std::string& identity =
         *stored_identities.insert(identify_location(file->location())).first;
-    if (file->location().starts_with("http") && has_entity_tag(*file) &&
-        !named_identities.contains(identity)) {
+    if (file->location().starts_with("http") && !named_identities.contains(identity)) {
       unnamed_files.emplace(object_store::redact_location(file->location()), file);
     }
   }

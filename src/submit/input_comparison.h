@@ -13,7 +13,7 @@ void add_rowless_files(const data::InputOptions& input, pb::Workload& workload);
 uint64_t hash_file_lists(const pb::Workload& workload);
 
 // Gives each of files the URL among locations that differs from its own in the query, and answers
-// with its size, ETag and sample. That is a signature of an unknown scheme.
+// with its size, version and sample. That is a signature of an unknown scheme.
 void adopt_equivalent_urls(const std::vector<std::string>& locations,
                            const std::vector<pb::InputFile*>& files);
 

@@ -1,17 +1,25 @@
 #include "submit/unmarked_job.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fnmatch.h>
+#include <spdlog/spdlog.h>
 
+#include <array>
+#include <bit>
 #include <filesystem>
 #include <map>
 #include <set>
 
+#include "base/file_system.h"
 #include "base/hash.h"
 #include "data/binary/binary_reader.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
+#include "data/parallel_scan.h"
 #include "models/store/load_units.h"
+#include "models/store/model_input.h"
+#include "models/workload.h"
 #include "object_store/file_patterns.h"
 #include "submit/init_model.h"
 #include "submit/input_comparison.h"
@@ -68,6 +76,71 @@ std::string find_source_location(const pb::InputFile& file) {
   return footer.ok() ? footer->source_location() : "";
 }
 
+// Returns a hash of the rows at location, with the keys that the job gives them.
+Result<uint64_t> hash_rows(const std::string& location, const pb::Workload& workload,
+                           const std::string& scratch_directory) {
+  const absl::Cleanup remove_conversion = [&] {
+    static_cast<void>(base::get_posix_file_system().remove_path(scratch_directory));
+  };
+  ASSIGN_OR_RETURN(
+      const pb::Manifest manifest,
+      models::make_model_manifest(models::get_model_schema(workload),
+                                  {.locations = {location},
+                                   .label_type = workload.manifest().label_type(),
+                                   .max_bad_row_count = workload.manifest().max_bad_row_count()},
+                                  scratch_directory));
+  const auto add_batch = [](const data::ExampleBatch& batch, uint64_t& chunk_sum) {
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      uint64_t hash = std::bit_cast<uint64_t>(std::array{batch.labels[row], batch.get_weight(row)});
+      for (uint32_t index = batch.row_offsets[row]; index < batch.row_offsets[row + 1]; ++index) {
+        const float value = batch.values.empty() ? 1 : batch.values[index];
+        hash = base::mix64(base::mix64(hash) ^ batch.keys[index]) ^ std::bit_cast<uint32_t>(value);
+      }
+      chunk_sum += base::mix64(hash);
+    }
+  };
+  uint64_t sum = 0;
+  const auto add_chunk = [&](uint64_t& chunk_sum) {
+    sum += chunk_sum;
+    return Status();
+  };
+  RETURN_IF_ERROR(data::scan_rows<uint64_t>(manifest, add_batch, add_chunk).status());
+  return sum;
+}
+
+// A conversion's name cannot be derived from a URL with a new signature, or from a file with a new
+// time. Its footer has the source's path, so the rows are compared with those of the file there.
+Status add_sources_with_same_rows(const Files& listed_files, const std::string& scratch_directory,
+                                  pb::Workload& workload) {
+  std::map<std::string, std::vector<pb::InputFile*>> conversions_by_path;
+  std::set<std::string> known_sources;
+  for (pb::InputFile& file : *workload.mutable_manifest()->mutable_files()) {
+    if (lacks_source(file)) {
+      conversions_by_path[object_store::redact_location(find_source_location(file))].push_back(
+          &file);
+    } else {
+      known_sources.insert(data::get_source_file(file).location());
+    }
+  }
+  for (const pb::InputFile& file : listed_files) {
+    const auto entry = conversions_by_path.find(object_store::redact_location(file.location()));
+    if (entry == conversions_by_path.end() || known_sources.contains(file.location())) continue;
+    spdlog::info("comparing {} with the job's conversion of it", entry->first);
+    const Result<uint64_t> hash = hash_rows(file.location(), workload, scratch_directory);
+    if (hash.status().code() == ErrorCode::kInvalidArgument) continue;  // It has other rows.
+    RETURN_IF_ERROR(hash.status());
+    for (pb::InputFile* conversion : entry->second) {
+      if (conversion->has_source()) continue;
+      ASSIGN_OR_RETURN(const uint64_t expected_hash,
+                       hash_rows(conversion->location(), workload, scratch_directory));
+      if (*hash != expected_hash) continue;
+      *conversion->mutable_source() = file;
+      break;
+    }
+  }
+  return {};
+}
+
 // Needs no listing: the file may be deleted, or have a name that later releases hide.
 bool selects_file(const std::string& location, const std::string& file_location) {
   if (identify_location(location) == identify_location(file_location)) return true;
@@ -112,6 +185,9 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
   if (manifest.files().empty()) return false;
   ASSIGN_OR_RETURN(const Files listed_files, list_command_files(command, spec, workload));
   add_sources(listed_files, *workload.mutable_manifest());
+  const Status status =
+      add_sources_with_same_rows(listed_files, command.scratch_directory + "/comparison", workload);
+  if (!status.ok()) return make_unverified_input_error(spec, status);
   const bool is_own_output = has_own_output(command, manifest);
   ASSIGN_OR_RETURN(const bool is_same_model, has_same_init_model(command.run, spec, is_own_output));
   if (!is_same_model ||
@@ -133,7 +209,8 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
     stored_locations.insert(identify_location(source_location));
     const bool is_listed = listed_locations.contains(identify_location(source_location));
     if (is_listed && lacks_source(file)) {
-      return make_error(kOtherJobUnfinished, "{} changed during the job", source_location);
+      return make_error(kOtherJobUnfinished, "{} changed during the job",
+                        object_store::redact_location(source_location));
     }
     const auto selects_source = [&](const std::string& location) {
       return selects_file(location, source_location);

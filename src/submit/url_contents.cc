@@ -14,15 +14,11 @@ constexpr uint64_t kSampleBytes = 16 << 10;  // Stored jobs and models depend on
 
 Result<uint64_t> list_and_hash_url(const std::string& url) {
   ASSIGN_OR_RETURN(const std::vector<pb::InputFile> files, data::list_input_files(url));
-  if (files.size() != 1 || !has_entity_tag(files.front())) {
-    return Status(ErrorCode::kNotFound, "the URL has no ETag");
-  }
+  if (files.size() != 1) return Status(ErrorCode::kNotFound, "the URL is not that of a file");
   return hash_url_sample(files.front());
 }
 
 }  // namespace
-
-bool has_entity_tag(const pb::InputFile& file) { return file.version().ends_with('"'); }
 
 Result<uint64_t> hash_url_sample(const pb::InputFile& file) {
   const uint64_t byte_count = file.byte_count();

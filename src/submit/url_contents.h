@@ -11,12 +11,10 @@
 // the ETag cannot tell, because an ETag is unique only among the versions of one URL.
 namespace spotps::submit {
 
-bool has_entity_tag(const pb::InputFile& file);
-
-// Returns a nonzero hash of the size, the ETag, and the first and last bytes of an HTTP file.
+// Returns a nonzero hash of the size, the version, and the first and last bytes of an HTTP file.
 Result<uint64_t> hash_url_sample(const pb::InputFile& file);
 
-// Returns hash_url_sample by URL, for each of urls that answers and has an ETag.
+// Returns hash_url_sample by URL, for each of urls that answers.
 std::map<std::string, uint64_t> hash_url_samples(const std::vector<std::string>& urls);
 
 }  // namespace spotps::submit

@@ -13,7 +13,8 @@ import pytest
 
 from harness import run_spotps, wait_until
 from input_files import generate_criteo_text
-from job_commands import JobCluster, make_rows, read_json_object, read_key_counts, use_storage
+from job_commands import JobCluster, RequestBarrier, make_rows, read_json_object, \
+    read_key_counts, use_storage
 from storage_server import StorageServer
 
 CUSTOM_JOB = ["--model", "custom", "--table", "counts:int64:1:add", "--partitions", 1, "--clocks",
@@ -369,6 +370,19 @@ def test_other_query_with_the_same_etag_is_not_given_the_sealed_job(
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
+def test_token_of_a_url_without_an_etag_can_be_renewed(storage, cluster, make_arguments, tmp_path):
+    def run_with_query(query):
+        arguments = make_arguments(f"{storage.url}/export?{query}")
+        return cluster.run_submitter(*arguments).wait_for_exit()
+
+    for day in (1, 2):
+        storage.objects[f"/day-{day}"] = (make_rows(day), "")
+    cluster.seal_job(*make_arguments(f"{storage.url}/export?day=1&token=1"))
+    queries = ["day=2&token=2", "day=1&token=2", "day=1&token=3", "day=2&token=3"]
+    assert [run_with_query(query) for query in queries] == [6, 0, 0, 1]
+    assert read_key_counts(tmp_path / "out") == {1: 10}
+
+
 def test_renewed_token_of_the_data_needs_no_validation_url(storage, tmp_path):
     def run_with_token(token, validation_day=1):
         return run_training("--model", "lr", "--data", f"{storage.url}/input?token={token}",
@@ -419,3 +433,26 @@ def test_files_of_an_output_below_the_validation_are_no_input(tmp_path):
     assert run_training("--model", "lr", "--data", tmp_path / "input", "--validation",
                         tmp_path / "held-out", "--output", output) == 0
     assert json.loads((output / "report.json").read_text())["validation_example_count"] == 2000
+
+
+@pytest.mark.parametrize("next_night", [1, 2], ids=["repetition", "next night"])
+def test_train_that_is_killed_in_its_cleanup_blocks_no_later_command(
+        storage, start_spotps, tmp_path, next_night):
+    def make_command(night):
+        return ["train", "--model", "integer", "--data", "s3://bucket/input", "--workers", 1,
+                "--coordinator-count", 1, "--output", f"s3://bucket/models/{night}",
+                "--work-directory", tmp_path / "work"]
+
+    storage.put_object("/bucket/input", make_rows(1))
+    barrier = RequestBarrier(lambda request: "report.json" in request.path)
+    storage.select_request_fault = barrier
+    train = start_spotps(*make_command(1))
+    barrier.wait_for_request()
+    state_directory = tmp_path / "work" / "cluster"
+    for index in range(20_000):  # These prolong the deletion.
+        (state_directory / "server-0" / f"padding-{index}").touch()
+    barrier.release_requests()
+    wait_until(lambda: not (state_directory / "layout.json").exists(), "the deletion has begun")
+    train.kill()
+    run_spotps(*make_command(next_night))
+    assert not state_directory.exists()

@@ -1,6 +1,8 @@
 """Which commands are given the job of an earlier release, and what they need to finish it."""
 
 import gzip
+import os
+import re
 import shutil
 
 import pytest
@@ -47,6 +49,36 @@ def test_compressed_file_that_was_rewritten_is_refused(extract_job, tmp_path):
     job = extract_job("0.1.0", "gzip")
     (tmp_path / "input" / "part-0.svm").write_bytes(gzip.compress(b"1 99999:1\n" * 1000))
     assert job.start_train().wait_for_exit() == 6
+
+
+def restore_conversions(job):
+    """The archive's job has their original absolute paths and times, so they count as lost."""
+    spec_path = job.state_directory / "job.pb"
+    spec = re.sub(rb"/tmp/\w+(?=/out/cluster/input/)",
+                  lambda match: b"/proc/self/cwd".ljust(len(match[0]), b"/"),
+                  spec_path.read_bytes())
+    spec_path.write_bytes(spec)
+    for name, seconds, nanoseconds in re.findall(rb"(\w+\.spotps).*?(\d{10})\.(\d{9})", spec, re.S):
+        os.utime(job.state_directory / "input" / name.decode(), ns=(0, int(seconds + nanoseconds)))
+
+
+def test_other_version_of_a_compressed_file_with_the_same_rows_is_accepted(extract_job, tmp_path):
+    """The name of a conversion depends on the source's modification time, or URL with its query."""
+    job = extract_job("0.1.0", "gzip")
+    restore_conversions(job)
+    (tmp_path / "input" / "part-0.svm").touch()
+    job.start_train().wait_for_success()
+    job.check_model()
+
+
+def test_compressed_file_with_one_other_label_is_refused(extract_job, tmp_path):
+    job = extract_job("0.1.0", "gzip")
+    restore_conversions(job)
+    path = tmp_path / "input" / "part-0.svm"
+    rows = gzip.decompress(path.read_bytes())
+    path.write_bytes(gzip.compress(rows.replace(b"\n0 ", b"\n1 ", 1)))
+    train = job.start_train()
+    assert train.wait_for_exit() == 6 and "part-0.svm changed during the job" in train.read_log()
 
 
 def test_other_init_model_is_not_given_the_job(extract_job, start_nodes, tmp_path):

@@ -1,0 +1,17 @@
+# A renewed URL is refused without an ETag, or for a compressed file of a job of 0.1.0
+
+- **Status:** fixed
+- **Severity:** 2
+- **Area:** Jobs
+- **Found by:** the tester of the operator's tools
+- **Test:** `tests/cluster/test_command_identity.py::test_token_of_a_url_without_an_etag_can_be_renewed`, `tests/cluster/test_upgraded_commands.py::test_other_version_of_a_compressed_file_with_the_same_rows_is_accepted`
+
+Both resumes exited with 6, so the job could only be discarded. Both were regressions; release 0.3.0 finishes these jobs.
+
+- A new `?token=` was adopted only with an ETag. It is now compared on the size, on whichever version the server sends, and on
+  [the sample](same-etag-other-query-exits-0.md). A size alone is not accepted.
+- Release 0.1.0 recorded a converted file's source only as a hash in the conversion's name, which includes the URL's query or the file's
+  time. If no name matches, the rows of the file at the same path are now compared with those of the conversion. If the
+  conversion is lost too, nothing can be compared, and the command is still refused.
+
+**Cost:** such a resume of a job of 0.1.0 converts each of these files once more.
