@@ -41,7 +41,9 @@ struct UnitMetrics {
   // The sums are of weights that are scaled to a mean of 1. This is their mean before that scaling,
   // by which a validation unit counts among the others.
   double mean_weight = 1;
-  bool has_loss = true;  // A validation unit without one counts in no validation figure.
+  // A validation unit without a loss counts in no validation figure. If this is unset, a loss_sum
+  // of 0 is a loss only if another unit has set this or has a nonzero loss_sum.
+  std::optional<bool> has_loss = std::nullopt;
 };
 
 // One table's part of Unit::start_pulls.

@@ -8,6 +8,6 @@
 
 A sum of 0 stood for "not reported", and a unit that reported nothing counted as rows of loss 0 if any other reported.
 `UnitMetrics::has_loss` now says whether a loss was reported, and only such units count. Python's `set_metrics` reports none
-without `loss_sum`. C++'s reports one unless `has_loss` is false, because its default of 0 cannot be told from a given 0.
+without `loss_sum`. C++'s default of 0 cannot be told from a given 0, and has [a rule of its own](cpp-unreported-loss-published.md).
 
 **Cost:** none.

@@ -35,7 +35,10 @@ AttemptEvent convert_to_event(PushOutcome outcome) {
 
 pb::WeightedMetrics make_weighted_metrics(const UnitMetrics& metrics) {
   pb::WeightedMetrics weighted;
-  if (!metrics.has_loss) return weighted;
+  if (metrics.has_loss == false) return weighted;
+  if (!metrics.has_loss.has_value() && metrics.loss_sum == 0) {
+    weighted.set_default_loss_example_count(metrics.example_count);
+  }
   weighted.set_example_count(metrics.example_count);
   weighted.set_weight_sum(metrics.mean_weight * static_cast<double>(metrics.example_count));
   weighted.set_loss_sum(metrics.mean_weight * metrics.loss_sum);

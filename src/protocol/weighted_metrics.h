@@ -25,6 +25,8 @@ inline void add_weighted_metrics(const pb::UnitMetrics& metrics, pb::UnitMetrics
   sums.set_weight_sum(sums.weight_sum() + added.weight_sum());
   sums.set_loss_sum(sums.loss_sum() + added.loss_sum());
   sums.set_label_sum(sums.label_sum() + added.label_sum());
+  sums.set_default_loss_example_count(sums.default_loss_example_count() +
+                                      added.default_loss_example_count());
   *totals.mutable_weighted() = sums;
 }
 

@@ -30,7 +30,9 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
 protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status) {
   if (!workload.has_validation_manifest()) return protocol::Json::object();
   const pb::WeightedMetrics totals = protocol::get_weighted_metrics(status.validation_totals());
-  if (totals.weight_sum() == 0) return protocol::Json::object();
+  if (totals.weight_sum() == 0 || totals.default_loss_example_count() == totals.example_count()) {
+    return protocol::Json::object();
+  }
   const double loss = totals.loss_sum() / totals.weight_sum();
   const double mean_label = totals.label_sum() / totals.weight_sum();
   protocol::Json fields = {{"validation_example_count", totals.example_count()},

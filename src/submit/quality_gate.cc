@@ -122,10 +122,11 @@ class QualityGate {
     if (workload_.has_validation_manifest() && validation.empty()) {
       evaluation.rejection_reason =
           "the model is not validated: no validation unit has reported a loss; call "
-          "set_loss or set_metrics in those units, or omit --validation";
+          "set_loss or set_metrics in those units (in C++, a loss_sum of 0 requires has_loss), or "
+          "omit --validation";
     } else if (validation.contains("validation_base_log_loss")) {
       const LossComparison comparison = compare_mean_log_losses(
-          status_.validation_totals().example_count(), validation.at("validation_log_loss"),
+          validation.at("validation_example_count"), validation.at("validation_log_loss"),
           validation.at("validation_base_log_loss"));
       evaluation.rejection_reason = describe_excess_loss(comparison, "validation", workload_);
     }

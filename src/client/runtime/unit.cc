@@ -260,7 +260,8 @@ Status Unit::set_loss(double loss_sum) {
   return set_metrics({.example_count = examples.get_row_count(),
                       .loss_sum = scale * loss_sum,
                       .label_sum = scale * label_sum,
-                      .mean_weight = weight_sum > 0 ? 1 / scale : 0});
+                      .mean_weight = weight_sum > 0 ? 1 / scale : 0,
+                      .has_loss = true});
 }
 
 Result<PushOutcome> Unit::push() {
