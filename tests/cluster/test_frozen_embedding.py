@@ -9,19 +9,38 @@ torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
 
 
-@pytest.mark.parametrize("is_frozen_through_parent", [False, pytest.param(
-    True, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                  reason="journal/bugs/frozen-embedding-is-trained.md"))])
-def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, is_frozen_through_parent):
+@pytest.mark.parametrize("frozen_object", ["embedding", "parent", "parameters"])
+def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_object):
     embedding = spotps_torch.Embedding("embedding", 4)
     tower = torch.nn.Sequential(embedding)
     network = torch.nn.Sequential(tower, spotps_torch.Dense("dense", torch.nn.Linear(4, 1)))
 
     def compute_gradients(unit):
-        (tower if is_frozen_through_parent else embedding).requires_grad_(unit.clock == 1)
+        targets = {"embedding": [embedding], "parent": [tower], "parameters": tower.parameters()}
+        for target in targets[frozen_object]:
+            target.requires_grad_(unit.clock == 1)
         with spotps_torch.train_unit(network, unit):
             network(torch.tensor([unit.clock])).sum().backward()
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
                    compute_gradients)
     assert spotps.load_model(tmp_path / "out" / "model")["embedding"].keys.tolist() == [1]
+
+
+def test_placeholder_parameter_changes_no_state_and_has_a_gradient(tmp_path):
+    module = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
+    network = spotps_torch.Dense("dense", module)
+    assert list(module.state_dict()) == ["1.weight", "1.bias"]
+    module.load_state_dict(module.state_dict())
+    torch.nn.init.xavier_uniform_(next(module.parameters()))
+
+    def compute_gradients(unit):
+        with spotps_torch.train_unit(network, unit):
+            network(torch.tensor([1])).sum().backward()
+            assert all(parameter.grad is not None for parameter in network.parameters())
+
+    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3),
+                              tmp_path / "out", compute_gradients)
+    # The Dense layout is that of a module without the parameter.
+    plain_module = torch.nn.Sequential(torch.nn.Identity(), torch.nn.Linear(4, 1))
+    spotps_torch.Dense("dense", plain_module).attach_model(model)

@@ -14,6 +14,7 @@ from spotps._native import max_row_matrix_count
 from spotps.torch.dense_buffers import BufferLayout, convert_buffer
 from spotps.torch.dense_rows import FIRST_HEADER_KEY, FIRST_PARAMETER_KEY, Keys, Values, make_keys
 from spotps.torch.matrix_packing import Block, list_matrices, pack_blocks
+from spotps.torch.table_module import list_stored_parameters
 
 # The header has a byte in each value: the magic number, the version, and a digest of the names and
 # shapes. From version 3 there follow a digest of the parameters' positions, whether each parameter
@@ -39,7 +40,7 @@ def get_header_version(header_rows: Values) -> int | None:
 
 
 def list_float_parameters(module: torch.nn.Module) -> dict[str, torch.Tensor]:
-    return {name: tensor for name, tensor in module.named_parameters()
+    return {name: tensor for name, tensor in list_stored_parameters(module).items()
             if tensor.is_floating_point()}
 
 

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from spotps.model import Model
 from spotps.torch.dense_layout import fill_tensors
 from spotps.torch.dense_rows import Values
+from spotps.torch.table_module import list_stored_parameters
 from spotps.unit import Unit
 
 Parameters = list[torch.nn.Parameter]
@@ -24,7 +25,7 @@ def count_values(parameters: Parameters) -> int:
 
 def list_candidates(module: torch.nn.Module, rows: Values) -> list[Parameters]:
     """Returns the sets of parameters that need as many rows, the smaller one first."""
-    parameters = list(module.parameters())
+    parameters = list(list_stored_parameters(module).values())
     candidates = [[parameter for parameter in parameters if parameter.requires_grad]]
     if len(candidates[0]) < len(parameters):
         candidates.append(parameters)
@@ -69,7 +70,8 @@ def count_trained_values(model: Model, table: str) -> int:
 def load_from_model(module: torch.nn.Module, model: Model, table: str) -> None:
     rows = model[table].values
     candidates = list_candidates(module, rows)
-    if len(rows) > 0 and not all(parameter.requires_grad for parameter in module.parameters()):
+    parameters = list_stored_parameters(module).values()
+    if len(rows) > 0 and not all(parameter.requires_grad for parameter in parameters):
         # No trained value is padding, and a last parameter that is frozen now has been trained.
         trained_count = count_trained_values(model, table)
         candidates = [

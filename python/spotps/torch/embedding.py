@@ -5,7 +5,7 @@ from __future__ import annotations
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import torch
@@ -14,12 +14,11 @@ from numpy.typing import NDArray
 from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.examples import Examples
-from spotps.torch.table_module import TableModule
+from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
 from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
 GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
-SparseModuleT = TypeVar("SparseModuleT", bound="SparseModule")
 
 
 @dataclass(frozen=True)
@@ -31,9 +30,10 @@ class Lookup:
 
 
 class SparseModule(TableModule):
-    """dimension, optimizer and options define the table for make_tables, as in spotps.Table."""
+    """dimension, optimizer and options define the table for make_tables, as in spotps.Table.
 
-    _requires_grad = True
+    An empty parameter stands for the rows, which are trained only while it requires a gradient.
+    """
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -42,12 +42,12 @@ class SparseModule(TableModule):
         self._optimizer = optimizer
         self._options = options
         self._lookups: list[Lookup] = []
+        self._add_placeholder()
 
-    def requires_grad_(self: SparseModuleT, requires_grad: bool = True) -> SparseModuleT:
-        """Freezes or unfreezes the rows. They are no parameters, so a parent's call omits them."""
-        self._requires_grad = requires_grad
-        super().requires_grad_(requires_grad)
-        return self
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        if PLACEHOLDER_NAME not in self._parameters:  # Pickled by an earlier release.
+            self._add_placeholder()
 
     def make_table(self) -> Table:
         if self._dimension is None:
@@ -81,10 +81,27 @@ class SparseModule(TableModule):
             return source.pull(self.table, keys)
         return source[self.table].lookup(keys)
 
-    def _record_lookup(self, lookup: Lookup) -> None:
-        if isinstance(self._source, Unit) and torch.is_grad_enabled() and self._requires_grad:
-            lookup.leaf.requires_grad_()
-            self._lookups.append(lookup)
+    def _record_lookup(self, lookup: Lookup) -> torch.Tensor:
+        """Returns the values of lookup.leaf, for the forward pass."""
+        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
+        is_trained = torch.is_grad_enabled() and placeholder.requires_grad
+        if not isinstance(self._source, Unit) or not is_trained:
+            return lookup.leaf
+        self._lookups.append(lookup)
+        # Adds 0. A loop over a network's parameters may expect each to have a gradient.
+        return lookup.leaf.requires_grad_() + placeholder.sum().to(lookup.leaf)
+
+    def _add_placeholder(self) -> None:
+        # Initializers such as xavier_uniform_ require two dimensions.
+        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.empty(0, 1)))
+
+    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+        del destination[prefix + PLACEHOLDER_NAME]
+
+    def _load_from_state_dict(self, state_dict: Any, prefix: str, *arguments: Any) -> None:
+        placeholder = {prefix + PLACEHOLDER_NAME: getattr(self, PLACEHOLDER_NAME)}
+        super()._load_from_state_dict({**state_dict, **placeholder}, prefix, *arguments)
 
 
 class Embedding(SparseModule):
@@ -106,8 +123,8 @@ class Embedding(SparseModule):
             is_stored = keys != self.padding_idx
             values[~is_stored] = 0
         rows = torch.from_numpy(values).to(ids.device)
-        self._record_lookup(Lookup(keys[is_stored], rows, operator.itemgetter(is_stored),
-                                   lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
+        rows = self._record_lookup(Lookup(keys[is_stored], rows, operator.itemgetter(is_stored),
+                                          lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
         indexes = torch.from_numpy(row_indexes).to(ids.device)
         return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
 
@@ -134,6 +151,6 @@ class FieldEmbedding(SparseModule):
                      and examples is source.examples)
         rows = self._unit_rows if is_pulled else self._read_rows(examples.distinct_keys)
         sums = torch.from_numpy(examples.sum_rows_by_field(rows))
-        self._record_lookup(Lookup(examples.distinct_keys, sums, examples.sum_gradients_by_key,
-                                   lambda: np.bincount(examples.key_indexes)))
-        return sums
+        return self._record_lookup(Lookup(examples.distinct_keys, sums,
+                                          examples.sum_gradients_by_key,
+                                          lambda: np.bincount(examples.key_indexes)))

@@ -10,7 +10,7 @@ import torch
 from spotps.cluster import Table
 from spotps.model import Model
 from spotps.torch.dense import Dense
-from spotps.torch.table_module import TableModule
+from spotps.torch.table_module import TableModule, list_stored_parameters
 from spotps.unit import Unit
 
 
@@ -22,7 +22,7 @@ def check_parameters_are_stored(network: torch.nn.Module, modules: list[TableMod
     """Raises ValueError for a parameter that would stay untrained or share another's rows."""
     dense_modules = [module for module in modules if isinstance(module, Dense)]
     stored_ids = {id(parameter) for module in dense_modules for parameter in module.parameters()}
-    for name, parameter in network.named_parameters():
+    for name, parameter in list_stored_parameters(network).items():
         if parameter.requires_grad and id(parameter) not in stored_ids:
             raise ValueError(f"parameter {name!r} is in no table; wrap its module in "
                              "spotps.torch.Dense, or set its requires_grad to False")

@@ -13,6 +13,15 @@ from spotps.errors import Error
 from spotps.model import Model
 from spotps.unit import Unit
 
+# The name of the empty parameter that stands for the rows of a sparse table.
+PLACEHOLDER_NAME = "table_rows_placeholder"
+
+
+def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
+    """Returns the parameters of module by name, without the placeholders of sparse tables."""
+    return {name: parameter for name, parameter in module.named_parameters()
+            if name.rpartition(".")[2] != PLACEHOLDER_NAME}
+
 
 class TableModule(torch.nn.Module):
     """A module that reads one float32 table, through a unit or from an exported model."""
