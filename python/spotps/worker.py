@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import math
 import os
+import sys
 import threading
 import time
 import traceback
@@ -14,10 +16,13 @@ from types import TracebackType
 from spotps import _native
 from spotps.errors import Error, JobEnded
 from spotps.job_info import JobInfo, convert_job_info
+from spotps.reachability import count_private_references
 from spotps.unit import Unit
 
 # How long units() waits for another unit while no other thread could push the previous one.
 UNPUSHED_UNIT_TIMEOUT_SECONDS = 10
+# How long it waits before the costly check whether another thread can reach that unit.
+REACHABILITY_CHECK_DELAY_SECONDS = 1
 POLL_INTERVAL_SECONDS = 0.01
 
 
@@ -75,8 +80,10 @@ class Worker:
         """
         unit = self.next_unit()
         while unit is not None:
+            own_reference_count = sys.getrefcount(unit)
             yield unit
-            unit = self._wait_with_open_unit(unit) or self.next_unit()
+            reference_count = sys.getrefcount(unit) - own_reference_count
+            unit = self._wait_with_open_unit(unit, reference_count) or self.next_unit()
         if not self._receiving_thread_ids and all(unit.has_ended() for unit in self._list_units()):
             self.close()
 
@@ -143,18 +150,25 @@ class Worker:
     def _list_units(self) -> list[Unit]:
         return [unit for reference in self._units.valuerefs() if (unit := reference()) is not None]
 
-    def _wait_with_open_unit(self, unit: Unit) -> Unit | None:
+    def _wait_with_open_unit(self, unit: Unit, reference_count: int) -> Unit | None:
         """Returns another unit, or None once unit has ended or is revoked.
 
-        A loop body that skips the push would otherwise block the job. While another thread may
-        hold the unit, only the coordinator can tell whether it is slow or hung.
+        A loop body that skips the push would otherwise block the job. While another thread can
+        reach the unit, only the coordinator can tell whether it is slow or hung. reference_count
+        is the number of references to unit that the loop body has left.
         """
         timeout_seconds = UNPUSHED_UNIT_TIMEOUT_SECONDS if self._pipeline_depth > 1 else 0
         deadline = time.monotonic() + timeout_seconds
+        check_time = time.monotonic() + REACHABILITY_CHECK_DELAY_SECONDS
+        is_shared = True
         while not unit.has_ended():
             if next_unit := self.next_unit(block=False):
                 return next_unit
-            if threading.active_count() > 1:
+            if time.monotonic() >= check_time:
+                check_time = math.inf
+                loop_frame = sys._getframe(1).f_back  # The caller of units().
+                is_shared = reference_count > count_private_references(unit, loop_frame)
+            if is_shared and threading.active_count() > 1:
                 if unit.is_revoked():
                     return None
             elif unit.is_revoked():

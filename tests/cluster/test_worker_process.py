@@ -110,14 +110,36 @@ def test_drained_worker_stays_open_while_a_thread_receives_a_unit(start_train, m
         assert rows == [[0]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="units() cannot tell whether another thread holds the unit")
-def test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread(start_program):
-    program = start_program("""
+@pytest.mark.parametrize("loop", [
+    "for unit in worker.units(): ignore(unit)", "run_loop(worker.units())",
+    "run_loop(unit for unit in worker.units())"])
+def test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread(start_program, loop):
+    program = start_program(f"""
+def ignore(unit):
+    return unit.clock
+
+def run_loop(units):
+    for unit in units:
+        ignore(unit)
+
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 with spotps.Worker() as worker:
-    for unit in worker.units():
-        threading.Timer(5, os._exit, [0]).start()
+    {loop}
 """)
     program.wait_for_exit()
     assert "continued without a push" in program.read_log()
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize("callback", ["unit.push", "lambda: unit.push()"])
+def test_unit_that_another_thread_can_reach_is_not_failed(start_program, callback, is_in_function):
+    start_program(f"""
+spotps.worker.REACHABILITY_CHECK_DELAY_SECONDS = 0
+spotps._native.Unit.fail_as_invalid = lambda _, reason: os._exit(1)
+{"def run_loop():" if is_in_function else "if True:"}
+    with spotps.Worker() as worker:
+        for unit in worker.units():
+            threading.Timer(0.5, {callback}).start()
+            worker.drain()
+{"run_loop()" if is_in_function else ""}
+""").wait_for_success()
