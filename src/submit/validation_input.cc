@@ -183,6 +183,11 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
   task_.emplace(options, [this, &spec](const RunOptions& options) -> Result<ValidationInput> {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
     const auto get_initial_values = [&](const ValidationInput& input) {
+      // The servers' rows are then a rescaled copy.
+      if (spec.init_model_scale() > 0) {
+        needs_initial_rows_ = false;
+        return read_model_subset(options, spec, input.initial_model_location, input.keys);
+      }
       Result<ModelSubset> values = fetch_initial_values(options, spec.job_id(), input.keys);
       needs_initial_rows_ = false;
       if (values.ok() || options.stop_token.stop_requested()) return values;

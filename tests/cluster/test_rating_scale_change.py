@@ -5,6 +5,8 @@ import json
 import numpy as np
 import pytest
 
+from harness import run_spotps
+
 
 def write_ratings(path, row_count, seed, scale, offset=0):
     factors = np.random.default_rng(0).normal(0, 0.6, (700, 4))
@@ -35,6 +37,11 @@ def check_warm_start(directory, train_model, scale):
     cold_report = train_model("cold", *arguments)
     warm_report = train_model("warm", *arguments, "--init-model", directory / "first" / "model")
     assert warm_report["validation_rmse"] < 1.05 * cold_report["validation_rmse"]
+    output = run_spotps("predict", "--model", directory / "first" / "model",
+                        "--data", directory / "validation.csv").stdout
+    ratings = np.loadtxt(directory / "validation.csv", delimiter=",", skiprows=1)[:, 0]
+    expected_rmse = np.sqrt(np.mean((np.array(output.split(), dtype=float) - ratings) ** 2))
+    assert warm_report["validation_init_model_loss"] == pytest.approx(expected_rmse, rel=1e-3)
 
 
 @pytest.mark.parametrize("scale", [0.05, 20, 100])
