@@ -26,6 +26,7 @@ class Predictor {
     std::span<const Value> elements = {};  // Of a list, in place of value.
     // The text is that of a decimal type, and has a point whatever the model's --decimal-separator.
     bool is_decimal = false;
+    bool is_time = false;  // The text is that of a date or timestamp type.
   };
 
   using Row = std::vector<Cell>;

@@ -8,10 +8,11 @@
 namespace spotps {
 namespace {
 
-// Whether value is a DecimalText of predictor.py.
-bool is_decimal_text(py::handle value) {
-  return PyUnicode_Check(value.ptr()) && !PyUnicode_CheckExact(value.ptr()) &&
-         py::hasattr(value, "has_decimal_point");
+// Sets the flags of cell if value is a DecimalText or a TimeText of predictor.py.
+void add_text_type(py::handle value, Predictor::Cell& cell) {
+  if (!PyUnicode_Check(value.ptr()) || PyUnicode_CheckExact(value.ptr())) return;
+  cell.is_decimal |= py::hasattr(value, "has_decimal_point");
+  cell.is_time |= py::hasattr(value, "has_padded_year");
 }
 
 // Views Python's rows as Predictor rows. It holds a reference to every text, so that the views stay
@@ -44,18 +45,19 @@ class RowConverter {
   }
 
   Predictor::Cell convert_cell(py::handle column, py::handle value) {
+    Predictor::Cell cell = {.column = view_text(column)};
     if (!py::isinstance<py::list>(value)) {
-      return {.column = view_text(column),
-              .value = convert_element(value),
-              .is_decimal = is_decimal_text(value)};
+      cell.value = convert_element(value);
+      add_text_type(value, cell);
+      return cell;
     }
     std::vector<Predictor::Value>& elements = lists_.emplace_back();
-    bool is_decimal = false;
     for (const py::handle element : value) {
       elements.push_back(convert_element(element));
-      is_decimal = is_decimal || is_decimal_text(element);
+      add_text_type(element, cell);
     }
-    return {.column = view_text(column), .elements = elements, .is_decimal = is_decimal};
+    cell.elements = elements;
+    return cell;
   }
 
   Predictor::Value convert_element(py::handle value) {

@@ -22,10 +22,21 @@ class DecimalText(str):
     has_decimal_point = True
 
 
+class TimeText(str):
+    """The text of a typed date or time."""
+
+    has_padded_year = True
+
+
 def convert_scalar(value: Any) -> Any:
     """Returns value as the Parquet reader gives it: None, bool, a number, str or bytes."""
     if value is None or isinstance(value, (str, bytes, int, float)):
         return value
+    if isinstance(value, np.timedelta64):  # Parquet stores a duration as a count of its unit.
+        return None if np.isnat(value) else int(value.astype(np.int64))
+    if isinstance(value, datetime.timedelta):
+        raise TypeError(f"value is {value!r}, and the model does not know the unit of its column; "
+                        "expected an integer count or a numpy.timedelta64 of that unit")
     if isinstance(value, (np.bool_, np.integer)):
         return value.item()
     if isinstance(value, np.float32) and 2**24 <= abs(value) < 2**63:
@@ -37,9 +48,9 @@ def convert_scalar(value: Any) -> Any:
     if isinstance(value, np.datetime64):
         if np.datetime_data(value.dtype)[0] in ("h", "m"):
             value = value.astype("datetime64[s]")
-        return None if np.isnat(value) else _native.normalize_time(str(value))
+        return None if np.isnat(value) else TimeText(_native.normalize_time(str(value)))
     if isinstance(value, (datetime.date, datetime.time)):
-        return _native.normalize_time(str(value))
+        return TimeText(_native.normalize_time(str(value)))
     if isinstance(value, decimal.Decimal):
         return DecimalText(f"{value:f}" if "E+" in str(value) else value)
     if isinstance(value, uuid.UUID):

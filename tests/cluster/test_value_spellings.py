@@ -8,9 +8,12 @@ import json
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+import spotps
 from parquet_files import write_parquet_files
+from planted_clicks import FinishedJob
 from test_value_keys import read_keys, run_convert
 
 LIST_OPTIONS = ["--list-columns", "value"]
@@ -89,6 +92,49 @@ def test_parquet_value_has_the_key_of_its_text(tmp_path, value, text):
     assert len({read_keys(path, "--categorical-columns", "value")[0] for path in paths}) == 1
     model = copy_released_model(tmp_path)
     assert len({read_keys(path, "--model", model)[0] for path in paths}) == 2
+
+
+@pytest.mark.parametrize("values", [
+    [datetime.date(year, 1, 1) for year in (1, 999, 2024)],
+    [datetime.datetime(year, 1, 1, 5) for year in (1, 999, 2024)],
+    [decimal.Decimal(text) for text in ("0E-18", "-1E-18", "1.5E-17")]],
+    ids=["date", "timestamp", "decimal"])
+def test_predictor_has_the_keys_of_a_released_parquet_model(tmp_path, values):
+    path = tmp_path / "rows.parquet"
+    write_parquet_files((path, {"label": [1, 1, 0] * 100, "value": values * 100}, {}))
+    job = FinishedJob(tmp_path / "out", "--data", path, "--init-model",
+                      copy_released_model(tmp_path, format="FORMAT_PARQUET"))
+    predictor = spotps.Predictor(job.model_directory)
+    predictions = predictor.predict({"value": value} for value in values)
+    assert predictions == pytest.approx(job.predict_rows(path)[:3], abs=1e-6)
+
+
+@pytest.mark.parametrize("value, texts", [
+    (0.0005, ["0.0005", "5e-04", "5.0E-4"]), (-1e-9, ["-0.000000001", "-1e-09", "-1e-9"]),
+    (1e16, ["10000000000000000", "1e+16"])])
+def test_number_in_a_text_column_has_one_key_with_and_without_exponent(tmp_path, value, texts):
+    path = write_values(tmp_path / "rows.csv", [*texts, "one-1", "two"] * 20)
+    job = FinishedJob(tmp_path / "out", "--data", path, "--categorical-columns", "value")
+    keys = read_keys(path, "--model", job.model_directory)
+    assert len(set(keys[:len(texts)])) == 1 and len(set(keys)) == 3
+    assert spotps.Predictor(job.model_directory).predict([{"value": value}])[0] == pytest.approx(
+        job.predict_rows(path)[0], abs=1e-6)
+
+
+@pytest.mark.parametrize("value", [
+    np.timedelta64(10**7, "us"),
+    pytest.param(np.timedelta64(10**10, "ns"), marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/bugs/predictor-refuses-durations.md")),
+    pytest.param(datetime.timedelta(seconds=10), marks=pytest.mark.xfail(
+        strict=True, raises=TypeError, reason="journal/bugs/predictor-refuses-durations.md"))],
+    ids=["same unit", "other unit", "no unit"])
+def test_predictor_scores_a_duration_as_predict_does(tmp_path, value):
+    path = tmp_path / "rows.parquet"
+    durations = [datetime.timedelta(seconds=seconds) for seconds in (10, 20)]
+    write_parquet_files((path, {"label": [0, 1] * 100, "value": durations * 100}, {}))
+    job = FinishedJob(tmp_path / "out", "--data", path)
+    assert spotps.Predictor(job.model_directory).predict([{"value": value}])[0] == pytest.approx(
+        job.predict_rows(path)[0], abs=1e-6)
 
 
 def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path):

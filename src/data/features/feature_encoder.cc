@@ -41,6 +41,26 @@ std::string_view format_value(Value value, NumberBuffer& buffer) {
   }
 }
 
+// Whether cell may end with an exponent of a sign and one or two digits, as "5e-04" and "1.0E-9"
+// do.
+[[gnu::always_inline]] inline bool may_have_signed_exponent(std::string_view cell) {
+  const auto has_sign_at = [&](size_t index) {
+    return (cell[index] == '-' || cell[index] == '+') &&
+           absl::ascii_tolower(cell[index - 1]) == 'e';
+  };
+  return cell.size() >= 4 && (has_sign_at(cell.size() - 2) || has_sign_at(cell.size() - 3));
+}
+
+// Returns "0.0005" for "5e-04", or text if it is no number. Exporters differ in where they start to
+// use exponents.
+std::string expand_exponent(std::string_view text) {
+  const std::optional<double> number = parse_double(text);
+  std::array<char, 160> buffer;
+  const auto [end, error] =
+      std::to_chars(buffer.begin(), buffer.end(), number.value_or(0), std::chars_format::fixed);
+  return number && error == std::errc() ? std::string(buffer.data(), end) : std::string(text);
+}
+
 // Returns nullopt unless cell is a typed number.
 std::optional<float> get_number(const Cell& cell) {
   return std::visit(
@@ -247,8 +267,8 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
   start_row();
   visit_cells([&](std::string_view cell) {
     const size_t index = cell_count++;
-    if (index < seed_count && seeds[index] != 0 && !cell.empty() && is_normal_category(cell))
-        [[likely]] {
+    if (index < seed_count && seeds[index] != 0 && !cell.empty() && is_normal_category(cell) &&
+        !may_have_signed_exponent(cell)) [[likely]] {
       *next_key++ = make_text_key(seeds[index], cell);
       return true;
     }
@@ -380,17 +400,19 @@ uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_vie
                          normalize_time(text, reading_version_, buffer).value_or(text));
   }
   if (column.ignores_leading_zeros) text = remove_leading_zeros(text);
+  NumberBuffer buffer;
   if (column.buckets_fractions && !lacks_fraction_characters(text)) {
     const std::optional<float> fraction = parse_fractional_number(text, has_decimal_comma_);
     if (fraction) return make_bucket_key(column.seed, *fraction);
     if (const auto number = parse_scientific_number(text); number && reading_version_ >= 2) {
-      NumberBuffer buffer;
-      return make_text_key(column.seed, format_value(*number, buffer));
+      text = format_value(*number, buffer);
+    } else if (const auto integer = parse_exponent_integer(text);
+               integer && reading_version_ >= 3) {
+      text = format_value(*integer, buffer);
     }
-    if (const auto number = parse_exponent_integer(text); number && reading_version_ >= 3) {
-      NumberBuffer buffer;
-      return make_text_key(column.seed, format_value(*number, buffer));
-    }
+  }
+  if (reading_version_ >= 3 && may_have_signed_exponent(text)) {
+    return make_text_key(column.seed, expand_exponent(text));
   }
   return make_text_key(column.seed, text);
 }

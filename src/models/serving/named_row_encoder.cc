@@ -35,6 +35,21 @@ void add_unlisted_category(const NamedRowEncoder::Cell& cell, data::BatchBuilder
                                           data::normalize_category(text, 0)));
 }
 
+// Returns a value of cell as Parquet's reader gives it before reading version 3: "1-01-01" for the
+// date 0001-01-01, and "0.E-18" for the decimal 0E-18. The result may view buffer.
+data::Cell restore_former_parquet_text(const NamedRowEncoder::Cell& cell, const data::Cell& value,
+                                       std::string& buffer) {
+  constexpr size_t kYearSize = 4;
+  const auto* const text = std::get_if<std::string_view>(&value);
+  if (text == nullptr) return value;
+  if (cell.is_time && text->find('-') == kYearSize) {
+    return text->substr(std::min(text->find_first_not_of('0'), kYearSize - 1));
+  }
+  const size_t exponent_index = text->starts_with('-') ? 2 : 1;
+  if (!cell.is_decimal || text->find('E') != exponent_index) return value;
+  return std::string_view(buffer.assign(*text).insert(exponent_index, "."));
+}
+
 bool is_null(const NamedRowEncoder::Cell& cell) {
   return cell.elements.empty() && std::holds_alternative<std::monostate>(cell.value);
 }
@@ -50,6 +65,7 @@ NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema)
     : encoder_(schema),
       format_(schema.format()),
       is_version_0_csv_(format_ == pb::FORMAT_CSV && schema.reading_version() == 0),
+      has_former_parquet_text_(format_ == pb::FORMAT_PARQUET && schema.reading_version() < 3),
       unused_names_(schema.ignored_columns()) {
   for (const std::string& name : {schema.label_column(), schema.weight_column(), {}})
     unused_names_.insert(name);
@@ -109,7 +125,9 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
                       "its training input had",
                       data::quote_text(cell.column));
   }
-  const auto convert_value = [&](const data::Cell& value) {
+  std::string buffer;
+  const auto convert_value = [&](data::Cell value) {
+    if (has_former_parquet_text_) value = restore_former_parquet_text(cell, value, buffer);
     return cell.is_decimal ? encoder_.convert_decimal(column_index, value) : value;
   };
   for (const data::Cell& element : cell.elements) {

@@ -39,6 +39,7 @@ class NamedRowEncoder {
   std::vector<std::string> column_names_;
   pb::InputFormat format_;
   bool is_version_0_csv_;
+  bool has_former_parquet_text_;
   data::NameSet unused_names_;
   std::vector<ResolvedName> previous_names_;  // Consecutive rows usually have the same order.
 };
