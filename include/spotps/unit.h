@@ -44,6 +44,9 @@ struct UnitMetrics {
   // A validation unit without a loss counts in no validation figure. If this is unset, a loss_sum
   // of 0 is a loss only if another unit has set this or has a nonzero loss_sum.
   std::optional<bool> has_loss = std::nullopt;
+  // For built-in models: the parts of example_count and label_sum from rows of weight 0.
+  uint64_t zero_weight_example_count = 0;
+  double zero_weight_label_sum = 0;
 };
 
 // One table's part of Unit::start_pulls.

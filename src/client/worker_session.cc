@@ -184,6 +184,8 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
   commit_metrics.set_loss_sum(metrics.loss_sum);
   commit_metrics.set_label_sum(metrics.label_sum);
   commit_metrics.set_bad_row_count(metrics.bad_row_count);
+  commit_metrics.set_zero_weight_example_count(metrics.zero_weight_example_count);
+  commit_metrics.set_zero_weight_label_sum(metrics.zero_weight_label_sum);
   if (attempt.grant.unit.clock >= protocol::get_training_clock_count(spec_)) {
     *commit_metrics.mutable_weighted() = make_weighted_metrics(metrics);
   }

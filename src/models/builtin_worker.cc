@@ -23,7 +23,9 @@ Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& 
   RETURN_IF_ERROR(unit.set_metrics({.example_count = examples.get_row_count(),
                                     .loss_sum = *loss_sum,
                                     .label_sum = examples.label_sum,
-                                    .bad_row_count = examples.bad_row_count}));
+                                    .bad_row_count = examples.bad_row_count,
+                                    .zero_weight_example_count = examples.zero_weight_row_count,
+                                    .zero_weight_label_sum = examples.zero_weight_label_sum}));
   return unit.start_push().status();
 }
 

@@ -21,6 +21,10 @@ void add_metrics(const pb::UnitMetrics& metrics, pb::UnitMetrics& totals) {
   totals.set_loss_sum(totals.loss_sum() + metrics.loss_sum());
   totals.set_label_sum(totals.label_sum() + metrics.label_sum());
   totals.set_bad_row_count(totals.bad_row_count() + metrics.bad_row_count());
+  totals.set_zero_weight_example_count(totals.zero_weight_example_count() +
+                                       metrics.zero_weight_example_count());
+  totals.set_zero_weight_label_sum(totals.zero_weight_label_sum() +
+                                   metrics.zero_weight_label_sum());
 }
 
 }  // namespace

@@ -167,10 +167,21 @@ class QualityGate {
   std::string describe_constant_label() const {
     const pb::UnitMetrics& totals = status_.totals();
     const uint64_t row_count = totals.example_count() / workload_.layout().epoch_count();
-    const double mean_label = totals.label_sum() / totals.example_count();
+    const double mean_label =
+        (totals.label_sum() - totals.zero_weight_label_sum()) /
+        static_cast<double>(totals.example_count() - totals.zero_weight_example_count());
     if (models::get_model(workload_.model().kind()).has_real_labels() ||
         row_count < kMinConstantLabelRowCount || (mean_label > 0 && mean_label < 1)) {
       return "";
+    }
+    if (totals.zero_weight_example_count() == totals.example_count()) {
+      return fmt::format("all {} training rows have the weight 0; check the weights", row_count);
+    }
+    if (totals.zero_weight_example_count() > 0) {
+      return fmt::format(
+          "all {} training rows have the label {} or the weight 0; check the labels and the "
+          "weights",
+          row_count, mean_label);
     }
     return fmt::format("all {} training rows have the label {}; check the labels", row_count,
                        mean_label);

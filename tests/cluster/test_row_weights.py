@@ -99,14 +99,21 @@ def test_a_few_heavy_rows_do_not_slow_the_others(tmp_path, draw_weights):
         1.01 * compute_log_loss(expected, labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/degenerate-weights-are-published.md")
-@pytest.mark.parametrize("label_weights", [(1, 0), (1e-38, 1e-38)], ids=["zero", "tiny"])
-def test_degenerate_weights_publish_no_constant_model(tmp_path, label_weights):
+@pytest.mark.parametrize("label_weights, expected_label", [((1, 0), 0), ((0, 2), 1)])
+def test_model_is_rejected_if_one_label_has_all_the_weight(tmp_path, label_weights, expected_label):
     rows = draw_clicks(150_000, 1)
     path = write_csv(tmp_path / "train.csv", rows | {"w": np.take(label_weights, rows["label"])})
     result = run_spotps("train", "--workers", 2, "--output", tmp_path / "out", "--data", path,
                         "--weight-column", "w", check=False)
-    if result.returncode not in (1, 3):  # Neither refused nor rejected.
-        output = run_spotps("predict", "--model", tmp_path / "out" / "model", "--data", path).stdout
-        assert np.array(output.split(), dtype=float).std() > 0.1
+    assert result.returncode == 3, result.stderr
+    assert f"have the label {expected_label} or the weight 0" in result.stderr
+
+
+@pytest.mark.parametrize("weight", [1e-38, 1e-44])
+def test_subnormal_weights_train_like_weights_of_1(tmp_path, weight):
+    rows = draw_clicks(150_000, 1)
+    paths = [write_csv(tmp_path / f"{scale}.csv", rows | {"w": np.full(150_000, scale)})
+             for scale in (1, weight)]
+    expected, actual = (FinishedJob(path.with_suffix(".out"), "--data", path, "--weight-column",
+                                    "w").predict_rows(paths[0]) for path in paths)
+    assert np.abs(actual - expected).mean() < 0.002

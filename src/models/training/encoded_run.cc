@@ -78,6 +78,13 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   indexer_.finish_run(run);
   run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
   run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
+  run.zero_weight_row_count = 0;
+  run.zero_weight_label_sum = 0;
+  for (size_t row = 0; row < run.weights.size(); ++row) {
+    if (run.weights[row] != 0) continue;
+    ++run.zero_weight_row_count;
+    run.zero_weight_label_sum += run.labels[row];
+  }
   run.counts_towards_admission = training_.admission_unit_count() == 0 ||
                                  run.first_unit_index < training_.admission_unit_count();
   if (!has_intercept) return {};

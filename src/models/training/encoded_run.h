@@ -16,6 +16,8 @@ struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
   std::vector<float> key_scales;  // As normalize_examples returns them.
   double label_sum = 0;           // Before normalization.
+  uint64_t zero_weight_row_count = 0;
+  double zero_weight_label_sum = 0;
   bool counts_towards_admission = true;
 
   // Returns the memory that the arrays use.

@@ -222,9 +222,6 @@ pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType lab
   const auto divide = [](double dividend, double divisor) {
     return divisor > 0 ? dividend / divisor : 0;
   };
-  const auto make_scale = [](double scale) {
-    return std::isnormal(static_cast<float>(scale)) ? scale : 1;
-  };
   const double weight_sum = sum_rows([](size_t) { return 1; });
   const double mean =
       divide(sum_rows([&](size_t row) { return examples.labels[row]; }), weight_sum);
@@ -239,9 +236,12 @@ pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType lab
     training.set_label_stddev(1);
   } else {
     training.set_label_mean(mean);
-    training.set_label_stddev(make_scale(std::sqrt(divide(square_sum, weight_sum))));
+    const auto stddev = static_cast<float>(std::sqrt(divide(square_sum, weight_sum)));
+    training.set_label_stddev(std::isnormal(stddev) ? stddev : 1);
   }
-  training.set_weight_scale(make_scale(measure_weight_scale(sample, mean)));
+  // It only divides the weights, so it may be subnormal like them.
+  const auto weight_scale = static_cast<float>(measure_weight_scale(sample, mean));
+  training.set_weight_scale(weight_scale > 0 && std::isfinite(weight_scale) ? weight_scale : 1);
   training.set_value_scale(measure_value_scale(sample));
   add_small_value_keys(sample, training);
   return training;
