@@ -10,4 +10,4 @@ A regression from 444c4dfe, which counted a custom job's key only in the first e
 for 10% of the clocks exported 243 of 1,000 keys that occur often enough. Missing keys are worse than
 [additional ones](admission-counts-every-epoch.md), so that change is undone, with the test of its mechanism.
 
-**Cost:** the earlier bug is open again.
+**Cost:** none; the earlier bug has another fix.

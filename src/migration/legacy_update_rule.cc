@@ -53,7 +53,7 @@ void LegacyUpdateRule::apply_update(std::byte* row, const std::byte* update,
   if (window_optimizer_) {
     window_optimizer_->add_gradient(row, update);
   } else if (count_extra_values() == 0) {
-    kernel_->apply_updates({&row, 1}, update, staleness_fraction);
+    kernel_->apply_updates({&row, 1}, update, staleness_fraction, /*admission_epoch=*/0);
   } else if (table_.bfloat16_wire()) {
     apply_extended_update(row, protocol::WireValues<uint16_t>{update}, staleness_fraction);
   } else {

@@ -11,8 +11,9 @@ namespace spotps::protocol {
 
 // Present in a row only if the table has admission or expiry.
 struct RowMetadata {
-  uint16_t missing_occurrence_count = 0;  // 0 once the key is admitted.
-  uint16_t idle_run_count = 0;            // Runs started since the last update.
+  // 0 once the key is admitted. Until then, the high byte is the count's get_admission_epoch.
+  uint16_t missing_occurrence_count = 0;
+  uint16_t idle_run_count = 0;  // Runs started since the last update.
 };
 
 // A stored row is `dimension` values at offset 0, the optimizer's float32 state, and the optional

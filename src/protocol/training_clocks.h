@@ -10,6 +10,12 @@ inline Clock get_training_clock_count(const pb::JobSpec& spec) {
   return spec.clock_count() - spec.validation_clock_count();
 }
 
+// Returns the epoch, modulo 256, in which the updates of clock count towards admission.
+inline uint8_t get_admission_epoch(const pb::JobSpec& spec, Clock clock) {
+  const int64_t epoch_clock_count = spec.admission_epoch_clock_count();
+  return epoch_clock_count > 0 && clock > 0 ? static_cast<uint8_t>(clock / epoch_clock_count) : 0;
+}
+
 // Returns a number that grows whenever the windowed optimizers take a step. Pulls wait for
 // min_clock, so a step whenever that advances meets the staleness bound.
 inline int64_t get_window_number(const pb::JobSpec& spec, Clock min_clock,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
 #include <vector>
 
 #include "base/hash.h"
@@ -61,7 +62,7 @@ class IntegerKernel final : public RowKernel {
   }
 
   void apply_updates(std::span<std::byte* const> rows, const std::byte* wire_values,
-                     float /*staleness_fraction*/) const override {
+                     float /*staleness_fraction*/, uint8_t /*admission_epoch*/) const override {
     const protocol::RowLayout layout = get_layout();
     for (std::byte* row : rows) {
       for (size_t column = 0; column < layout.dimension; ++column) {
@@ -173,7 +174,7 @@ class FloatKernel final : public RowKernel {
   }
 
   void apply_updates(std::span<std::byte* const> rows, const std::byte* wire_values,
-                     float staleness_fraction) const override {
+                     float staleness_fraction, uint8_t admission_epoch) const override {
     const protocol::RowLayout layout = get_layout();
     protocol::WireValues<Element> updates{wire_values};
     if (std::is_same_v<Rule, protocol::AdagradRule> && !layout.has_metadata &&
@@ -183,7 +184,7 @@ class FloatKernel final : public RowKernel {
     if (layout.push_dimension == 1 && !layout.has_metadata) {
       return apply_scalar_updates(rows, updates, staleness_fraction);
     }
-    apply_wide_updates(rows, updates, staleness_fraction);
+    apply_wide_updates(rows, updates, staleness_fraction, admission_epoch);
   }
 
   bool are_updates_finite(std::span<const std::byte> wire_values) const override {
@@ -287,15 +288,28 @@ class FloatKernel final : public RowKernel {
     }
   }
 
+  // Returns the new missing_occurrence_count. A later epoch starts the count again, and an earlier
+  // epoch's late commit does not count.
+  uint16_t subtract_occurrences(uint16_t stored_count, float count, uint8_t epoch) const {
+    if (stored_count == 0) return 0;
+    const auto epoch_difference = static_cast<int8_t>(epoch - (stored_count >> CHAR_BIT));
+    if (epoch_difference < 0 && stored_count != admission_count_) return stored_count;
+    const auto previous_count =
+        static_cast<float>(epoch_difference == 0 ? stored_count & UINT8_MAX : admission_count_);
+    const auto missing_count =
+        static_cast<uint16_t>(previous_count - std::clamp(count, 0.0F, previous_count));
+    return missing_count == 0 ? 0 : missing_count | epoch << CHAR_BIT;
+  }
+
   // Updates the row's metadata and returns whether its key is admitted.
-  bool record_occurrences(std::byte* row, protocol::WireValues<Element> updates) const {
+  bool record_occurrences(std::byte* row, protocol::WireValues<Element> updates,
+                          uint8_t admission_epoch) const {
     const protocol::RowLayout& layout = get_layout();
     uint16_t missing_count = 0;
     if (admission_count_ > 0) {
-      const float previous_count =
-          protocol::read_row_metadata(layout, row).missing_occurrence_count;
-      missing_count = static_cast<uint16_t>(
-          previous_count - std::clamp(updates[layout.push_dimension - 1], 0.0F, previous_count));
+      missing_count =
+          subtract_occurrences(protocol::read_row_metadata(layout, row).missing_occurrence_count,
+                               updates[layout.push_dimension - 1], admission_epoch);
     }
     protocol::write_row_metadata(layout, {.missing_occurrence_count = missing_count}, row);
     return missing_count == 0;
@@ -333,10 +347,11 @@ class FloatKernel final : public RowKernel {
 
   SPOTPS_VECTORIZED [[gnu::flatten]] void apply_wide_updates(std::span<std::byte* const> rows,
                                                              protocol::WireValues<Element> updates,
-                                                             float staleness_fraction) const {
+                                                             float staleness_fraction,
+                                                             uint8_t admission_epoch) const {
     const protocol::RowLayout layout = get_layout();
     for (std::byte* row : rows) {
-      if (!layout.has_metadata || record_occurrences(row, updates)) {
+      if (!layout.has_metadata || record_occurrences(row, updates, admission_epoch)) {
         apply_row_update(reinterpret_cast<float*>(row), updates, staleness_fraction);
       }
       updates = updates.skip(layout.push_dimension);

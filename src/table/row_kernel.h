@@ -38,7 +38,7 @@ class RowKernel {
   // Applies push_bytes of wire_values to each of rows, in order; a row may occur repeatedly.
   // Requires initialized rows, are_updates_finite(wire_values) and staleness_fraction in [0, 1].
   virtual void apply_updates(std::span<std::byte* const> rows, const std::byte* wire_values,
-                             float staleness_fraction) const = 0;
+                             float staleness_fraction, uint8_t admission_epoch) const = 0;
 
   // Checks the pushed wire values of any number of keys. Always true for an int64 table.
   virtual bool are_updates_finite(std::span<const std::byte> wire_values) const = 0;

@@ -92,7 +92,8 @@ void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
 }
 
 void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
-                           std::span<const uint64_t> hashes, float staleness_fraction) {
+                           std::span<const uint64_t> hashes, float staleness_fraction,
+                           uint8_t admission_epoch) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
   modify_rows(block.table, hashes, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
@@ -103,7 +104,8 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
       const uint64_t key = protocol::restore_key(batch.hashes[index]);
       if (!kernel.has_zero_initial_row(key)) kernel.initialize_row(key, batch.rows[index]);
     }
-    schema_.apply_updates(block, first_index + batch.first_index, batch.rows, staleness_fraction);
+    schema_.apply_updates(block, first_index + batch.first_index, batch.rows, staleness_fraction,
+                          admission_epoch);
   });
 }
 

@@ -29,7 +29,8 @@ class ShardRows {
   void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
                  std::byte* block_reply) const;
   void write_rows(const protocol::Block& block, size_t first_index,
-                  std::span<const uint64_t> hashes, float staleness_fraction);
+                  std::span<const uint64_t> hashes, float staleness_fraction,
+                  uint8_t admission_epoch);
 
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
   void close_window(int64_t previous_window_number, int64_t window_number);

@@ -32,12 +32,14 @@ void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
   }
 }
 
-void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction) {
+void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction,
+                       uint8_t admission_epoch) {
   for (const protocol::Block& block : slice.blocks) {
     if (protocol::is_assignment(block.operation)) {
       assign_rows(block);
     } else {
-      operations_.push_back({&block, block.make_decoder(), nullptr, staleness_fraction});
+      operations_.push_back(
+          {&block, block.make_decoder(), nullptr, staleness_fraction, admission_epoch});
       key_count_ += block.key_count;
     }
   }
@@ -76,7 +78,8 @@ void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
     if (protocol::is_read(block.operation)) {
       rows_.read_rows(block, first_index, hashes, operation.reply);
     } else {
-      rows_.write_rows(block, first_index, hashes, operation.staleness_fraction);
+      rows_.write_rows(block, first_index, hashes, operation.staleness_fraction,
+                       operation.admission_epoch);
     }
   }
 }
@@ -86,7 +89,8 @@ void Sweep::assign_rows(const protocol::Block& block) {
   std::vector<uint64_t> buffer(std::min<size_t>(block.key_count, kAssignmentBatchSize));
   for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {
     const size_t first_index = decoder.get_index();
-    rows_.write_rows(block, first_index, decoder.decode_hashes(buffer), /*staleness_fraction=*/0);
+    rows_.write_rows(block, first_index, decoder.decode_hashes(buffer), /*staleness_fraction=*/0,
+                     /*admission_epoch=*/0);
   }
 }
 

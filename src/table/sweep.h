@@ -16,7 +16,8 @@ class Sweep {
   explicit Sweep(ShardRows& rows) : rows_(rows) {}
 
   void add_read(const protocol::Slice& slice, std::byte* output);
-  void add_update(const protocol::Slice& slice, float staleness_fraction);
+  void add_update(const protocol::Slice& slice, float staleness_fraction,
+                  uint8_t admission_epoch = 0);
   void close_window(int64_t previous_window_number, int64_t window_number);
 
   // Completes the added operations. More may be added afterwards.
@@ -30,6 +31,7 @@ class Sweep {
     protocol::HashDecoder decoder;
     std::byte* reply = nullptr;
     float staleness_fraction = 0;
+    uint8_t admission_epoch = 0;
   };
 
   void assign_rows(const protocol::Block& block);

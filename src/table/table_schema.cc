@@ -134,7 +134,8 @@ void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
 }
 
 void TableSchema::apply_updates(const protocol::Block& block, size_t first_index,
-                                std::span<std::byte* const> rows, float staleness_fraction) const {
+                                std::span<std::byte* const> rows, float staleness_fraction,
+                                uint8_t admission_epoch) const {
   if (protocol::is_compact(block.operation)) {
     return compact_kernels_[block.table]->apply_updates(block, first_index, rows,
                                                         staleness_fraction);
@@ -145,7 +146,8 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
   }
   const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
   if (window_optimizer == nullptr) {
-    return get_kernel(block.table).apply_updates(rows, updates, staleness_fraction);
+    return get_kernel(block.table)
+        .apply_updates(rows, updates, staleness_fraction, admission_epoch);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     window_optimizer->add_gradient(rows[index], updates + index * block.row_bytes);

@@ -51,7 +51,8 @@ class TableSchema {
 
   // Applies a write that is not an assignment to initialized rows.
   void apply_updates(const protocol::Block& block, size_t first_index,
-                     std::span<std::byte* const> rows, float staleness_fraction) const;
+                     std::span<std::byte* const> rows, float staleness_fraction,
+                     uint8_t admission_epoch = 0) const;
 
  private:
   Status validate_table(const protocol::Block& block) const;

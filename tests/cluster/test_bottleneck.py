@@ -47,7 +47,7 @@ def job(start_spotps, tmp_path):
                           "--data-directory", tmp_path / f"server-{index}")
         workers = [start_command("worker") for _ in range(2)]
         start_command("submit", "--data", storage.url + "/clicks", "--servers", 2, "--unit-size",
-                      256, "--compute-time-ms", 100, "--epochs", 2,
+                      256, "--partitions", 31, "--compute-time-ms", 100, "--epochs", 2,
                       "--output", tmp_path / "out")
         wait_until(lambda: (get_status(coordinators) or {}).get("committed_unit_count"))
         yield SimpleNamespace(coordinators=coordinators, storage=storage, proxies=proxies,

@@ -92,7 +92,8 @@ def test_order_decides_which_click_rate_a_drifting_log_gives(tmp_path, order_arg
     labels = random.random(len(rates)) < rates
     path = tmp_path / "day.svm"
     np.savetxt(path, np.column_stack([labels, features]), fmt="%d %d:1 %d:1 %d:1")
-    model_directory = run_train(tmp_path, "--data", path, "--unit-size", 250, *order_arguments)
+    model_directory = run_train(tmp_path, "--data", path, "--unit-size", 250, "--partitions", 4,
+                                *order_arguments)
     assert predict_rows(model_directory, path).mean() == pytest.approx(expected_rate, rel=0.1)
 
 

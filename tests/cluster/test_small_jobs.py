@@ -31,8 +31,6 @@ def test_model_is_the_same_on_any_number_of_servers(tmp_path, model, data):
     assert np.array_equal(load_records(first.model_directory), load_records(second.model_directory))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="with a small --unit-size, 1% of the rows are several units")
 def test_small_units_run_one_at_a_time(tmp_path):
     job = FinishedJob(tmp_path / "out", "--data", "synthetic:rows=20000", "--unit-size", 32)
     assert job.read_report()["partition_count"] == 1
@@ -72,14 +70,19 @@ def test_admission_counts_occurrences_in_the_input(tmp_path, arguments, is_compr
     assert load_feature_keys(job.model_directory) == set(range(30_000, 31_000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a custom table counts a key's updates in every epoch")
-def test_custom_job_admits_keys_by_their_occurrences_in_the_input(tmp_path):
+@pytest.mark.parametrize("arguments", [
+    ["--epochs", 3], ["--epochs", 5, "--order", "shuffle", "--unit-size", 70, "--partitions", 4]],
+    ids=str)
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_custom_job_admits_keys_by_their_occurrences_in_the_input(tmp_path, arguments,
+                                                                  is_compressed):
+    path = write_counted_keys(tmp_path / "train.svm")
+    if is_compressed:
+        path.write_bytes(gzip.compress(path.read_bytes()))
     job = FinishedJob(tmp_path / "out", "--model", "custom", "--table", "w:float32:1:sgd",
-                      "--data", write_counted_keys(tmp_path / "train.svm"), "--epochs", 3,
-                      "--admission-count", 3,
+                      "--data", path, "--admission-count", 3, *arguments,
                       "--worker-command", shlex.join([sys.executable, "-c", KEY_UPDATER]))
-    assert len(load_feature_keys(job.model_directory)) == 1000
+    assert load_feature_keys(job.model_directory) == set(range(30_000, 31_000))
 
 
 def test_custom_job_admits_keys_of_a_table_that_is_unfrozen_in_the_first_epoch(tmp_path):
@@ -88,4 +91,4 @@ def test_custom_job_admits_keys_of_a_table_that_is_unfrozen_in_the_first_epoch(t
                       "--data", write_counted_keys(tmp_path / "train.svm"), "--epochs", 3,
                       "--admission-count", 3, "--partitions", 2, "--unit-size", 500,
                       "--worker-command", shlex.join([sys.executable, "-c", source]))
-    assert load_feature_keys(job.model_directory) >= set(range(30_000, 31_000))
+    assert load_feature_keys(job.model_directory) == set(range(30_000, 31_000))

@@ -41,6 +41,7 @@ class ApplyRound final : public SweepTask {
   struct Commit {
     StageList stages;
     float staleness_fraction = 0;
+    uint8_t admission_epoch = 0;
   };
 
   struct Batch {

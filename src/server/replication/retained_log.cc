@@ -28,7 +28,8 @@ Result<pb::LogBatch> RetainedLog::append_batch(std::string_view serialized_batch
   for (const pb::LogRecord& record : batch.records()) {
     if (!record.has_unit_committed()) continue;
     const pb::UnitCommitted& commit = record.unit_committed();
-    entry.commits.push_back({commit.attempt_id(), commit.staleness_fraction()});
+    entry.commits.push_back({commit.attempt_id(), commit.staleness_fraction(),
+                             protocol::get_admission_epoch(state_.get_spec(), commit.clock())});
     commit_indexes_[commit.attempt_id()] = batch.index();
   }
   return batch;

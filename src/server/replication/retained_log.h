@@ -16,6 +16,7 @@ struct LogEntry {
   struct Commit {
     protocol::AttemptId attempt_id = 0;
     float staleness_fraction = 0;
+    uint8_t admission_epoch = 0;
   };
 
   protocol::LogPosition position;

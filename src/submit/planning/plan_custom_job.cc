@@ -137,6 +137,14 @@ void merge_clocks(pb::JobSpec& spec) {
   spec.set_clock_count(unit_count / partition_count);
 }
 
+// A worker may skip a table in any epoch, so every epoch counts, and each starts from 0.
+void plan_admission(uint32_t epoch_count, pb::JobSpec& spec) {
+  const auto has_admission = [](const pb::TableSpec& table) { return table.admission_count() > 1; };
+  if (epoch_count > 1 && std::ranges::any_of(spec.tables(), has_admission)) {
+    spec.set_admission_epoch_clock_count(align_clocks_to_epochs(epoch_count, spec));
+  }
+}
+
 // The planner cannot run a custom model, so it takes the order that suits logistic regression.
 Result<bool> needs_shuffle(const JobOptions& options, const std::string& scratch_directory,
                            pb::Workload workload, pb::JobSpec spec) {
@@ -178,6 +186,7 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
   RETURN_IF_ERROR(add_tables(options, workload, spec));
   if (workload.has_manifest()) {
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
+    plan_admission(workload.layout().epoch_count(), spec);
     plan_splits(workload, spec);
   }
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};

@@ -54,9 +54,9 @@ double choose_in_flight_fraction(const pb::Workload& workload, double second_hal
              : fraction;
 }
 
-bool is_small_job(const JobOptions& options, const pb::Workload& workload) {
+bool is_small_job(const pb::Workload& workload) {
   const auto row_count = static_cast<double>(workload.manifest().estimated_row_count());
-  return models::get_model(workload.model().kind()).is_predictive() && !options.unit_size &&
+  return models::get_model(workload.model().kind()).is_predictive() &&
          row_count * kMinInFlightFraction < kMaxSequentialRowCount;
 }
 

@@ -19,7 +19,7 @@ double get_clock_fraction(const pb::Workload& workload);
 // input. Requires spec's tables, partition_count, clock_count and estimated_example_count.
 void plan_delay(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec);
 
-// Returns whether the job runs one unit at a time, however many epochs the search chooses.
-bool is_small_job(const JobOptions& options, const pb::Workload& workload);
+// Returns whether the job runs one unit at a time unless it has --partitions, whatever its epochs.
+bool is_small_job(const pb::Workload& workload);
 
 }  // namespace spotps::submit

@@ -102,7 +102,25 @@ void add_split_hosts(const pb::Workload& workload, pb::SchedulingSpec& schedulin
   if (host_ids.size() == 1) scheduling.clear_split_host_ids();
 }
 
+// Returns the first unit after first_unit at which an epoch must start for admission, or else 0.
+uint64_t find_admission_boundary(const pb::Workload& workload, const pb::JobSpec& spec,
+                                 uint64_t first_unit) {
+  constexpr uint64_t kMaxBoundaryCount = 256;  // Bounds the size of the JobSpec.
+  const uint64_t epoch_unit_count = spec.admission_epoch_clock_count() * spec.partition_count();
+  if (epoch_unit_count > 0 && first_unit < kMaxBoundaryCount * epoch_unit_count) {
+    return (first_unit / epoch_unit_count + 1) * epoch_unit_count;
+  }
+  const uint64_t admission_unit_count = workload.training().admission_unit_count();
+  return first_unit < admission_unit_count ? admission_unit_count : 0;
+}
+
 }  // namespace
+
+int64_t align_clocks_to_epochs(uint32_t epoch_count, pb::JobSpec& spec) {
+  const int64_t epoch_clock_count = (spec.clock_count() + epoch_count - 1) / epoch_count;
+  spec.set_clock_count(epoch_clock_count * epoch_count);
+  return epoch_clock_count;
+}
 
 void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
   pb::UnitLayout& layout = *workload.mutable_layout();
@@ -117,15 +135,15 @@ void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
   // plan_stripes has rounded the number of splits up.
   if (layout.shuffled_split_count() > 1) min_length = 1;
 
-  // These units must cover exactly the first epoch. A single section divides the work evenly.
-  const uint64_t admission_unit_count = workload.training().admission_unit_count();
   uint64_t first_unit = 0;
   for (uint64_t begin = 0, end = 0; begin < work_length;) {
     end = find_split_end(workload, epoch_length, std::min(end + min_length, work_length));
     uint64_t end_unit = (models::get_part_offset(2 * unit_count, end, work_length) + 1) / 2;
-    if (first_unit < admission_unit_count && end_unit >= admission_unit_count && !has_free_seeks) {
-      end_unit = admission_unit_count;
-      end = epoch_length;
+    // With free seeks there is a single section, which divides the work evenly.
+    const uint64_t boundary = find_admission_boundary(workload, spec, first_unit);
+    if (boundary > 0 && end_unit >= boundary && !has_free_seeks) {
+      end_unit = boundary;
+      end = boundary / (unit_count / layout.epoch_count()) * epoch_length;
     }
     if (end_unit == first_unit) continue;
     if (end_unit == unit_count) end = work_length;

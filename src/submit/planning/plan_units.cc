@@ -84,8 +84,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const double clock_row_count = total_row_count * get_clock_fraction(workload);
   const bool has_runs =
       !options.unit_size && !options.partition_count && options.policy == pb::POLICY_REASSIGN;
-  const uint32_t max_partition_count = options.partition_count.value_or(
-      is_small_job(options, workload) ? 1 : kMaxPlannedPartitionCount);
+  const uint32_t max_partition_count =
+      options.partition_count.value_or(is_small_job(workload) ? 1 : kMaxPlannedPartitionCount);
   const double min_row_count = model.is_predictive() ? kMinPlannedRowCount : kMinIntegerRowCount;
   double unit_row_count = options.unit_size.value_or(std::min(
       std::max(clock_row_count / max_partition_count, min_row_count), get_max_row_count(workload)));
@@ -120,10 +120,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
   // Only the first epoch counts towards admission. It ends with a clock, as no run spans two.
   if (model.is_predictive() && options.admission_count > 1U && epoch_count > 1) {
-    const int64_t epoch_clock_count = (spec.clock_count() + epoch_count - 1) / epoch_count;
-    spec.set_clock_count(epoch_clock_count * epoch_count);
-    workload.mutable_training()->set_admission_unit_count(epoch_clock_count *
-                                                          spec.partition_count());
+    workload.mutable_training()->set_admission_unit_count(
+        align_clocks_to_epochs(epoch_count, spec) * spec.partition_count());
   }
   plan_splits(workload, spec);
   plan_delay(options, workload, spec);

@@ -129,7 +129,8 @@ TEST(PlanJobTest, ShortRowsAssumeAtLeastTheFactorsOwnCurvature) {
 }
 
 TEST(PlanJobTest, WarmStartSkipsTheRampOnlyAfterEnoughExamples) {
-  Plan plan = make_plan("rows=4e5", {.unit_size = 400, .learning_rate = 0.1F});
+  Plan plan =
+      make_plan("rows=4e5", {.partition_count = 10, .unit_size = 400, .learning_rate = 0.1F});
   adapt_to_warm_start(1000, plan.spec);
   EXPECT_GT(plan.spec.scheduling().ramp_fraction(), 0);
   adapt_to_warm_start(10000, plan.spec);

@@ -26,10 +26,12 @@ class TestRow {
   }
   explicit TestRow(const char* text) : TestRow(*protocol::parse_table_spec(text)) {}
 
-  void apply_update(const std::vector<float>& update, float staleness_fraction = 0) {
+  void apply_update(const std::vector<float>& update, float staleness_fraction = 0,
+                    uint8_t admission_epoch = 0) {
     ASSERT_EQ(update.size(), kernel_->get_layout().push_dimension);
     std::byte* const rows[] = {get_bytes()};
-    kernel_->apply_updates(rows, std::as_bytes(std::span(update)).data(), staleness_fraction);
+    kernel_->apply_updates(rows, std::as_bytes(std::span(update)).data(), staleness_fraction,
+                           admission_epoch);
   }
 
   std::vector<float> get_values() const {
@@ -122,7 +124,8 @@ TEST(RowKernelTest, BatchedAdagradEqualsRowByRowUpdatesAlsoForRepeatedRows) {
     for (float& value : update) value = updates.emplace_back(gradient(random));
     expected_rows[row_index].apply_update(update, 0.1F);
   }
-  make_row_kernel(spec, 1, 0)->apply_updates(rows, std::as_bytes(std::span(updates)).data(), 0.1F);
+  make_row_kernel(spec, 1, 0)
+      ->apply_updates(rows, std::as_bytes(std::span(updates)).data(), 0.1F, 0);
   for (size_t index = 0; index < kRowCount; ++index) {
     EXPECT_EQ(actual_rows[index].get_values(), expected_rows[index].get_values());
   }
@@ -195,7 +198,7 @@ TEST(RowKernelTest, IntegersWrapAndRepeatedRowsAccumulate) {
   int64_t row[] = {INT64_MAX, 5};
   std::byte* const rows[] = {reinterpret_cast<std::byte*>(row), reinterpret_cast<std::byte*>(row)};
   const int64_t updates[] = {1, -2, 1, -4};
-  kernel->apply_updates(rows, reinterpret_cast<const std::byte*>(updates), 0);
+  kernel->apply_updates(rows, reinterpret_cast<const std::byte*>(updates), 0, 0);
   EXPECT_THAT(row, ElementsAre(INT64_MIN + 1, -1));
 }
 
@@ -235,6 +238,26 @@ TEST(RowKernelTest, ResultBitsAreStable) {
     }
   }
   EXPECT_EQ(digest, 6472768342078545637U);
+}
+
+TEST(RowKernelTest, AdmissionCountsTheOccurrencesOfOneEpoch) {
+  const struct {
+    const char* name;
+    std::vector<uint8_t> epochs;  // Of the occurrences.
+    bool is_admitted;
+  } test_cases[] = {
+      {"two in each epoch", {0, 0, 1, 1, 2, 2}, false},
+      {"three in a later epoch", {0, 1, 1, 1}, true},
+      {"a late commit does not count", {1, 1, 0}, false},
+      {"a late commit does not reset the count", {1, 1, 0, 1}, true},
+      {"first seen in epoch 200", {200, 200, 200}, true},
+      {"the epoch wraps", {255, 0, 0, 0}, true},
+  };
+  for (const auto& test_case : test_cases) {
+    TestRow row("t:float32:1:sgd:admission_count=3");
+    for (const uint8_t epoch : test_case.epochs) row.apply_update({1, 1}, 0, epoch);
+    EXPECT_EQ(row.get_values()[0] != 0, test_case.is_admitted) << test_case.name;
+  }
 }
 
 }  // namespace
