@@ -15,12 +15,16 @@ int get_exit_status(const Status& error) {
 
 }  // namespace
 
+int report_error(const std::string& command_name, const Status& error) {
+  fmt::print(stderr, "spotps {}: error: {}\n", command_name, error.message());
+  return get_exit_status(error);
+}
+
 void set_command_action(CLI::App& command, std::function<Status()> action) {
   command.callback([&command, action = std::move(action)] {
     const Status status = action();
     if (status.ok()) return;
-    fmt::print(stderr, "spotps {}: error: {}\n", command.get_name(), status.message());
-    throw CLI::RuntimeError(get_exit_status(status));
+    throw CLI::RuntimeError(report_error(command.get_name(), status));
   });
 }
 

@@ -7,6 +7,9 @@
 
 namespace spotps::cli {
 
+// Prints the error of the named command, and returns its exit status.
+int report_error(const std::string& command_name, const Status& error);
+
 // Runs action when command is selected. An error is printed, and its code sets the exit status.
 void set_command_action(CLI::App& command, std::function<Status()> action);
 

@@ -68,6 +68,8 @@ Status submit_job(const SubmitOptions& options) {
   run.on_status = [&](const pb::JobStatus& status) {
     has_ended = !protocol::is_unfinished(status.phase());
   };
+  // The blocked thread cannot return. The job stays sealed, as after a kill.
+  run.on_hung_output = [](const Status& error) { std::_Exit(report_error("submit", error)); };
   Status status = submit::run_job(run, spec);
   if (status.ok() || has_ended) {
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(scratch_directory));

@@ -13,6 +13,7 @@
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
+#include "submit/mount_watchdog.h"
 #include "submit/planning/model_settings.h"
 #include "submit/prepare_job.h"
 #include "submit/quality_gate.h"
@@ -150,6 +151,7 @@ class ResultWriter {
 Status write_job_results(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, const pb::Workload& workload,
                          ValidationPrefetch& validation, RunMeasurements measurements) {
+  const MountWatchdog watchdog(options);
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   return ResultWriter(options, client, job, workload, *output)
       .write_results(validation, std::move(measurements));

@@ -57,6 +57,8 @@ struct RunOptions {
   std::string discard_instruction = "run `spotps cancel`";
   // Gets every status that run_job fetches, and one with PHASE_FAILED if run_job fails the job.
   std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
+  // Called on another thread while the export is blocked by the file system of output_directory.
+  std::function<void(const Status&)> on_hung_output = [](const Status&) {};
 };
 
 // Checks a custom job's validation input and the warm-start model, and returns spec with those and

@@ -1,9 +1,10 @@
 // A library for LD_PRELOAD that gives one process a failing disk. While the directory
-// $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; while it has one named "full",
-// pwrite fails with ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a
-// file system of that size, which is shared by the data directories in one parent directory if
-// $JOB_DISK_IS_SHARED is set. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per
-// second that the server with that data directory can write.
+// $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; with one named "hang-mount",
+// statvfs does too; while it has one named "full", pwrite fails with ENOSPC. With $JOB_DISK_BYTES,
+// each job directory of a server behaves like a file system of that size, which is shared by the
+// data directories in one parent directory if $JOB_DISK_IS_SHARED is set. While a file
+// DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server with that data
+// directory can write.
 
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -22,6 +23,11 @@ namespace {
 bool is_fault_active(const char* name) {
   const char* directory = std::getenv("DISK_FAULT_DIRECTORY");
   return directory != nullptr && access((std::string(directory) + "/" + name).c_str(), F_OK) == 0;
+}
+
+void block_during_fault(const char* name) {
+  constexpr useconds_t kPollIntervalMicroseconds = 10'000;
+  while (is_fault_active(name)) usleep(kPollIntervalMicroseconds);
 }
 
 uint64_t measure_files(const std::filesystem::path& directory) {
@@ -67,14 +73,15 @@ bool exceeds_free_space(const std::filesystem::path& path, uint64_t end_offset) 
 }  // namespace
 
 extern "C" int statvfs(const char* path, struct statvfs* result) noexcept {
+  block_during_fault("hang-mount");
   const uint64_t free_bytes = get_free_bytes(path);
   *result = {.f_frsize = 1, .f_blocks = INT64_MAX, .f_bfree = free_bytes, .f_bavail = free_bytes};
   return 0;
 }
 
 extern "C" int fdatasync(int descriptor) {
-  constexpr useconds_t kPollIntervalMicroseconds = 10'000;
-  while (is_fault_active("hang")) usleep(kPollIntervalMicroseconds);
+  block_during_fault("hang");
+  block_during_fault("hang-mount");
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 

@@ -6,12 +6,13 @@ import random
 import shutil
 import signal
 import stat
+import subprocess
 import sys
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from harness import run_spotps, wait_until
+from harness import SPOTPS_BINARY, run_spotps, wait_until
 from input_files import generate_criteo_text
 from job_commands import JobCluster, RequestBarrier, make_rows, read_json_object, \
     read_key_counts, use_storage
@@ -456,3 +457,34 @@ def test_train_that_is_killed_in_its_cleanup_blocks_no_later_command(
     train.kill()
     run_spotps(*make_command(next_night))
     assert not state_directory.exists()
+
+
+@pytest.fixture
+def start_hung_export(cluster, make_arguments, tmp_path):
+    """start_hung_export(fault of disk_faults.cc) returns the submitter of a sealed job."""
+    def start(fault):
+        submitter = cluster.start_submitter(
+            *make_arguments(write_parts(tmp_path / "input", [10], encode=bytes)),
+            "--outage-timeout-seconds", 5,
+            environment={"LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so"),
+                         "DISK_FAULT_DIRECTORY": str(tmp_path)})
+        cluster.wait_for_phase("running")
+        (tmp_path / fault).touch()
+        cluster.start_worker().wait_for_success()
+        return submitter
+    return start
+
+
+def test_submitter_gives_up_on_a_hung_output(start_hung_export, cluster, make_arguments, tmp_path):
+    submitter = start_hung_export("hang-mount")
+    assert submitter.wait_for_exit() == 1
+    for seconds in (3, 5):
+        assert f"has not answered a read for {seconds} s" in submitter.read_log()
+    cluster.run_submitter(*make_arguments(tmp_path / "input")).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10}
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="only a blocked read of the output ends the command")
+def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export):
+    assert start_hung_export("hang").wait_for_exit(timeout_seconds=12) == 1

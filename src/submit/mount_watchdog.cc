@@ -1,0 +1,76 @@
+#include "submit/mount_watchdog.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <array>
+#include <condition_variable>
+#include <future>
+#include <mutex>
+
+namespace spotps::submit {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr base::Duration kProbeInterval = 1s;
+constexpr base::Duration kWarningDelay = 3 * kProbeInterval;
+
+enum class Probe {
+  kRead,   // A network file system asks its server, and a busy local disk does not delay it.
+  kWrite,  // It also blocks on a frozen file system, where the blocked process cannot exit.
+};
+
+void run_probe(Probe probe, const std::string& directory) {
+  if (probe == Probe::kRead) {
+    struct statvfs statistics {};
+    ::statvfs(directory.c_str(), &statistics);
+  } else {
+    const std::array<timespec, 2> times = {{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
+    ::utimensat(AT_FDCWD, directory.c_str(), times.data(), 0);
+  }
+}
+
+// The thread is detached because its system call cannot be cancelled.
+std::future<void> start_probe(Probe probe, const std::string& directory) {
+  std::packaged_task<void()> task([probe, directory] { run_probe(probe, directory); });
+  std::future<void> completion = task.get_future();
+  std::thread(std::move(task)).detach();
+  return completion;
+}
+
+void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOptions& options) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_condition;
+  std::future<void> completion;
+  base::Duration wait_time = 0s;  // Counted in intervals, so it excludes a pause of this process.
+  while (!stop_condition.wait_for(lock, stop_token, kProbeInterval,
+                                  [&] { return stop_token.stop_requested(); })) {
+    if (!completion.valid() || completion.wait_for(0s) == std::future_status::ready) {
+      completion = start_probe(probe, options.output_directory);
+      wait_time = 0s;
+      continue;
+    }
+    wait_time += kProbeInterval;
+    const std::string message = fmt::format(
+        "the file system of {} has not answered a {} for {} s", options.output_directory,
+        probe == Probe::kRead ? "read" : "write", wait_time / 1s);
+    if (wait_time == kWarningDelay) spdlog::warn("{}", message);
+    if (probe == Probe::kRead && wait_time >= std::max(options.outage_timeout, kWarningDelay)) {
+      options.on_hung_output(
+          make_error(ErrorCode::kUnavailable,
+                     "{}; repeat the command once it does, or with another --output", message));
+    }
+  }
+}
+
+}  // namespace
+
+MountWatchdog::MountWatchdog(const RunOptions& options)
+    : read_thread_(watch_mount, Probe::kRead, std::cref(options)),
+      write_thread_(watch_mount, Probe::kWrite, std::cref(options)) {}
+
+}  // namespace spotps::submit

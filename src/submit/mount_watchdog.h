@@ -1,0 +1,20 @@
+#pragma once
+
+#include <thread>
+
+#include "submit/run_job.h"
+
+namespace spotps::submit {
+
+// Probes the file system of options.output_directory until its destruction. Warns if a probe
+// blocks, and calls options.on_hung_output once a read has blocked for options.outage_timeout.
+class MountWatchdog {
+ public:
+  explicit MountWatchdog(const RunOptions& options);
+
+ private:
+  std::jthread read_thread_;
+  std::jthread write_thread_;
+};
+
+}  // namespace spotps::submit
