@@ -133,7 +133,12 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
 Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
   Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
-  RETURN_IF_ERROR(name_option("--validation", manifest.status()));
+  if (!manifest.ok()) {
+    return make_error(manifest.status().code(),
+                      "--validation: {}; repeat the command once it is readable, with other rows, "
+                      "or without --validation to judge the model by its training loss",
+                      manifest.status().message());
+  }
   ValidationInput input = {.manifest = *std::move(manifest)};
   KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));

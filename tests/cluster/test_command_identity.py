@@ -488,3 +488,15 @@ def test_submitter_gives_up_on_a_hung_output(start_hung_export, cluster, make_ar
                    reason="only a blocked read of the output ends the command")
 def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export):
     assert start_hung_export("hang").wait_for_exit(timeout_seconds=12) == 1
+
+
+def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path):
+    for name in ("input", "validation"):
+        (tmp_path / name).write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--data", tmp_path / "input", "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments, "--validation", tmp_path / "validation")
+    for name in ("input", "validation"):
+        (tmp_path / name).unlink()
+    refusal = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
+    assert refusal.wait_for_exit() == 1 and "or without --validation" in refusal.read_log()
+    cluster.run_submitter(*arguments).wait_for_success()
