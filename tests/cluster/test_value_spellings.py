@@ -99,14 +99,17 @@ def test_parquet_value_has_the_key_of_its_text(tmp_path, value, text):
     [datetime.datetime(year, 1, 1, 5) for year in (1, 999, 2024)],
     [decimal.Decimal(text) for text in ("0E-18", "-1E-18", "1.5E-17")]],
     ids=["date", "timestamp", "decimal"])
-def test_predictor_has_the_keys_of_a_released_parquet_model(tmp_path, values):
-    path = tmp_path / "rows.parquet"
-    write_parquet_files((path, {"label": [1, 1, 0] * 100, "value": values * 100}, {}))
-    job = FinishedJob(tmp_path / "out", "--data", path, "--init-model",
-                      copy_released_model(tmp_path, format="FORMAT_PARQUET"))
+@pytest.mark.parametrize("file_name", ["rows.parquet", "rows.csv"])
+def test_predictor_has_the_keys_of_a_released_model(tmp_path, values, file_name):
+    write_parquet_files((tmp_path / "rows.parquet", {"label": [1] * 3, "value": values}, {}))
+    write_values(tmp_path / "rows.csv", values)
+    path = tmp_path / file_name
+    job = FinishedJob(tmp_path / "out", "--data", path,
+                      "--init-model", copy_released_model(tmp_path))
     predictor = spotps.Predictor(job.model_directory)
     predictions = predictor.predict({"value": value} for value in values)
-    assert predictions == pytest.approx(job.predict_rows(path)[:3], abs=1e-6)
+    assert predictions == pytest.approx(job.predict_rows(path), abs=1e-6)
+    assert predictions.min() > predictor.predict([{"value": None}])[0] + 1e-3
 
 
 @pytest.mark.parametrize("value, texts", [
@@ -117,6 +120,10 @@ def test_number_in_a_text_column_has_one_key_with_and_without_exponent(tmp_path,
     job = FinishedJob(tmp_path / "out", "--data", path, "--categorical-columns", "value")
     keys = read_keys(path, "--model", job.model_directory)
     assert len(set(keys[:len(texts)])) == 1 and len(set(keys)) == 3
+    parquet_path = tmp_path / "rows.parquet"
+    write_parquet_files((parquet_path, {"label": [1] * len(texts), "value": texts},
+                         {"use_dictionary": False}))
+    assert read_keys(parquet_path, "--model", job.model_directory) == keys[:len(texts)]
     assert spotps.Predictor(job.model_directory).predict([{"value": value}])[0] == pytest.approx(
         job.predict_rows(path)[0], abs=1e-6)
 

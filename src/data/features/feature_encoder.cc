@@ -51,6 +51,11 @@ std::string_view format_value(Value value, NumberBuffer& buffer) {
   return cell.size() >= 4 && (has_sign_at(cell.size() - 2) || has_sign_at(cell.size() - 3));
 }
 
+// Whether the key of cell is the hash of its bytes, in every reading version.
+[[gnu::always_inline]] inline bool is_plain_category(std::string_view cell) {
+  return !cell.empty() && is_normal_category(cell) && !may_have_signed_exponent(cell);
+}
+
 // Returns "0.0005" for "5e-04", or text if it is no number. Exporters differ in where they start to
 // use exponents.
 std::string expand_exponent(std::string_view text) {
@@ -267,8 +272,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
   start_row();
   visit_cells([&](std::string_view cell) {
     const size_t index = cell_count++;
-    if (index < seed_count && seeds[index] != 0 && !cell.empty() && is_normal_category(cell) &&
-        !may_have_signed_exponent(cell)) [[likely]] {
+    if (index < seed_count && seeds[index] != 0 && is_plain_category(cell)) [[likely]] {
       *next_key++ = make_text_key(seeds[index], cell);
       return true;
     }
@@ -342,9 +346,8 @@ bool FeatureEncoder::has_single_keys(size_t column_index) const {
   }
   const uint64_t plain_seed = plain_seeds_[column_index];
   for (const std::string_view text : texts) {
-    *keys++ = plain_seed != 0 && !text.empty() && is_normal_category(text)
-                  ? make_text_key(plain_seed, text)
-                  : kUnknownKey;
+    *keys++ =
+        plain_seed != 0 && is_plain_category(text) ? make_text_key(plain_seed, text) : kUnknownKey;
   }
 }
 

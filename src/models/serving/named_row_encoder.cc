@@ -61,11 +61,12 @@ bool is_struct_member(std::string_view column_name, std::string_view struct_name
 
 }  // namespace
 
-NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema)
+NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema,
+                                 std::function<bool(uint64_t)> has_key)
     : encoder_(schema),
       format_(schema.format()),
       is_version_0_csv_(format_ == pb::FORMAT_CSV && schema.reading_version() == 0),
-      has_former_parquet_text_(format_ == pb::FORMAT_PARQUET && schema.reading_version() < 3),
+      has_key_(std::move(has_key)),
       unused_names_(schema.ignored_columns()) {
   for (const std::string& name : {schema.label_column(), schema.weight_column(), {}})
     unused_names_.insert(name);
@@ -117,6 +118,12 @@ const NamedRowEncoder::ResolvedName& NamedRowEncoder::resolve_name(size_t cell_i
   return resolved;
 }
 
+bool NamedRowEncoder::has_feature(size_t column_index, const data::Cell& value) const {
+  std::vector<data::Feature> features;
+  return encoder_.encode_element(column_index, value, features).ok() && !features.empty() &&
+         has_key_(features.front().key);
+}
+
 Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
                                         data::BatchBuilder& builder) {
   if (is_version_0_csv_ && std::holds_alternative<bool>(cell.value)) {
@@ -127,7 +134,11 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
   }
   std::string buffer;
   const auto convert_value = [&](data::Cell value) {
-    if (has_former_parquet_text_) value = restore_former_parquet_text(cell, value, buffer);
+    // Only its keys show whether such a model was trained on Parquet or on CSV.
+    if (encoder_.get_reading_version() < 3 && (cell.is_time || cell.is_decimal)) {
+      const data::Cell former_value = restore_former_parquet_text(cell, value, buffer);
+      if (former_value != value && has_feature(column_index, former_value)) value = former_value;
+    }
     return cell.is_decimal ? encoder_.convert_decimal(column_index, value) : value;
   };
   for (const data::Cell& element : cell.elements) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,7 +17,8 @@ class NamedRowEncoder {
  public:
   using Cell = spotps::Predictor::Cell;
 
-  explicit NamedRowEncoder(const pb::InputSchema& schema);
+  // has_key tells whether the model has a row for a key.
+  NamedRowEncoder(const pb::InputSchema& schema, std::function<bool(uint64_t)> has_key);
 
   const std::vector<std::string>& get_column_names() const { return column_names_; }
 
@@ -32,6 +34,7 @@ class NamedRowEncoder {
   };
 
   const ResolvedName& resolve_name(size_t cell_index, std::string_view name);
+  bool has_feature(size_t column_index, const data::Cell& value) const;
   Status add_column_cell(size_t column_index, const Cell& cell, data::BatchBuilder& builder);
   Status check_no_column_is_omitted(std::span<const Cell> row, std::string_view unknown_name) const;
 
@@ -39,7 +42,7 @@ class NamedRowEncoder {
   std::vector<std::string> column_names_;
   pb::InputFormat format_;
   bool is_version_0_csv_;
-  bool has_former_parquet_text_;
+  std::function<bool(uint64_t)> has_key_;
   data::NameSet unused_names_;
   std::vector<ResolvedName> previous_names_;  // Consecutive rows usually have the same order.
 };

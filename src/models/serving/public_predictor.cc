@@ -10,7 +10,9 @@ namespace spotps {
 class Predictor::Model {
  public:
   explicit Model(const models::StoredModel& model)
-      : scorer_(model), encoder_(model.get_metadata().input_schema()) {}
+      : scorer_(model), encoder_(model.get_metadata().input_schema(), [this](uint64_t key) {
+          return scorer_.has_key(key);
+        }) {}
 
   const models::NamedRowEncoder& get_encoder() const { return encoder_; }
 

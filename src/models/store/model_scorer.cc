@@ -27,6 +27,12 @@ Status check_predictive(const pb::ModelMetadata& metadata) {
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()), index_(model, 0) {}
 
+bool ModelScorer::has_key(uint64_t key) const {
+  const std::byte* record = nullptr;
+  index_.find_records({&key, 1}, {&record, 1});
+  return record != nullptr;
+}
+
 pb::WeightDetection ModelScorer::make_weight_detection() const {
   pb::WeightDetection detection;
   detection.set_label_type(get_model(settings_.kind()).get_label_type());

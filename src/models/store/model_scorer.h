@@ -23,6 +23,8 @@ class ModelScorer {
     index_.read_values(keys, values);
   }
 
+  bool has_key(uint64_t key) const;
+
   pb::WeightDetection make_weight_detection() const;
 
   // Appends one prediction for each row.
