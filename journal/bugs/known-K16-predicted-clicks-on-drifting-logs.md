@@ -13,6 +13,7 @@ the searched initial accumulator, which the reference fixes at 1. The job's loss
 the seeds.
 
 Tried: not searching the accumulator. The ratios are then 0.99 to 1.07, so two seeds still miss. Those two
-also keep only 94% and 97% of the gain, and three others get 0.3% worse. That was not kept.
+also keep only 94% and 97% of the gain, and three others get 0.3% worse. That was not kept. Searching on all
+rows gives 0.89 to 1.04, and a prior four times as strong 0.94 to 1.04, so each still misses on four seeds.
 
 **Cost:** none.

@@ -15,6 +15,8 @@ unknown.
 `lr` had also kept only 97% of the gain on a drifting day. In `simulate_delay`, 16 drifting inputs of 2M rows,
 four of them from a new generator, all kept 100% or more. Of eight `click_farm` inputs of 800,000 rows, one
 keeps 96.7%: the sample's best rate and initial accumulator are too high for its next hour. Fixing the
-accumulator repairs that seed and [breaks two others](known-K16-predicted-clicks-on-drifting-logs.md).
+accumulator repairs that seed and [breaks two others](known-K16-predicted-clicks-on-drifting-logs.md). Searching on all rows gives that seed 98.1%, but
+misses the drift of another, which falls from 105.5% to 91.6%. A prior four times as strong gives it 98.0%, and makes six of the other seven
+worse. Neither was kept.
 
 **Cost:** none.

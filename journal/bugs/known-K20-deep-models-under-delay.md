@@ -4,11 +4,13 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the benchmark of deep models
-- **Test:** `tests/cluster/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (with `SPOTPS_LONG_TESTS=1`; not yet run)
+- **Test:** `tests/cluster/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; never run to its end)
 - **Known issue:** With about 1,600 pushes in flight, a custom deep model's log-loss can be 0.9% above a sequential run's, and no search chooses its rates.
 
 At a delay of about 1,640 commits, DeepFM was [0.74% to 0.89% above a sequential run](../dense-optimizer.md),
-against a target of 0.5%. That delay was not run again.
+against a target of 0.5%. The test's `--partitions` gives units of 15 rows, 1.7 million of them. On four shared cores it
+committed 8% of them in 16 minutes and was stopped, so it needs a faster machine to meet its timeout. The same rows in units of about 512,
+the default, with 46 held in flight and a mean delay of 26, scored 0.4278 against the sequential 0.4264 (+0.33%).
 
 With 3 workers and no revocations, one run of the example on rare embeddings kept 0.833 of the planted gain,
 where sequential PyTorch keeps 0.83, so the small case does not show a miss. Factor rates of 0.01, 0.03 and

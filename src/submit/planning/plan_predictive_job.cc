@@ -29,8 +29,8 @@ size_t choose_sample_feature_count(const pb::Workload& workload) {
   constexpr double kMinMinorityRowCount = 8192;
   const pb::Manifest& manifest = workload.manifest();
   const models::Model& model = models::get_model(workload.model().kind());
+  const double minority_fraction = std::min(manifest.mean_label(), 1 - manifest.mean_label());
   if (!model.has_factors()) {
-    const double minority_fraction = std::min(manifest.mean_label(), 1 - manifest.mean_label());
     const double row_count =
         std::max(kNegligibleFraction * manifest.estimated_row_count(),
                  minority_fraction > 0 ? kMinMinorityRowCount / minority_fraction
@@ -38,8 +38,18 @@ size_t choose_sample_feature_count(const pb::Workload& workload) {
     return static_cast<size_t>(std::clamp<double>(row_count * manifest.mean_feature_count(),
                                                   kLinearFeatureCount, 4 * kLinearFeatureCount));
   }
-  return std::min(model.has_real_labels() ? kLinearFeatureCount / 2 : 2 * kLinearFeatureCount,
-                  kMaxValueCount / workload.model().factor_count());
+  const size_t max_feature_count = kMaxValueCount / workload.model().factor_count();
+  if (model.has_real_labels()) return std::min(kLinearFeatureCount / 2, max_feature_count);
+  const size_t feature_count = std::min(2 * kLinearFeatureCount, max_feature_count);
+  // Factors need twice as many rows of the rarer label. A small job can afford all its rows.
+  const double row_length = std::max(manifest.mean_feature_count(), 1.0);
+  const double sampled_row_count = static_cast<double>(feature_count) / row_length;
+  const auto input_row_count = static_cast<double>(manifest.estimated_row_count());
+  const size_t larger_count = 4 * feature_count;
+  const bool takes_all_rows = minority_fraction * sampled_row_count < 2 * kMinMinorityRowCount &&
+                              is_small_job(workload) && input_row_count > sampled_row_count &&
+                              input_row_count * row_length <= static_cast<double>(larger_count);
+  return takes_all_rows ? larger_count : feature_count;
 }
 
 bool shares_files(const pb::Manifest& first, const pb::Manifest& second) {

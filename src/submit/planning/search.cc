@@ -165,7 +165,15 @@ class Search {
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   // The final rows alone show only one moment of a changing input.
   bool scores_forecasts() const { return purpose_ == Purpose::kFuture && !has_validation(); }
-  bool is_budget_spent() const { return trained_feature_count_ > kMaxTrainedFeatureCount; }
+  bool is_budget_spent() const {
+    // An fm search needs this many batches of trials, however large its sample is.
+    constexpr size_t kMinFactorBatchCount = 11;
+    const size_t min_feature_count =
+        model_.has_factors() && !model_.has_real_labels()
+            ? kMinFactorBatchCount * examples_.row_offsets[sample_.input_row_count]
+            : 0;
+    return trained_feature_count_ > std::max(kMaxTrainedFeatureCount, min_feature_count);
+  }
   double get_size_ratio() const {
     return static_cast<double>(workload_.manifest().estimated_row_count()) /
            static_cast<double>(sample_.input_row_count);
