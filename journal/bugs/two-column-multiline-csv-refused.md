@@ -8,4 +8,5 @@
 
 Without a label, each inner line with one comma, such as `Springfield, IL`, counted as a complete row that stray quotes had joined.
 
-**Fix:** an inner line whose separators are all followed by a space is no row if the row's own separators are not. **Cost:** none.
+**Fix:** an inner line whose separators are all followed by a space is no row if the row's own separators are not,
+unless [the last line is complete too](padded-rows-merged-by-stray-quotes.md). **Cost:** none.

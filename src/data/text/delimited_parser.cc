@@ -56,6 +56,10 @@ class DelimitedParser final : public RowParser {
     return encoder_.add_text_row(cells, builder);
   }
 
+  Status check_row_end(std::string_view row, std::string_view text) override {
+    return is_criteo_ ? Status() : splitter_.check_row_end(row, text);
+  }
+
  private:
   size_t parse_unquoted_rows(std::string_view text, BatchBuilder& builder) {
     const char separator = layout_.separator().front();

@@ -23,6 +23,10 @@ class RowParser {
   // cannot be skipped.
   virtual Status parse_row(std::string_view row, BatchBuilder& builder) = 0;
 
+  // text starts with row, and may end anywhere. Returns kFailedPrecondition if row may continue in
+  // text.
+  virtual Status check_row_end(std::string_view /*row*/, std::string_view /*text*/) { return {}; }
+
   // A faster way to add any number of the leading rows of text, newlines included, that parse_row
   // would accept. Returns their size.
   virtual size_t parse_regular_rows(std::string_view /*text*/, BatchBuilder& /*builder*/) {

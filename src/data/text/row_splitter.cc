@@ -22,6 +22,13 @@ bool has_only_padded_separators(std::string_view line, char separator) {
          !has_unpadded_separator(line, separator);
 }
 
+// Whether a separator before or after the multiline cells of row is unpadded.
+bool has_unpadded_outer_separator(std::string_view row, char separator) {
+  const std::string_view last_line = row.substr(row.rfind('\n') + 1);
+  return has_unpadded_separator(row.substr(0, row.rfind('"', row.find('\n')) + 1), separator) ||
+         has_unpadded_separator(last_line.substr(last_line.find('"') + 1), separator);
+}
+
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -48,6 +55,7 @@ Status RowSplitter::split_row(std::string_view row) {
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {
+    const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
     if (has_escaped_quote(row)) {
       Status escaped_status = splitter_.split_row(row, QuoteSyntax::kBackslash);
       if (fit_cells() && escaped_status.ok()) return {};
@@ -56,7 +64,6 @@ Status RowSplitter::split_row(std::string_view row) {
         status = std::move(escaped_status);
       }
     }
-    const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
     if ((!is_unclosed || accepts_unclosed_quotes_) && row.find('\n') == kNotFound &&
         try_literal_quotes(row)) {
       return {};
@@ -89,9 +96,7 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
   };
   // Without a label, only the spacing tells punctuation from this file's separators.
   const char separator = separator_.front();
-  const bool checks_spacing =
-      !has_label_column() && (has_unpadded_separator(row.substr(0, row.find('\n')), separator) ||
-                              has_unpadded_separator(row.substr(row.rfind('\n') + 1), separator));
+  const bool checks_spacing = !has_label_column() && has_unpadded_outer_separator(row, separator);
   std::string_view text = row;
   const bool is_first_complete = take_complete_row(text);
   bool is_previous_complete = false;
@@ -100,20 +105,43 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
   for (; text.find('\n') != kNotFound; ++inner_count) {
     const bool is_prose =
         checks_spacing && has_only_padded_separators(text.substr(0, text.find('\n')), separator);
-    is_previous_complete = take_complete_row(text) && !is_prose;
+    is_previous_complete = take_complete_row(text);
     // A line of a list, as in indented JSON, also ends with an empty cell.
-    complete_inner_count += is_previous_complete && (label.empty() || get_label_cell() != "");
+    complete_inner_count +=
+        is_previous_complete && !is_prose && (label.empty() || get_label_cell() != "");
   }
+  const bool is_last_complete = !trim_blanks(text).empty() && is_complete_row(text, label);
+  // An unquoted separator makes the last line malformed, but leaves the other lines rows.
+  const bool has_rows_before_long_line = is_first_complete && inner_count > 0 &&
+                                         complete_inner_count == inner_count &&
+                                         cells_.size() > column_count_;
   // A cell in the first or the last column makes the last or the first line complete anyway.
   const bool has_inner_rows = complete_inner_count > std::max<size_t>(inner_count / 2, 1);
-  if (!has_inner_rows &&
-      !((is_first_complete || is_previous_complete) && take_complete_row(text))) {
+  if (!has_inner_rows && !has_rows_before_long_line &&
+      !((is_first_complete || is_previous_complete) && is_last_complete)) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "quotes join {} lines that are also complete rows (pass --quoting none if "
                     "quotes are ordinary text, or --multiline-rows if cells contain newlines)",
                     inner_count + 2);
+}
+
+Status RowSplitter::check_row_end(std::string_view row, std::string_view text) {
+  if (!detects_syntax_ || accepts_unclosed_quotes_ || !has_escaped_quote(row) ||
+      try_syntax(row, QuoteSyntax::kDouble) || !split_row(row).ok()) {
+    return {};
+  }
+  const std::string_view escaped_row =
+      trim_line(text.substr(0, find_row_end(text, separator_.front(), pb::QUOTING_BACKSLASH)));
+  if (escaped_row.size() <= row.size() || !try_syntax(escaped_row, QuoteSyntax::kBackslash)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the line may be a row with literal quotes (pass --quoting none) or the first "
+                    "of {} lines of a row whose quotes are escaped as \\\" (pass --quoting "
+                    "backslash --multiline-rows)",
+                    std::ranges::count(escaped_row, '\n') + 1);
 }
 
 bool RowSplitter::try_syntax(std::string_view row, QuoteSyntax syntax) {

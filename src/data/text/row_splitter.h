@@ -34,6 +34,10 @@ class RowSplitter {
   // lines of row look like such rows.
   Status check_joined_lines(std::string_view row);
 
+  // text starts with row. Returns kFailedPrecondition if row has literal quotes, and with further
+  // lines of text is also one row with Spark's escapes.
+  Status check_row_end(std::string_view row, std::string_view text);
+
   bool has_label_column() const { return label_index_.has_value(); }
 
   // Whether an unclosed quote is literal text. Most tab-separated files are never quoted.

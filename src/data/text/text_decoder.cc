@@ -45,7 +45,8 @@ TextDecoder::TextDecoder(const pb::InputSchema& schema, const pb::TextLayout& la
       builder_(options) {}
 
 Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
-                                RowLocator locate_row, BatchCallback callback) {
+                                RowLocator locate_row, BatchCallback callback,
+                                size_t lookahead_size) {
   builder_.clear();
   for (size_t begin = 0, size = 0; begin < text.size(); begin += size) {
     if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
@@ -56,7 +57,8 @@ Status TextDecoder::decode_rows(std::string_view text, uint64_t& bad_row_budget,
     if (line.size() > kMaxRowBytes) return make_long_row_error(locate_row(begin));
     size = line.size() + 1;
     const std::string_view row = trim_line(line);
-    const Status status = parser_->parse_row(row, builder_);
+    Status status = parser_->check_row_end(row, {rest.data(), rest.size() + lookahead_size});
+    if (status.ok()) status = parser_->parse_row(row, builder_);
     if (status.ok()) continue;
     if (std::ranges::count(row, '\r') > 2 && row.find('\n') == std::string_view::npos) {
       return make_error(ErrorCode::kInvalidArgument,

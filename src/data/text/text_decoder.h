@@ -39,9 +39,10 @@ class TextDecoder {
               RowDelimiter delimiter, ReaderOptions options = {});
 
   // text consists of whole rows, the last of which may lack its newline, and is followed by
-  // kTextPadding readable bytes. Each skipped bad row decrements bad_row_budget.
+  // kTextPadding readable bytes. Each skipped bad row decrements bad_row_budget. The file's
+  // next lookahead_size bytes directly follow text.
   Status decode_rows(std::string_view text, uint64_t& bad_row_budget, RowLocator locate_row,
-                     BatchCallback callback);
+                     BatchCallback callback, size_t lookahead_size = 0);
 
  private:
   std::unique_ptr<RowParser> parser_;

@@ -43,7 +43,8 @@ class TextReader final : public FileReader {
       }
       RETURN_IF_ERROR(decoder_.decode_rows(
           window_.substr(0, size), bad_row_budget,
-          [&](size_t index) { return locate_row(window_offset_ + index); }, callback));
+          [&](size_t index) { return locate_row(window_offset_ + index); }, callback,
+          window_.size() - size));
       advance_window(size);
     }
     return {};

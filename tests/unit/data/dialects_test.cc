@@ -76,6 +76,14 @@ TEST_F(QuotingTest, StrayQuotesMergeNoRowsWhateverTheirLabels) {
               HasSubstr("input:2: quotes join 2 lines"));
 }
 
+TEST_F(QuotingTest, StrayQuotesMergeNoRowsIfTheLastLineHasAnExtraSeparator) {
+  for (const char* text : {"label,query,site\n1,\"red,a\n0,lamp,b\n0,tv, 55\",c\n",
+                           "query,label\n\"red,1\nlamp,0\ntv, 55\",0\n"}) {
+    EXPECT_THAT(get_text_error(text), HasSubstr("input:2: quotes join 3 lines")) << text;
+  }
+  EXPECT_THAT(read_text("label,address\n1,\"Ann\n12, Main St, Apt 4\"\n"), SizeIs(1));
+}
+
 TEST_F(QuotingTest, AStrayQuoteInTheHeaderMergesNoRows) {
   for (const char* text :
        {"label,\"query\n1,tv 55\"\n0,x\n", "label,\"query\n0,lamp\n1,tv 55\"\n0,x\n"}) {
