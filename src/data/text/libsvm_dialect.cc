@@ -91,8 +91,13 @@ bool start_with_absent_indexes(const std::vector<Tokens>& rows,
     return has_absent_index(tokens) &&
            (tokens.size() == 1 || !is_weighted_label(tokens[1], detection.label_type()));
   };
+  // A one-hot feature also starts each row with one of its indexes, but always with the value 1.
+  const auto has_value_1 = [](const Tokens& tokens) {
+    return parse_number(get_tail(tokens[0])) == 1;
+  };
   return absl::c_all_of(rows, has_absent_index) ||
-         absl::c_count_if(rows, replaces_first_feature) >= kMinRowShare * rows.size();
+         (!absl::c_all_of(rows, has_value_1) &&
+          absl::c_count_if(rows, replaces_first_feature) >= kMinRowShare * rows.size());
 }
 
 // As detect_label_weights, for rows that need no labels. The model's input had weights, but these
