@@ -94,11 +94,27 @@ def test_pause_names_the_malformed_row_beyond_the_limit(tmp_path):
     assert "clicks.csv:" in result.stderr and "broken-row" in result.stderr
 
 
-def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path):
-    write_parquet_files((tmp_path / "rows", {"label": [1, 0] * 100,
-                                             "tags": [["a,b", "c"], ["d", "e"]] * 100}, {}))
-    model = train_model(tmp_path / "out", tmp_path / "rows")
+def train_on_lists_with_commas(directory):
+    write_parquet_files((directory / "rows", {"label": [1, 0] * 100,
+                                              "tags": [["a,b", "c"], ["d", "e"]] * 100}, {}))
+    return train_model(directory / "out", directory / "rows")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one cell may be a new element")
+def test_predictor_refuses_a_list_that_is_joined_by_a_character_of_its_elements(tmp_path):
+    model = train_on_lists_with_commas(tmp_path)
     assert "expected a list" in str(predict_row(model, {"tags": "d,e"}))
+
+
+def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path):
+    model = train_on_lists_with_commas(tmp_path)
+    path = tmp_path / "joined.csv"
+    path.write_text("label,tags\n" + '1,"a,b,c"\n0,"d,e"\n' * 100)
+    arguments = ["predict", "--model", model, "--data", path]
+    for result in [run_spotps(*arguments, check=False),
+                   run_train(tmp_path / "next", "--data", path, "--init-model", model, check=False)]:
+        assert 'joined.csv: column "tags" is the text "d,e"; expected a list' in result.stderr
+    run_spotps(*arguments, "--accept-column-changes", "tags")
     for elements in (["a,b"], ["a,b", "c"], ["d,new"]):
         assert predict_row(model, {"tags": "|".join(elements)}) == \
             predict_row(model, {"tags": elements})

@@ -2,15 +2,10 @@ import pytest
 
 from harness import run_spotps
 from parquet_files import write_parquet_files
-from test_input_consistency import run_train
-
-EXPECTED_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the element counts as a joined list")
+from test_input_consistency import predict_row, run_train
 
 
-@pytest.mark.parametrize("element", [
-    pytest.param("video clips", id="control"),
-    pytest.param("video games", marks=EXPECTED_FAILURE, id="compound")])
+@pytest.mark.parametrize("element", ["video clips", "video games"], ids=["control", "compound"])
 def test_new_list_element_is_accepted(tmp_path, element):
     columns = {"label": [1, 0] * 100, "tags": [["video", "los angeles"], ["games", "news"]] * 100}
     write_parquet_files((tmp_path / "rows.parquet", columns, {}))
@@ -20,3 +15,5 @@ def test_new_list_element_is_accepted(tmp_path, element):
     result = run_spotps("predict", "--model", tmp_path / "out/model", "--data", path,
                         "--list-columns", "tags", "--list-separator", "|")
     assert len(result.stdout.split()) == 201
+    assert predict_row(tmp_path / "out/model", {"tags": element}) == \
+        predict_row(tmp_path / "out/model", {"tags": [element]})

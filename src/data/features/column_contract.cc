@@ -5,6 +5,7 @@
 #include <bit>
 #include <charconv>
 
+#include "base/hash.h"
 #include "data/features/feature_encoder.h"
 #include "data/features/field_coverage.h"
 #include "data/features/value_changes.h"
@@ -47,6 +48,22 @@ std::string find_unused_separators(const ColumnSample& sample) {
     });
   });
   return separators;
+}
+
+uint32_t hash_element(std::string_view element) {
+  return static_cast<uint32_t>(base::hash_bytes(trim_blanks(element)));
+}
+
+// Whether text has several parts between separators, and the ascending element_hashes have each.
+bool joins_known_elements(std::string_view text, char separator,
+                          std::span<const uint32_t> element_hashes) {
+  if (text.find(separator) == std::string_view::npos) return false;
+  for (size_t begin = 0, end = 0; begin <= text.size(); begin = end + 1) {
+    end = std::min(text.find(separator, begin), text.size());
+    if (!std::ranges::binary_search(element_hashes, hash_element(text.substr(begin, end - begin))))
+      return false;
+  }
+  return true;
 }
 
 // Returns the ascending hashes of up to max_count of the most frequent elements.
@@ -112,7 +129,47 @@ Status check_sampled_cell(const Column& column, char list_separator, StoredKind 
   return check_exact_integer(column, cell);
 }
 
+// A single cell, such as "video games", may be a new element. cells are from one file.
+Status check_joined_cells(const Column& column, const pb::ColumnProfile& profile,
+                          char list_separator, std::span<const std::string> cells) {
+  constexpr double kMinJoinedFraction = 0.05;
+  if (absl::c_any_of(cells, [&](const std::string& cell) {
+        return is_split_list(column, cell, list_separator);
+      })) {
+    return {};
+  }
+  const std::span<const uint32_t> hashes(profile.element_hashes().data(),
+                                         profile.element_hashes_size());
+  for (const char separator : profile.contained_separators()) {
+    const auto is_joined = [&](const std::string& cell) {
+      return joins_known_elements(cell, separator, hashes);
+    };
+    if (absl::c_count_if(cells, is_joined) > std::max(1.0, kMinJoinedFraction * cells.size())) {
+      return make_joined_list_error(column, *absl::c_find_if(cells, is_joined), separator);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+Status check_joined_lists(const pb::InputSchema& schema, const TableSample& sample) {
+  const FeatureEncoder encoder(schema);
+  Status error;
+  for (const pb::ColumnProfile& profile : schema.profiles()) {
+    const auto entry = sample.find(convert_to_lowercase(profile.name()));
+    const std::optional<size_t> index = encoder.find_column(profile.name());
+    if (entry == sample.end() || !index || profile.contained_separators().empty()) continue;
+    entry->second.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+      if (!error.ok() || file.kind != StoredKind::kScalar) return;
+      const Status status = check_joined_cells(encoder.get_columns()[*index], profile,
+                                               get_list_separator(schema), cells);
+      if (!status.ok())
+        error = make_error(status.code(), "{}: {}", file.location, status.message());
+    });
+  }
+  return error;
+}
 
 Status check_column_profiles(const pb::InputSchema& schema, const TableSample& sample) {
   Status error;
@@ -128,7 +185,7 @@ Status check_column_profiles(const pb::InputSchema& schema, const TableSample& s
       }
     });
   }
-  return error;
+  return error.ok() ? check_joined_lists(schema, sample) : error;
 }
 
 void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) {

@@ -253,6 +253,10 @@ class ColumnResolver {
       RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
       update_column_profiles(*sample, schema_);
       RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
+    } else if (!std::ranges::all_of(schema_.profiles(), std::mem_fn(&std::string::empty),
+                                    &pb::ColumnProfile::contained_separators)) {
+      ASSIGN_OR_RETURN(const TableSample* sample, get_table_sample());
+      RETURN_IF_ERROR(check_joined_lists(schema_, *sample));
     }
     return report_respelled_columns();
   }

@@ -113,8 +113,6 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
     Column& column = table.get_column(profile.name());
     column.integer_bit_count = profile.integer_bit_count();
     column.unused_separators = profile.unused_separators();
-    column.contained_separators = profile.contained_separators();
-    column.element_hashes.assign(profile.element_hashes().begin(), profile.element_hashes().end());
   }
   for (const std::string& name : schema.list_columns()) table.get_column(name).is_list = true;
   table.get_column(schema.weight_column()).type = ColumnType::kWeight;

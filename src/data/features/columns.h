@@ -45,14 +45,9 @@ struct Column {
   bool ignores_partition_zeros = false;
   uint32_t integer_bit_count = 0;
   std::string unused_separators = {};
-  std::string contained_separators = {};
-  std::vector<uint32_t> element_hashes = {};
 
   bool is_feature() const { return type > ColumnType::kIgnored; }
-  bool has_list_checks() const {
-    return !unused_separators.empty() || !contained_separators.empty();
-  }
-  bool has_value_checks() const { return integer_bit_count > 0 || has_list_checks(); }
+  bool has_value_checks() const { return integer_bit_count > 0 || !unused_separators.empty(); }
 };
 
 // Returns one Column for each cell of a row. Criteo columns are taken by name if layout names every

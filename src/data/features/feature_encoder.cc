@@ -185,7 +185,7 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
     const Column& column = columns_[index];
     const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical &&
                           column.boolean_spelling == nullptr && !column.has_times &&
-                          !column.ignores_leading_zeros && !column.has_list_checks();
+                          !column.ignores_leading_zeros && column.unused_separators.empty();
     const bool has_integers = column.buckets_fractions || column.integer_bit_count > 0;
     plain_seeds_.push_back(is_plain && !has_integers ? column.seed : 0);
     integer_seeds_.push_back(is_plain && has_integers ? column.seed : 0);

@@ -1,10 +1,8 @@
 #include "data/features/value_changes.h"
 
-#include <algorithm>
 #include <cmath>
 #include <limits>
 
-#include "base/hash.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -46,37 +44,25 @@ Status check_exact_integer(const Column& column, const Cell& cell) {
   return check_precision(column, parse_scientific_number(*text).value_or(0));
 }
 
-uint32_t hash_element(std::string_view element) {
-  return static_cast<uint32_t>(base::hash_bytes(trim_blanks(element)));
-}
-
-bool joins_known_elements(std::string_view text, char separator,
-                          std::span<const uint32_t> element_hashes) {
-  if (text.find(separator) == std::string_view::npos) return false;
-  for (size_t begin = 0, end = 0; begin <= text.size(); begin = end + 1) {
-    end = std::min(text.find(separator, begin), text.size());
-    if (!std::ranges::binary_search(element_hashes, hash_element(text.substr(begin, end - begin))))
-      return false;
-  }
-  return true;
+bool is_split_list(const Column& column, std::string_view text, char list_separator) {
+  return column.is_list &&
+         (text.find(list_separator) != std::string_view::npos ||
+          (is_array_literal(text) && text.find_first_of(",\"'") != std::string_view::npos));
 }
 
 Status check_list_text(const Column& column, std::string_view text, char list_separator) {
-  if (!column.has_list_checks()) return {};
-  size_t index = text.find_first_of(column.unused_separators);
-  for (const char separator : column.contained_separators) {
-    if (joins_known_elements(text, separator, column.element_hashes)) index = text.find(separator);
-  }
-  const bool is_split =
-      column.is_list &&
-      (text.find(list_separator) != std::string_view::npos ||
-       (is_array_literal(text) && text.find_first_of(",\"'") != std::string_view::npos));
-  if (index == std::string_view::npos || is_split) return {};
+  if (column.unused_separators.empty()) return {};
+  const size_t index = text.find_first_of(column.unused_separators);
+  if (index == std::string_view::npos || is_split_list(column, text, list_separator)) return {};
+  return make_joined_list_error(column, text, text[index]);
+}
+
+Status make_joined_list_error(const Column& column, std::string_view text, char separator) {
   return make_error(ErrorCode::kInvalidArgument,
                     "column {} is the text {}; expected a list (--list-columns {} "
                     "--list-separator {} splits the text); {}",
                     quote_text(column.name), quote_text(text), column.name,
-                    quote_text(text.substr(index, 1)), describe_change_options(column.name));
+                    quote_text({&separator, 1}), describe_change_options(column.name));
 }
 
 }  // namespace spotps::data

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,14 +17,12 @@ std::string describe_change_options(std::string_view column_name,
 // Fails if cell is a floating-point number that is too short for the column's integers.
 Status check_exact_integer(const Column& column, const Cell& cell);
 
-// For pb::ColumnProfile::element_hashes.
-uint32_t hash_element(std::string_view element);
-
-// Whether text has several parts between separators, and the ascending element_hashes have each.
-bool joins_known_elements(std::string_view text, char separator,
-                          std::span<const uint32_t> element_hashes);
+// Whether the column's list syntax applies to text.
+bool is_split_list(const Column& column, std::string_view text, char list_separator);
 
 // Fails if the column was stored as a list, and text joins elements with another separator.
 Status check_list_text(const Column& column, std::string_view text, char list_separator);
+
+Status make_joined_list_error(const Column& column, std::string_view text, char separator);
 
 }  // namespace spotps::data
