@@ -78,7 +78,14 @@ Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
     input.model_schema = metadata.input_schema();
   }
   ASSIGN_OR_RETURN(const pb::Manifest manifest, data::make_manifest(input, scratch_directory));
-  return data::convert_input(manifest, options.output_path);
+  if (!data::may_depend_on_reading_version(manifest.schema())) {
+    return data::convert_input(manifest, options.output_path);
+  }
+  return data::convert_input(manifest, options.output_path,
+                             [&](const data::FieldChecksums& checksums, pb::InputSchema& schema) {
+                               return data::mark_version_dependent_columns(
+                                   input, checksums, scratch_directory, schema);
+                             });
 }
 
 Status run_convert(const ConvertOptions& options) {

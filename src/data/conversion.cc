@@ -107,22 +107,29 @@ std::string make_converted_name(const pb::InputFile& file, const InputOptions& o
 
 }  // namespace
 
-Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path) {
+Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path,
+                                const SchemaFinisher& finish_schema) {
   ASSIGN_OR_RETURN(BinaryWriter writer, BinaryWriter::create(output_path, manifest.schema(), {}));
+  FieldChecksums totals;
   const auto encode_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
     BlockEncoder encoder(/*keeps_bad_rows=*/false);
+    FieldChecksums checksums;
     RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
       encoder.add_batch(batch);
+      if (finish_schema) checksums.add_batch(batch);
       return Status();
     }));
-    return base::Completion(
-        [&writer, blocks = encoder.take_blocks()] { return writer.append_blocks(blocks); });
+    return base::Completion([&, checksums = std::move(checksums), blocks = encoder.take_blocks()] {
+      totals.add_checksums(checksums);
+      return writer.append_blocks(blocks);
+    });
   };
   // The file's schema keeps the rate, which is applied when the file is read.
   pb::Manifest unweighted_manifest = manifest;
   unweighted_manifest.mutable_schema()->clear_negative_sampling_rate();
   ASSIGN_OR_RETURN(const RowCounts counts, scan_chunks(unweighted_manifest, base::get_cpu_count(),
                                                        encode_chunk, {.includes_fields = true}));
+  if (finish_schema) RETURN_IF_ERROR(finish_schema(totals, writer.get_schema()));
   RETURN_IF_ERROR(writer.finish());
   return counts;
 }

@@ -1,15 +1,21 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "data/manifest.h"
 #include "data/parallel_scan.h"
 #include "data/text/text_samples.h"
+#include "data/version_dependence.h"
 
 namespace spotps::data {
 
+// May change the schema that a file stores, once its rows are written.
+using SchemaFinisher = std::function<Status(const FieldChecksums&, pb::InputSchema&)>;
+
 // Writes all rows of the input, without the bad ones, to one file of the binary format.
-Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path);
+Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path,
+                                const SchemaFinisher& finish_schema = nullptr);
 
 // Converts a text file that must be read sequentially, and returns the binary file. Its name in
 // scratch_directory is a hash of all that determines its contents, so an existing file is reused.

@@ -151,14 +151,17 @@ def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path
     assert "has the keys of reading version 3" in result.stderr
 
 
-@pytest.mark.parametrize("row_count", [10_000, pytest.param(2_000_000, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the cell is outside the sample"))])
-def test_rare_cell_shows_the_reading_version_of_a_converted_file(tmp_path, row_count):
-    values = [25] * row_count
-    values[row_count // 2 + 1] = "NA"
-    run_convert(write_values(tmp_path / "rows.csv", values))
-    result = run_convert(tmp_path / "rows.csv.spotps", "--model", copy_released_model(tmp_path),
-                         check=False)
+@pytest.mark.parametrize("encode_text", [bytes, gzip.compress], ids=["plain", "gzip"])
+@pytest.mark.parametrize("row_count", [10_000, 2_000_000])
+def test_rare_cell_shows_the_reading_version_of_a_converted_file(tmp_path, row_count, encode_text):
+    model = copy_released_model(tmp_path)
+    for rare_value in [26, "NA"]:
+        values = [25] * row_count
+        values[row_count // 2 + 1] = rare_value
+        path = write_values(tmp_path / "rows.csv", values)
+        path.write_bytes(encode_text(path.read_bytes()))
+        run_convert(path)
+        result = run_convert(f"{path}.spotps", "--model", model, check=rare_value != "NA")
     assert "has the keys of reading version 3" in result.stderr
 
 

@@ -18,6 +18,9 @@ class BinaryWriter {
 
   Status append_blocks(std::span<const EncodedBlock> blocks);
 
+  // The schema that finish stores.
+  pb::InputSchema& get_schema() { return *footer_.mutable_schema(); }
+
   Status finish();
 
  private:
