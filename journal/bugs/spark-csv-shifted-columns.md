@@ -11,7 +11,4 @@ separator. The parser then rejected the right split. The sampler now tries the p
 order, against the same column count. That also covers the checks of the first label and of a header despite
 `--columns`.
 
-Not changed: without `--quoting`, `\\` in a row without `\"` stays two backslashes, because such a row is valid RFC
-4180.
-
 **Cost:** none. A model that was trained on the shifted columns must be trained again.

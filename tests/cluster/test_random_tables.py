@@ -16,8 +16,10 @@ import pytest
 
 import spotps
 from harness import read_export, run_spotps
+from model_files import load_feature_keys
 from parquet_files import write_parquet_files
-from test_value_keys import run_convert, train_model
+from test_value_keys import predict_file, read_keys, run_convert, train_model
+from test_value_spellings import copy_released_model
 
 Table = dict[str, list[Any]]
 Row = tuple[float, list[int]]  # A label and its sorted keys.
@@ -207,10 +209,43 @@ def test_unclosed_quote_after_a_backslash_escape_is_not_skipped(tmp_path: Path) 
     assert result.returncode != 0 and "--quoting backslash" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the syntax is chosen for each row")
-def test_escaped_backslash_has_one_key_in_all_rows(tmp_path: Path) -> None:
+@pytest.mark.parametrize("dialect", [DIALECTS["spark"],
+                                     Dialect(quoting="backslash", is_compressed=True)],
+                         ids=["plain", "gzip"])
+def test_escaped_backslash_has_one_key_in_all_rows(tmp_path: Path, dialect: Dialect) -> None:
     table: Table = {"label": [1, 0], "query": ["a\\b,c"] * 2, "size": ['55" tv', None]}
-    write_csv(tmp_path / "rows", table, DIALECTS["spark"])
+    write_csv(tmp_path / "rows", table, dialect)
     run_convert(tmp_path / "rows")
     (_, first_keys), (_, (query_key,)) = read_converted_rows(tmp_path / "rows")
     assert query_key in first_keys
+
+
+def test_released_model_and_rfc_4180_file_keep_both_backslashes(tmp_path: Path) -> None:
+    path = tmp_path / "rows"
+    rows = 'label,value\n1,"a\\\\b"\n1,a\\\\b\n0,"55\\" tv"\n'
+    for text, arguments in [(rows, ["--model", copy_released_model(tmp_path)]),
+                            (rows + '0,"55"" tv"\n', [])]:
+        path.write_text(text)
+        quoted_key, unquoted_key, *_ = read_keys(path, *arguments)
+        assert quoted_key == unquoted_key
+
+
+def test_escaped_backslash_has_one_key_in_all_files_of_a_model(tmp_path: Path) -> None:
+    (tmp_path / "rows").mkdir()
+    for name, size in [("a", None), ("b", '55" tv')]:
+        table: Table = {"label": [1, 0] * 50, "query": ["a\\b,c", "d"] * 50, "size": [size] * 100}
+        write_csv(tmp_path / "rows" / name, table, DIALECTS["spark"])
+    model = train_model(tmp_path / "out", tmp_path / "rows")
+    assert len(load_feature_keys(model)) == 3
+    assert predict_file(model, tmp_path / "rows/a")[0] == \
+        spotps.Predictor(model).predict([{"query": "a\\b,c"}])[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample is valid RFC 4180")
+def test_escaped_backslash_has_one_key_without_a_sampled_escaped_quote(tmp_path: Path) -> None:
+    table: Table = {"label": [1] * 20_000, "query": ["a\\b,c"] * 20_000,
+                    "size": [None] * 19_999 + ['55" tv']}
+    write_csv(tmp_path / "rows", table, Dialect(quoting="backslash", is_compressed=True))
+    run_convert(tmp_path / "rows")
+    (_, (query_key,)), *_, (_, last_keys) = read_converted_rows(tmp_path / "rows")
+    assert query_key in last_keys

@@ -29,6 +29,13 @@ bool has_unpadded_outer_separator(std::string_view row, char separator) {
          has_unpadded_separator(last_line.substr(last_line.find('"') + 1), separator);
 }
 
+bool prefers_backslash_escapes(const pb::InputSchema& schema, const pb::TextLayout& layout) {
+  if (schema.reading_version() < 3) return false;
+  return layout.sampled_quoting() == pb::QUOTING_DETECT
+             ? schema.has_backslash_escapes()
+             : layout.sampled_quoting() == pb::QUOTING_BACKSLASH;
+}
+
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -36,6 +43,7 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
       splitter_(separator_.front()),
       syntax_(get_quote_syntax(schema.quoting())),
       detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
+      prefers_backslash_(detects_syntax_ && prefers_backslash_escapes(schema, layout)),
       has_decimal_comma_(schema.decimal_separator() == ","),
       has_trailing_separator_(layout.has_trailing_separator()) {
   const std::vector<Column> columns = make_columns(schema, layout);
@@ -52,6 +60,8 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
 }
 
 Status RowSplitter::split_row(std::string_view row) {
+  if (prefers_backslash_ && row.find('\\') != kNotFound && try_syntax(row, QuoteSyntax::kBackslash))
+    return {};
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {
