@@ -29,6 +29,10 @@ Status describe_excess_bad_row(pb::Manifest manifest, uint64_t begin, uint64_t e
                     status.message());
 }
 
+Status check_search_progress(absl::FunctionRef<bool()> should_stop) {
+  return should_stop() ? Status(ErrorCode::kAborted, "the search was stopped") : Status();
+}
+
 }  // namespace
 
 Result<RowCounts> scan_chunks(
@@ -77,13 +81,22 @@ std::string describe_first_bad_row(pb::Manifest manifest, absl::FunctionRef<bool
   manifest.set_max_bad_row_count(0);
   const auto check_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
     RETURN_IF_ERROR(read_chunk([](const ExampleBatch&) { return Status(); }));
-    return base::Completion([should_stop] {
-      return should_stop() ? Status(ErrorCode::kAborted, "the search was stopped") : Status();
-    });
+    return base::Completion([should_stop] { return check_search_progress(should_stop); });
   };
   const int thread_count =
       count_sampling_threads(manifest.reader_byte_count(), base::get_cpu_count());
   const Status error = scan_chunks(manifest, thread_count, check_chunk).status();
+  return error.code() == ErrorCode::kInvalidArgument ? error.message() : "";
+}
+
+std::string describe_bad_row(pb::Manifest manifest, std::vector<PositionRange> ranges,
+                             absl::FunctionRef<bool()> should_stop) {
+  manifest.set_max_bad_row_count(0);
+  std::ranges::sort(ranges, {}, &PositionRange::begin);
+  RangeScanOptions options;
+  options.check_progress = [should_stop] { return check_search_progress(should_stop); };
+  const Status error =
+      visit_sorted_ranges(manifest, ranges, options, [](size_t, const ExampleBatch&) {});
   return error.code() == ErrorCode::kInvalidArgument ? error.message() : "";
 }
 

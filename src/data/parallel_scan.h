@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/ordered_tasks.h"
 #include "data/example_reader.h"
@@ -36,6 +37,10 @@ Status check_rows(const pb::Manifest& manifest);
 // Returns the error that names the first malformed row. Returns an empty string if there is none,
 // if the input is unreadable, or once should_stop, which any thread may call, returns true.
 std::string describe_first_bad_row(pb::Manifest manifest, absl::FunctionRef<bool()> should_stop);
+
+// As describe_first_bad_row, for the rows of ranges.
+std::string describe_bad_row(pb::Manifest manifest, std::vector<PositionRange> ranges,
+                             absl::FunctionRef<bool()> should_stop);
 
 // Processes every row in parallel and delivers the results in input order. Each chunk of some
 // thousand rows gets a default-constructed Output. accumulate runs concurrently for different

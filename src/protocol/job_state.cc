@@ -304,6 +304,11 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
     return add_metrics(commit.metrics(), *fields_.mutable_validation_totals());
   }
   add_metrics(commit.metrics(), *fields_.mutable_totals());
+  if (commit.metrics().bad_row_count() > 0) {
+    fields_.mutable_totals()->set_first_bad_unit(commit.clock() * get_spec().partition_count() +
+                                                 commit.partition());
+    fields_.mutable_totals()->set_bad_unit_count(unit_count);
+  }
   update_loss_trend(commit.metrics(), *fields_.mutable_loss_trend());
 }
 

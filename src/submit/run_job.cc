@@ -7,6 +7,7 @@
 #include "base/file_system.h"
 #include "client/job_status.h"
 #include "data/parallel_scan.h"
+#include "models/unit_layout.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
@@ -311,21 +312,33 @@ class JobRunner {
       ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(job_id, options_.outage_timeout));
       if (job.phase() == pb::PHASE_PAUSED &&
           status.totals().bad_row_count() > job.spec().max_bad_row_count()) {
-        job.mutable_failure_reason()->append(locate_bad_row());
+        job.mutable_failure_reason()->append(locate_bad_row(status.totals()));
       }
       RETURN_IF_ERROR(check_job_phase(job));
     }
   }
 
-  // Workers report only the number of rows that they skip.
-  std::string locate_bad_row() const {
-    spdlog::info("the job has exceeded --max-bad-rows; searching for the first malformed row");
-    const base::TimePoint deadline = std::chrono::steady_clock::now() + kBadRowSearchTimeout;
-    const std::string description = data::describe_first_bad_row(workload_.manifest(), [&] {
-      return options_.stop_token.stop_requested() || std::chrono::steady_clock::now() > deadline;
-    });
+  // Workers report only the number of rows that they skip, so their units are read again.
+  std::string locate_bad_row(const pb::UnitMetrics& totals) const {
+    spdlog::info("the job has exceeded --max-bad-rows; searching for a malformed row");
+    const pb::Manifest& manifest = workload_.manifest();
+    if (manifest.files().empty()) return "";
+    const models::UnitLocator locator(workload_.layout(), manifest.position_count());
+    const models::UnitRange units = {totals.first_bad_unit(),
+                                     totals.first_bad_unit() + totals.bad_unit_count()};
+    std::string description;
+    const auto is_stopped = [&] { return options_.stop_token.stop_requested(); };
+    if (units.get_length() > 0 && units.end <= locator.get_unit_count()) {
+      description = data::describe_bad_row(manifest, locator.list_ranges(units), is_stopped);
+    }
+    // The state of an earlier release lacks the units.
+    if (description.empty()) {
+      const base::TimePoint deadline = std::chrono::steady_clock::now() + kBadRowSearchTimeout;
+      description = data::describe_first_bad_row(
+          manifest, [&] { return is_stopped() || std::chrono::steady_clock::now() > deadline; });
+    }
     return description.empty() ? "; `spotps convert` with the same input options names one"
-                               : "; the first is " + description;
+                               : "; one is " + description;
   }
 
   Status check_job_phase(const pb::JobReply& job) const {
