@@ -27,6 +27,8 @@ SPELLINGS = [
     (json.dumps(["men's", "b"]), r"['men\'s', b]", LIST_OPTIONS),
     (json.dumps(["a\\b"]), str(["a\\b"]), LIST_OPTIONS),
     (json.dumps(["a", "b"]), json.dumps(["a", "b"], indent=2), LIST_OPTIONS),
+    ("[7, 126]", "[  7 126]", LIST_OPTIONS), ("[1, 0.25]", "[1.   0.25  nan]", LIST_OPTIONS),
+    (str(list(range(40))), str(np.arange(40)), LIST_OPTIONS),
 ]
 
 
@@ -66,6 +68,13 @@ def test_released_model_keeps_separate_keys(tmp_path, first, second, options):
     ["NA", "None", "EU", "N/A"], ["NA", "None"]])
 def test_distinct_values_have_distinct_keys(tmp_path, values):
     assert len(set(read_keys(write_values(tmp_path / "rows.csv", values)))) == len(values)
+
+
+def test_only_complete_arrays_of_numbers_are_split_at_spaces(tmp_path):
+    path = write_values(tmp_path / "rows.csv", ["[los angeles]", "[top 10]", "[...]", "{1 2}"])
+    assert len(read_keys(path, *LIST_OPTIONS)) == 4
+    result = run_convert(write_values(path, [np.arange(2000)]), *LIST_OPTIONS, check=False)
+    assert "rows.csv:2: NumPy has omitted elements" in result.stderr
 
 
 def test_missing_whole_numbers_are_no_features(tmp_path):

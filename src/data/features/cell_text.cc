@@ -15,6 +15,8 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 
+constexpr std::string_view kEllipsis = "...";
+
 constexpr BooleanSpelling kBooleanSpellings[] = {
     {"1", "0"}, {"true", "false"}, {"t", "f"}, {"yes", "no"}, {"y", "n"}};
 
@@ -63,6 +65,26 @@ std::string take_escaped_element(std::string_view& text) {
 std::string_view trim_whitespace(std::string_view text) {
   const auto trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
   return {trimmed.data(), trimmed.size()};
+}
+
+// Returns the elements of an array as NumPy prints it, such as "[ 7 12]" or "[0.5 1. ]". Returns
+// none unless all are numbers, booleans or the ellipsis of a long array.
+std::vector<std::string_view> split_numpy_array(std::string_view cell) {
+  constexpr std::string_view kWhitespace = " \r\n";
+  if (!cell.starts_with('[') || cell.find_first_of(",\"'") != kNotFound) return {};
+  cell = cell.substr(1, cell.size() - 2);
+  std::vector<std::string_view> elements;
+  for (size_t begin = 0, end = 0;
+       (begin = cell.find_first_not_of(kWhitespace, end)) != kNotFound;) {
+    end = std::min(cell.find_first_of(kWhitespace, begin), cell.size());
+    std::string_view element = cell.substr(begin, end - begin);
+    if (element != kEllipsis || elements.empty()) {
+      if (element.ends_with('.')) element.remove_suffix(1);
+      if (!parse_double(element) && element != "True" && element != "False") return {};
+    }
+    elements.push_back(element);
+  }
+  return elements;
 }
 
 // A DECIMAL zero with a scale above 6, as Arrow, Java and Python write it: "0E-9".
@@ -188,6 +210,15 @@ Status split_list(std::string_view cell, char separator, uint32_t reading_versio
     const bool has_escapes = reading_version >= 2 && cell.find('\\') != kNotFound;
     if (const auto elements = has_escapes ? parse_json_array(cell) : std::nullopt) {
       for (const std::string& element : *elements) RETURN_IF_ERROR(callback(element));
+      return {};
+    }
+    if (const auto elements = split_numpy_array(cell); reading_version >= 3 && !elements.empty()) {
+      if (absl::c_linear_search(elements, kEllipsis)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "NumPy has omitted elements of the list {}; export it as JSON or Parquet",
+                          quote_text(cell));
+      }
+      for (const std::string_view element : elements) RETURN_IF_ERROR(callback(element));
       return {};
     }
     for (cell = cell.substr(1, cell.size() - 2); !cell.empty();) {
