@@ -10,4 +10,5 @@ A file that was converted without `--model` gave other predictions than its text
 among whole numbers. The versions were compared on 256 cells of each column, and not at all for Criteo.
 
 **Fix:** `convert` reads the whole input again as the earlier version does, and compares a checksum of each column's keys. It skips that if the sample
-already shows a difference. **Cost:** `convert` reads CSV, Criteo and Parquet input twice, or three times if only the second pass finds a difference. COST
+already shows a difference. **Cost:** `convert` reads CSV, Criteo and Parquet input twice, or three times if only the second pass finds a difference.
+A million Criteo rows took 9% more CPU time, 20% as CSV, and 48% with gzip (one run each, on a loaded machine).

@@ -1,4 +1,4 @@
-"""Input whose page sizes or malformed rows the planner's samples do not show."""
+"""Input whose page sizes or malformed rows the samples of the planner do not show."""
 
 import pytest
 

@@ -112,7 +112,7 @@ def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path)
     path.write_text("label,tags\n" + '1,"a,b,c"\n0,"d,e"\n' * 100)
     arguments = ["predict", "--model", model, "--data", path]
     for result in [run_spotps(*arguments, check=False),
-                   run_train(tmp_path / "next", "--data", path, "--init-model", model, check=False)]:
+                   run_train(tmp_path / "new", "--data", path, "--init-model", model, check=False)]:
         assert 'joined.csv: column "tags" is the text "d,e"; expected a list' in result.stderr
     run_spotps(*arguments, "--accept-column-changes", "tags")
     for elements in (["a,b"], ["a,b", "c"], ["d,new"]):

@@ -15,6 +15,7 @@ def test_multiline_spark_row_is_not_read_with_literal_quotes(tmp_path, last_line
     (tmp_path / "rows").write_text(f'label,size,query\n1,a,b\n0,a,"55\\" tv\n{last_line}\n1,a,b\n')
     result = run_convert(tmp_path / "rows", "--max-bad-rows", 9, check=False)
     assert result.returncode != 0
-    assert all(text in result.stderr for text in ["rows:3", "--quoting none", "--quoting backslash"])
+    for text in ["rows:3", "--quoting none", "--quoting backslash"]:
+        assert text in result.stderr
     result = run_convert(tmp_path / "rows", "--quoting", "backslash", "--multiline-rows")
     assert "wrote 3 rows" in result.stderr
