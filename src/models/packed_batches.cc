@@ -6,8 +6,11 @@
 namespace spotps::models {
 namespace {
 
+constexpr size_t kMinMappedSize = 16 << 10;
+
 // A record has the varints rank and bad_row_count, and then each array's length and elements. It
-// omits the first and the last of row_offsets.
+// omits the first and the last of row_offsets. Its fields are in narrow_fields if each fits in a
+// byte.
 struct Record {
   uint64_t rank = 0;
   uint32_t bad_row_count = 0;
@@ -17,6 +20,7 @@ struct Record {
   std::vector<float> values;
   std::vector<float> weights;
   std::vector<uint32_t> fields;
+  std::vector<uint8_t> narrow_fields;
 };
 
 // Grows bytes by an eighth, because spare capacity is not counted against the input memory.
@@ -64,7 +68,12 @@ const char* read_record(const char* cursor, Record& record) {
   read_array(cursor, record.keys);
   read_array(cursor, record.values);
   read_array(cursor, record.weights);
-  read_array(cursor, record.fields);
+  read_array(cursor, record.narrow_fields);
+  if (record.narrow_fields.empty()) {
+    read_array(cursor, record.fields);
+  } else {
+    record.fields.assign(record.narrow_fields.begin(), record.narrow_fields.end());
+  }
   record.row_offsets.insert(record.row_offsets.begin(), 0);
   if (!record.labels.empty()) record.row_offsets.push_back(record.keys.size());
   return cursor;
@@ -82,17 +91,30 @@ void PackedBatches::add_batch(uint64_t rank, const data::ExampleBatch& batch) {
   append_array(batch.keys, bytes_);
   append_array(batch.values, bytes_);
   append_array(batch.weights, bytes_);
-  append_array(batch.fields, bytes_);
+  std::vector<uint8_t> narrow_fields;
+  if (!batch.fields.empty() && std::ranges::max(batch.fields) <= UINT8_MAX) {
+    narrow_fields.assign(batch.fields.begin(), batch.fields.end());
+  }
+  append_array<uint8_t>(narrow_fields, bytes_);
+  if (narrow_fields.empty()) append_array(batch.fields, bytes_);
+}
+
+void PackedBatches::move_to_mapping() {
+  if (bytes_.size() >= kMinMappedSize && mapped_bytes_.try_append(bytes_)) {
+    bytes_ = std::vector<char>();
+  }
 }
 
 Status PackedBatches::read_batches(data::BatchCallback callback) const {
   Record record;
   std::vector<std::pair<uint64_t, const char*>> starts;  // With the rank.
-  for (const char* cursor = bytes_.data(); cursor != bytes_.data() + bytes_.size();) {
-    const char* const start = std::exchange(cursor, read_record(cursor, record));
-    starts.emplace_back(record.rank, start);
+  for (const std::span<const char> bytes : {mapped_bytes_.get_bytes(), std::span(bytes_)}) {
+    for (const char* cursor = bytes.data(); cursor != bytes.data() + bytes.size();) {
+      const char* const start = std::exchange(cursor, read_record(cursor, record));
+      starts.emplace_back(record.rank, start);
+    }
   }
-  std::ranges::sort(starts);
+  std::ranges::stable_sort(starts, {}, [](const auto& start) { return start.first; });
   for (const auto& [rank, start] : starts) {
     read_record(start, record);
     RETURN_IF_ERROR(callback({record.labels, record.row_offsets, record.keys, record.values,

@@ -1,10 +1,19 @@
 #include "models/unit_source.h"
 
+#include <malloc.h>
+
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <utility>
 
 namespace spotps::models {
+namespace {
+
+// A custom worker's scan trims the heap after every so many features.
+constexpr uint64_t kTrimInterval = 1 << 21;
+
+}  // namespace
 
 UnitInput::UnitInput(const pb::Manifest& manifest, const pb::UnitLayout& layout,
                      uint64_t first_unit, data::ReaderOptions reader_options)
@@ -54,9 +63,16 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
   }
   source.batches_by_unit_ = std::make_shared<std::vector<PackedBatches>>(units.get_length());
   std::vector<std::mutex> mutexes(units.get_length());
+  std::atomic<uint64_t> feature_count = 0;
   const auto store_batch = [&](size_t index, const data::ExampleBatch& batch) {
     const std::lock_guard lock(mutexes[unit_indexes[index]]);
-    (*source.batches_by_unit_)[unit_indexes[index]].add_batch(index, batch);
+    PackedBatches& batches = (*source.batches_by_unit_)[unit_indexes[index]];
+    batches.add_batch(index, batch);
+    // Only custom workers read fields. Their threads have separate arenas, which would retain the
+    // memory of earlier sources and runs beside that of this source.
+    if (!options.reader.includes_fields) return;
+    batches.move_to_mapping();
+    if ((feature_count += batch.keys.size()) % kTrimInterval < batch.keys.size()) ::malloc_trim(0);
   };
   RETURN_IF_ERROR(data::visit_sorted_ranges(input.get_manifest(), ranges, options, store_batch));
   return source;
