@@ -89,8 +89,8 @@ std::set<std::string> find_unnamed_indexes(const std::string& pandas_metadata) {
 }
 
 // A footer need not count the pages. DuckDB's does not, and its pages have up to 100 MB.
-uint64_t estimate_page_size(const parquet::FileMetaData& metadata, int group_index,
-                            int column_index) try {
+void estimate_sizes(const parquet::FileMetaData& metadata, int group_index, int column_index,
+                    data::ParquetColumn& column) try {
   constexpr int64_t kDuckDbPageSize = 100'000'000;
   const auto chunk = metadata.RowGroup(group_index)->ColumnChunk(column_index);
   const int64_t size = std::max<int64_t>(chunk->total_uncompressed_size(), 0);
@@ -98,10 +98,14 @@ uint64_t estimate_page_size(const parquet::FileMetaData& metadata, int group_ind
   for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
     if (pages.page_type != parquet::PageType::DICTIONARY_PAGE) page_count += pages.count;
   }
-  if (page_count > 0) return std::min<int64_t>(size / page_count, INT32_MAX);
-  return metadata.created_by().starts_with("DuckDB") ? std::min(size, kDuckDbPageSize) : 0;
+  column.chunk_size = size;
+  if (page_count > 0) {
+    column.page_size = std::min<int64_t>(size / page_count, INT32_MAX);
+  } else if (metadata.created_by().starts_with("DuckDB")) {
+    column.page_size = std::min(size, kDuckDbPageSize);
+  }
 } catch (const parquet::ParquetException&) {
-  return 0;  // Reading the column reports the error.
+  return;  // Reading the column reports the error.
 }
 
 // Returns 0 if there is no row group.
@@ -127,7 +131,7 @@ std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
   for (int index = 0; index < metadata.num_columns(); ++index) {
     data::ParquetColumn& column = columns[index] =
         describe_column(*metadata.schema()->Column(index), footer);
-    column.page_size = estimate_page_size(metadata, group_index, index);
+    estimate_sizes(metadata, group_index, index, column);
     column.is_unnamed_index = index_names.contains(column.name);
     column.has_only_nulls =
         footer.has_only_nulls[index] || metadata.schema()->Column(index)->logical_type()->is_null();

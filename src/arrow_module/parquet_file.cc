@@ -2,6 +2,8 @@
 
 #include <parquet/file_reader.h>
 
+#include <algorithm>
+
 #include "arrow_module/column_chunk.h"
 #include "arrow_module/column_description.h"
 #include "arrow_module/seekable_pages.h"
@@ -47,6 +49,16 @@ class ArrowFile final : public data::ParquetFile {
     });
   }
 
+  Result<uint64_t> read_page_size(int column_index) override {
+    return catch_exceptions([&]() -> uint64_t {
+      const int group_index = std::ranges::max_element(group_sizes_) - group_sizes_.begin();
+      const auto chunk = metadata_->RowGroup(group_index)->ColumnChunk(column_index);
+      const auto [begin, end] = arrow_module::get_chunk_bytes(*chunk, *source_->GetSize());
+      const uint64_t offset = std::clamp<uint64_t>(chunk->data_page_offset(), begin, end);
+      return read_page_header(*source_, {offset, end}).uncompressed_size;
+    });
+  }
+
   Result<std::unique_ptr<data::ColumnChunk>> open_chunk(int group_index,
                                                         int column_index) override {
     return catch_exceptions([&] {
@@ -80,6 +92,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_6 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_7 = {open_file};
 
 }  // namespace spotps::arrow_module

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
@@ -25,6 +26,12 @@ struct OpenFile {
   }
 };
 
+// Positions, and the size of their rows in the file.
+struct StoredRange {
+  PositionRange positions;
+  uint64_t byte_count = 0;
+};
+
 // Reads the rows of one file by position, counted from the file's first position.
 class FileReader {
  public:
@@ -37,6 +44,11 @@ class FileReader {
 
   // Announces ascending, disjoint ranges of a remote file that will be read next.
   virtual Status prefetch_ranges(std::span<const PositionRange> ranges) = 0;
+
+  // Returns the ascending ranges of the file's index, if its positions are rows of varying length.
+  virtual Result<std::vector<StoredRange>> list_stored_ranges() {
+    return std::vector<StoredRange>();
+  }
 
   // As those of ExampleReader.
   virtual SeekHint get_seek_hint(uint64_t /*position*/) const { return {}; }

@@ -619,11 +619,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const auto append_batch = [&](const data::ExampleBatch& batch) {
       unit_entry_count += batch.get_row_count() + batch.keys.size();
       if (unit_entry_count > kMaxUnitEntryCount) {
-        return make_error(
-            ErrorCode::kInvalidArgument,
-            "a unit has more than {} rows and features, where the input's sample "
-            "predicted {:.0f}; cancel the job, and train on the output of `spotps convert`",
-            kMaxUnitEntryCount, stream.traits.input.get_mean_entry_count());
+        return make_error(ErrorCode::kInvalidArgument,
+                          "a unit has more than {} rows and features, where the input's sample "
+                          "predicted {:.0f}; cancel the job, and train with a smaller --unit-size",
+                          kMaxUnitEntryCount, stream.traits.input.get_mean_entry_count());
       }
       builder.append_batch(batch);
       return check_progress(task);

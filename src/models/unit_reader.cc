@@ -28,9 +28,8 @@ class BuiltinRunBuilder final : public RunBuilder {
     examples->first_unit_index = units.begin;
     examples->unit_count = units.get_length();
     RETURN_IF_ERROR(collector_.finish_examples(*examples));
-    const size_t value_count =
-        examples->key_slices.get_key_count() * (kValuesPerKey + model_.factor_count());
-    return PreparedRun{examples, examples->get_byte_count(), value_count > kMaxRunValueCount};
+    return PreparedRun{examples, examples->get_byte_count(),
+                       examples->key_slices.get_key_count() > get_max_run_key_count(model_)};
   }
 
  private:
@@ -40,6 +39,10 @@ class BuiltinRunBuilder final : public RunBuilder {
 };
 
 }  // namespace
+
+uint64_t get_max_run_key_count(const pb::ModelSettings& model) {
+  return kMaxRunValueCount / (kValuesPerKey + model.factor_count());
+}
 
 std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,
                                                      const pb::Workload& workload) {

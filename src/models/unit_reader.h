@@ -8,6 +8,9 @@
 
 namespace spotps::models {
 
+// Returns the most distinct keys that a run of a built-in model should have.
+uint64_t get_max_run_key_count(const pb::ModelSettings& model);
+
 // Returns the builder of a built-in model, whose prepared runs are EncodedRuns. workload must
 // outlive it.
 std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,

@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import sys
 
 import pytest
 
@@ -120,8 +121,24 @@ def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path)
             predict_row(model, {"tags": elements})
 
 
+# ColumnMetaData.encoding_stats in Thrift's compact protocol.
+ONE_PLAIN_DATA_PAGE = b"\x1c\x15\x00\x15\x00\x15\x02\x00"
+EMPTY_STRUCT_LIST = b"\x0c"
+
+
+def remove_page_counts(contents: bytes, chunk_count: int) -> bytes:
+    """contents is a Parquet file of chunk_count column chunks, each with one plain data page."""
+    footer_offset = len(contents) - 8 - int.from_bytes(contents[-8:-4], "little")
+    footer = contents[footer_offset:-8]
+    if footer.count(ONE_PLAIN_DATA_PAGE) != chunk_count:
+        pytest.fail(f"the footer does not have {chunk_count} chunks of one plain data page")
+    footer = footer.replace(ONE_PLAIN_DATA_PAGE, EMPTY_STRUCT_LIST)
+    return contents[:footer_offset] + footer + len(footer).to_bytes(4, "little") + b"PAR1"
+
+
+@pytest.mark.parametrize("has_page_counts", [True, False])
 def test_large_pages_stay_within_the_input_memory(server, start_job,  # noqa: F811
-                                                  start_spotps, tmp_path):
+                                                  start_spotps, tmp_path, has_page_counts):
     """A row group has one page of 32 MiB."""
     rows = range(16 * 32_768)
     texts = [f"{index:01024}" for index in range(4)]
@@ -130,11 +147,38 @@ def test_large_pages_stay_within_the_input_memory(server, start_job,  # noqa: F8
         {"label": [row % 2 for row in rows], "note": [texts[row % 4] for row in rows]},
         {"row_group_size": 32_768, "max_rows_per_page": 32_768, "data_page_size": 100 * MIB,
          "use_dictionary": False, "compression": "zstd"}))
-    server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
+    contents = (tmp_path / "table").read_bytes()
+    server.put_object("/bucket/clicks",
+                      contents if has_page_counts else remove_page_counts(contents, chunk_count=32))
     worker = start_spotps("worker", "--coordinators", start_job("--epochs", 2).get_coordinators(),
                           "--threads", 16, "--input-memory-mib", 64,
                           environment=make_environment(server.url))
     assert wait_for_peak_memory(worker) < 200 * MIB
+
+
+MEASURING_WORKER = """
+import os, pathlib, sys, spotps
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
+def read_size(name):
+    return 1024 * int(pathlib.Path("/proc/self/status").read_text().split(name + ":")[1].split()[0])
+initial_size = read_size("VmRSS")
+with spotps.Worker(input_memory_mib=150) as worker:
+    for unit in worker.units():
+        unit.update("counts", [0], [len(unit.examples)])
+        unit.push()
+        pathlib.Path(sys.argv[1]).write_text(str(read_size("VmHWM") - initial_size))
+"""
+
+
+def test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory(tmp_path):
+    write_parquet_files((tmp_path / "rows", {"label": [0, 1] * 500_000,
+                                             "ids": [list(range(40))] * 1_000_000},
+                         {"row_group_size": 20_000}))
+    (tmp_path / "worker.py").write_text(MEASURING_WORKER)
+    run_train(tmp_path / "out", "--model", "custom", "--table", "counts:int64:1:add",
+              "--data", tmp_path / "rows", "--order", "shuffle", "--worker-command",
+              f"{sys.executable} {tmp_path}/worker.py {tmp_path}/growth")
+    assert int((tmp_path / "growth").read_text()) < 280 * MIB
 
 
 def write_burst(path, long_rows):
@@ -150,8 +194,6 @@ def make_list_text(prefix):
     return "|".join(f"{prefix}{index}" for index in range(256))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a unit of a converted file has a fixed number of rows of any length")
 def test_burst_of_long_rows_in_compressed_text_trains(tmp_path):
     arguments = write_burst(tmp_path / "rows.csv.gz",
                             [f"0,{make_list_text('e')},{make_list_text('e')}\n"] * 2300)
@@ -159,11 +201,38 @@ def test_burst_of_long_rows_in_compressed_text_trains(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the keys of one unit must fit in one pull and one push")
 def test_burst_of_new_keys_trains(tmp_path):
     arguments = write_burst(tmp_path / "rows.csv.gz", [
         f"0,{make_list_text(f'{row}e')},{make_list_text('e')}\n" for row in range(230)])
     result = run_train(tmp_path / "out", *arguments, "--model", "fm",
                        "--factor-learning-rate", 0.01, "--unit-size", 4096, check=False)
+    assert result.returncode in (0, 3), result.stderr
+
+
+def write_parquet_burst(path):
+    """Returns the arguments of an fm job on 15 million distinct keys in 230 consecutive rows."""
+    short_rows = [[row % 10] for row in range(504_000)]
+    long_rows = [list(range(256 * row, 256 * row + 256)) for row in range(230)]
+    write_parquet_files((path, {"label": [0, 1] * 499_115,
+                                "a": short_rows + long_rows + short_rows[:494_000],
+                                "b": short_rows + long_rows[:1] * 230 + short_rows[:494_000]},
+                         {}))
+    return ["--cross", "a,b", "--model", "fm", "--order", "time", "--epochs", 1,
+            "--learning-rate", 0.001, "--factor-learning-rate", 0.01, "--unit-size", 4096]
+
+
+def test_burst_of_new_keys_in_parquet_trains(tmp_path):
+    arguments = write_parquet_burst(tmp_path / "rows")
+    result = run_train(tmp_path / "out", "--data", tmp_path / "rows", *arguments, check=False)
+    assert result.returncode in (0, 3), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/burst-pauses-remote-input.md")
+def test_burst_of_new_keys_in_remote_parquet_trains(server, tmp_path):  # noqa: F811
+    arguments = write_parquet_burst(tmp_path / "rows")
+    server.put_object("/bucket/clicks", (tmp_path / "rows").read_bytes())
+    result = run_spotps("train", "--workers", 1, "--servers", 2, "--coordinator-count", 1,
+                        "--output", tmp_path / "out", "--data", "s3://bucket/clicks", *arguments,
+                        check=False, env=make_environment(server.url))
     assert result.returncode in (0, 3), result.stderr

@@ -126,6 +126,21 @@ class BinaryReader final : public FileReader {
     return {};
   }
 
+  Result<std::vector<StoredRange>> list_stored_ranges() override {
+    const uint64_t row_count = get_end_row(footer_.pages());
+    std::vector<StoredRange> ranges;
+    for (uint64_t row = 0; row < row_count;) {
+      RETURN_IF_ERROR(load_page(row));
+      for (const pb::BinaryExtent& block : page_.extents()) {
+        ranges.push_back({{get_part_offset(file_.position_count, row, row_count),
+                           get_part_offset(file_.position_count, block.end_row(), row_count)},
+                          block.byte_count()});
+        row = block.end_row();
+      }
+    }
+    return ranges;
+  }
+
  private:
   uint64_t get_row(uint64_t position) const {
     return find_first_item(file_.position_count, position, get_end_row(footer_.pages()));

@@ -26,7 +26,9 @@ struct ParquetColumn {
   // Omits the only field of a struct in a legacy list, as release 0.2.0 did.
   std::string version_1_name = {};
   bool is_decimal = false;  // Its values are text with a decimal point.
-  uint64_t page_size = 0;   // The mean in the largest row group, uncompressed; 0 if unknown.
+  // These two are uncompressed sizes in the largest row group, according to the footer.
+  uint64_t chunk_size = 0;
+  uint64_t page_size = 0;  // The mean; 0 if unknown.
 };
 
 struct ByteRange {
@@ -94,6 +96,9 @@ class ParquetFile {
 
   virtual Result<ByteRange> get_chunk_bytes(int group_index, int column_index) = 0;
 
+  // Returns the uncompressed size of the column's first data page in the largest row group.
+  virtual Result<uint64_t> read_page_size(int column_index) = 0;
+
   // The file must outlive the chunk.
   virtual Result<std::unique_ptr<ColumnChunk>> open_chunk(int group_index, int column_index) = 0;
 };
@@ -105,6 +110,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_6";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_7";
 
 }  // namespace spotps::data

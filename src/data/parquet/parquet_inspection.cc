@@ -40,7 +40,38 @@ std::string choose_column_name(const ParquetColumn& column, const NameSet& named
   return column.is_unnamed_index ? "" : column.name;
 }
 
-void estimate_costs(const ParquetTable& table, uint64_t file_size, const pb::InputSchema& schema,
+// Returns the total size of one page of each column that is read, omitting those of up to min_size.
+uint64_t estimate_large_page_sizes(ParquetTable& table, const pb::InputSchema& schema,
+                                   uint64_t min_size) {
+  const NameSet ignored_names = get_ignored_names(schema);
+  const NameSet named_columns = get_named_columns(schema);
+  const std::vector<ParquetColumn>& columns = table.get_columns();
+  uint64_t total_size = 0;
+  std::vector<int> uncounted_indexes;
+  for (int index = 0; index < std::ssize(columns); ++index) {
+    const ParquetColumn& column = columns[index];
+    if (ignored_names.contains(column.name) ||
+        (!schema.selected_columns().empty() && !named_columns.contains(column.name))) {
+      continue;
+    }
+    if (column.page_size > min_size) total_size += column.page_size;
+    if (column.page_size == 0 && column.chunk_size > min_size) uncounted_indexes.push_back(index);
+  }
+  if (uncounted_indexes.empty()) return total_size;
+  // A header may take a request, so that of the largest chunk bounds the pages of the others.
+  const int largest_index =
+      std::ranges::max(uncounted_indexes, {}, [&](int index) { return columns[index].chunk_size; });
+  const Result<uint64_t> page_size = table.read_page_size(largest_index);
+  // Reading the column reports an error.
+  if (!page_size.ok() || *page_size <= min_size) return total_size;
+  for (const int index : uncounted_indexes) {
+    total_size +=
+        index == largest_index ? *page_size : std::min(*page_size, columns[index].chunk_size);
+  }
+  return total_size;
+}
+
+void estimate_costs(ParquetTable& table, uint64_t file_size, const pb::InputSchema& schema,
                     ParquetHeader& header) {
   // Of a column chunk's metadata, in the file and in memory.
   constexpr double kStoredMetadataSize = 128;
@@ -67,13 +98,7 @@ void estimate_costs(const ParquetTable& table, uint64_t file_size, const pb::Inp
       header.footer_byte_count +
       std::min(column_count * kMinCursorSize + kCompressionRatio * group_row_count * row_size,
                column_count * kMaxCursorSize);
-  const NameSet ignored_names = get_ignored_names(schema);
-  const NameSet named_columns = get_named_columns(schema);
-  for (const ParquetColumn& column : table.get_columns()) {
-    const bool is_read = !ignored_names.contains(column.name) &&
-                         (schema.selected_columns().empty() || named_columns.contains(column.name));
-    if (is_read && column.page_size > kMaxCursorSize) header.reader_byte_count += column.page_size;
-  }
+  header.reader_byte_count += estimate_large_page_sizes(table, schema, kMaxCursorSize);
 }
 
 // Returns a value as CSV with the schema's decimal separator has it.

@@ -39,6 +39,7 @@ class ParquetReader final : public FileReader {
                               : stored.unsupported_type +
                                     ", which is not supported; name it in --ignore-columns");
       }
+      has_lists_ |= stored.is_list || column.is_list;
       indexes.push_back(index);
       columns_.emplace_back(encoder_, index, stored);
     }
@@ -61,6 +62,21 @@ class ParquetReader final : public FileReader {
     std::vector<PositionRange> rows;
     for (const auto [begin, end] : ranges) rows.push_back({get_row(begin), get_row(end)});
     return table_->explain_error(table_->prefetch_rows(rows));
+  }
+
+  Result<std::vector<StoredRange>> list_stored_ranges() override {
+    std::vector<StoredRange> ranges;
+    if (!has_lists_) return ranges;
+    const uint64_t count = std::max(file_.entry.segment_count(), 1U);
+    for (uint64_t index = 0; index < count; ++index) {
+      ASSIGN_OR_RETURN(const uint64_t byte_count,
+                       table_->sum_chunk_sizes(
+                           {find_segment_row(index, count), find_segment_row(index + 1, count)}));
+      ranges.push_back({{get_part_offset(file_.position_count, index, count),
+                         get_part_offset(file_.position_count, index + 1, count)},
+                        byte_count});
+    }
+    return ranges;
   }
 
   SeekHint get_seek_hint(uint64_t position) const override {
@@ -187,6 +203,7 @@ class ParquetReader final : public FileReader {
   BatchBuilder builder_;
   std::vector<ColumnFeatures> columns_;  // Parallel to the table's cursors.
   std::vector<PartitionColumn> partition_columns_;
+  bool has_lists_ = false;
 
   // The rows that columns_ hold.
   PositionRange step_;

@@ -58,6 +58,19 @@ Result<uint64_t> ParquetTable::seek_rows(uint64_t begin_row, uint64_t end_row) {
   return end_row - begin_row;
 }
 
+Result<uint64_t> ParquetTable::sum_chunk_sizes(PositionRange rows) {
+  uint64_t byte_count = 0;
+  for (auto group = std::ranges::lower_bound(group_offsets_, rows.begin); *group < rows.end;
+       ++group) {
+    for (const int column_index : selected_indexes_) {
+      ASSIGN_OR_RETURN(const ByteRange bytes, parquet_file_->get_chunk_bytes(
+                                                  group - group_offsets_.begin(), column_index));
+      byte_count += bytes.end - bytes.begin;
+    }
+  }
+  return byte_count;
+}
+
 Status ParquetTable::explain_error(const Status& status) const {
   if (status.ok()) return status;
   if (!io_status_.ok()) return io_status_;

@@ -39,6 +39,14 @@ class ParquetTable {
   // without such rows, seek_rows fetches all pages.
   Status prefetch_rows(std::span<const PositionRange> ranges);
 
+  // Returns the stored size of the selected columns in the row groups that start in rows.
+  Result<uint64_t> sum_chunk_sizes(PositionRange rows);
+
+  // Returns the uncompressed size of the column's first data page in the largest row group.
+  Result<uint64_t> read_page_size(int column_index) {
+    return parquet_file_->read_page_size(column_index);
+  }
+
   // A hint has the start of a page in each selected column. Setting it must precede prefetch_rows.
   SeekHint get_seek_hint(uint64_t row) const;
   void set_seek_hint(const SeekHint& hint) { seek_hint_ = hint; }

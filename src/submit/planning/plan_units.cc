@@ -1,9 +1,12 @@
 #include "submit/planning/plan_units.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "data/input_segments.h"
+#include "data/long_rows.h"
 #include "models/model.h"
 #include "models/unit_reader.h"
 #include "submit/planning/plan_delay.h"
@@ -54,6 +57,31 @@ Status check_unit_size(const JobOptions& options, const pb::Workload& workload) 
                     options.unit_size.value_or(0), max_unit_size, feature_count);
 }
 
+// Returns the power of two by which units of row_count rows must be divided, so that one with the
+// input's longest rows fits in an attempt.
+uint32_t choose_unit_divisor(const pb::Workload& workload, double row_count, RowOrder order) {
+  // Half of what a worker accepts, since the counts are estimates.
+  constexpr uint64_t kMaxEntryCount = 2 * models::kMaxRunEntryCount;
+  const uint64_t position_count = workload.manifest().position_count();
+  const uint64_t unit_length = data::estimate_position_count(workload.manifest(), row_count);
+  const data::LongRows rows = data::LongRows::scan(workload.manifest(), unit_length);
+  const auto estimate_load = [&](uint64_t length) -> data::RangeLoad {
+    if (order != RowOrder::kShuffle) return rows.find_max_load(length);
+    const auto [entry_count, key_count] = rows.find_max_load(position_count);
+    return {data::get_part_offset(entry_count, length, position_count),
+            data::get_part_offset(key_count, length, position_count)};
+  };
+  // No division separates the keys of one position.
+  const uint64_t max_key_count =
+      models::get_max_run_key_count(workload.model()) + estimate_load(1).key_count;
+  uint32_t divisor = 1;
+  for (; divisor < data::LongRows::kMaxDivisor && 2 * divisor <= row_count; divisor *= 2) {
+    const auto [entry_count, key_count] = estimate_load(unit_length / divisor);
+    if (entry_count <= kMaxEntryCount && key_count <= max_key_count) break;
+  }
+  return divisor;
+}
+
 }  // namespace
 
 double get_min_pass_row_count(const JobOptions& options, const pb::Workload& workload) {
@@ -100,6 +128,17 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
       spec.partition_count() == 1 && options.compute_time_ms == 0) {
     unit_row_count = std::max(unit_row_count, std::min<double>(get_max_unit_row_count(workload),
                                                                manifest.estimated_row_count()));
+  }
+  // Runs merge divided units again where their rows are short.
+  if (const uint32_t divisor = choose_unit_divisor(workload, unit_row_count, order); divisor > 1) {
+    spdlog::warn("the input has consecutive long rows, so a unit has {:.0f} rows instead of {:.0f}",
+                 unit_row_count / divisor, unit_row_count);
+    unit_row_count /= divisor;
+    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN) {
+      spec.set_partition_count(
+          std::min(spec.partition_count() * divisor, kMaxPlannedPartitionCount));
+      spec.mutable_scheduling()->set_max_run_length(divisor);
+    }
   }
   if (has_runs) {
     spec.mutable_scheduling()->set_max_run_length(std::max(
