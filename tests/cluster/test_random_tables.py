@@ -167,7 +167,7 @@ def run_with_detection(arguments: list[Any], syntax_options: list[str]) -> str:
     return str(result.stdout)
 
 
-@pytest.mark.parametrize("seed", [*range(7), 42])
+@pytest.mark.parametrize("seed", [*range(7), 42, 131])
 def test_every_encoding_of_a_table_is_read_alike(tmp_path: Path, seed: int) -> None:
     table = make_table(random.Random(seed))
     parquet_path = tmp_path / "parquet"

@@ -211,9 +211,29 @@ Status check_first_label(const std::vector<NameList>& rows, const pb::InputSchem
       quote_text(label), quote_text(absl::StrJoin(rows[0], layout.separator())));
 }
 
+// With --columns the cursor's row is one line, which has no separator if its first cell continues.
+char detect_table_separator(const TextPrefix& prefix, const pb::InputSchema& schema) {
+  const char line_separator = detect_separator(prefix.get_row(), schema);
+  const std::string_view text = prefix.get_remainder();
+  const auto fits_columns = [&](char separator) {
+    CellSplitter splitter(separator);
+    const std::string_view row = text.substr(0, find_row_end(text, separator, schema.quoting()));
+    return splitter.split_row(trim_line(row), get_quote_syntax(schema.quoting())).ok() &&
+           std::ssize(splitter.get_cells()) == schema.headerless_columns_size();
+  };
+  if (schema.headerless_columns_size() <= 1 ||
+      split_cells(prefix.get_row(), line_separator, schema).size() ==
+          schema.headerless_columns_size()) {
+    return line_separator;
+  }
+  const std::string separators = schema.separator() + "\t,;|";
+  const auto match = absl::c_find_if(separators, fits_columns);
+  return match == separators.end() ? line_separator : *match;
+}
+
 Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
                           const pb::InputSchema& schema, TextHeader& header) {
-  const char separator = detect_separator(prefix.get_row(), schema);
+  const char separator = detect_table_separator(prefix, schema);
   const std::vector<std::string_view> lines = prefix.get_lines();
   std::vector<NameList> rows;
   rows.reserve(lines.size());
