@@ -162,7 +162,7 @@ os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
 def read_size(name):
     return 1024 * int(pathlib.Path("/proc/self/status").read_text().split(name + ":")[1].split()[0])
 initial_size = read_size("VmRSS")
-with spotps.Worker(input_memory_mib=150) as worker:
+with spotps.Worker(input_memory_mib=int(sys.argv[2])) as worker:
     for unit in worker.units():
         unit.update("counts", [0], [len(unit.examples)])
         unit.push()
@@ -170,15 +170,30 @@ with spotps.Worker(input_memory_mib=150) as worker:
 """
 
 
-def test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory(tmp_path):
+def train_measuring_worker(tmp_path, input_memory_mib, command_prefix=""):
     write_parquet_files((tmp_path / "rows", {"label": [0, 1] * 500_000,
                                              "ids": [list(range(40))] * 1_000_000},
                          {"row_group_size": 20_000}))
     (tmp_path / "worker.py").write_text(MEASURING_WORKER)
-    run_train(tmp_path / "out", "--model", "custom", "--table", "counts:int64:1:add",
-              "--data", tmp_path / "rows", "--order", "shuffle", "--worker-command",
-              f"{sys.executable} {tmp_path}/worker.py {tmp_path}/growth")
+    return run_train(
+        tmp_path / "out", "--model", "custom", "--table", "counts:int64:1:add",
+        "--data", tmp_path / "rows", "--order", "shuffle", "--worker-command",
+        f"{command_prefix}{sys.executable} {tmp_path}/worker.py {tmp_path}/growth "
+        f"{input_memory_mib}")
+
+
+def test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory(tmp_path):
+    train_measuring_worker(tmp_path, input_memory_mib=150)
     assert int((tmp_path / "growth").read_text()) < 280 * MIB
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/custom-shuffled-parquet-exceeds-input-memory.md")
+def test_custom_worker_on_shuffled_parquet_survives_a_data_limit(tmp_path):
+    result = train_measuring_worker(
+        tmp_path, input_memory_mib=0,
+        command_prefix=f"env OPENBLAS_NUM_THREADS=1 prlimit --data={400 * MIB} ")
+    assert "killed by signal" not in result.stderr
 
 
 def write_burst(path, long_rows):
