@@ -384,6 +384,15 @@ def test_token_of_a_url_without_an_etag_can_be_renewed(storage, cluster, make_ar
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has recorded only a size")
+def test_job_without_a_sample_or_a_version_accepts_a_new_token(storage, cluster, make_arguments):
+    """A URL with only a known signature has no sample, like every URL of an earlier release."""
+    storage.objects["/day"] = (make_rows(1), "")
+    cluster.seal_job(*make_arguments(f"{storage.url}/day?Signature=1"))
+    storage.select_request_fault = lambda request: None if "token" in request.path else "deny"
+    cluster.run_submitter(*make_arguments(f"{storage.url}/day?token=2")).wait_for_success()
+
+
 def test_renewed_token_of_the_data_needs_no_validation_url(storage, tmp_path):
     def run_with_token(token, validation_day=1):
         return run_training("--model", "lr", "--data", f"{storage.url}/input?token={token}",
