@@ -211,7 +211,9 @@ class StorageHandler(BaseHTTPRequestHandler):
         elif first > last:
             self.send_body(416)
         else:
-            headers = {"ETag": tag, "Content-Range": f"bytes {first}-{last}/{len(contents)}"}
+            headers = {"Content-Range": f"bytes {first}-{last}/{len(contents)}"}
+            if tag:
+                headers["ETag"] = tag
             if self.fault == "transcode":
                 headers |= {"Content-Encoding": "gzip", "x-goog-stored-content-encoding": "gzip"}
             self.send_body(206, contents[first:last + 1], headers)
