@@ -11,6 +11,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "base/background_threads.h"
 #include "base/environment.h"
@@ -31,6 +32,11 @@ constexpr uint64_t kPreparedEntrySize = 8;
 constexpr uint64_t kShuffledEntrySize = 10;
 constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
 constexpr uint64_t kMaxStandbyBufferCapacity = 32 << 20;
+// The rows that a scan takes along for other streams, which hardly delay its own.
+constexpr uint64_t kMaxCompanionSize = 4 << 20;
+constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's index.
+// The assignments of one message from the coordinator arrive within this time.
+constexpr std::chrono::milliseconds kCompanionDelay(20);
 constexpr size_t kMaxRetainedBufferCount = 2;
 // A unit cannot be divided, so it may exceed the budget.
 constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
@@ -68,8 +74,9 @@ struct InputTraits {
         is_remote(data::has_remote_files(input.get_manifest())),
         has_free_seeks(data::has_free_seeks(input.get_manifest())),
         is_sequential(!input.is_shuffled() && data::has_compressed_files(input.get_manifest())),
-        has_overlapping_parts(input.is_shuffled() ||
-                              data::get_mean_segment_length(input.get_manifest()) > 1),
+        segment_length(data::get_mean_segment_length(input.get_manifest())),
+        has_seekable_segments(!data::has_compressed_files(input.get_manifest())),
+        has_overlapping_parts(input.is_shuffled() || segment_length > 1),
         stored_entry_size(data::get_bytes_per_position(input.get_manifest()) *
                           input.get_manifest().position_count() /
                           (input.get_manifest().estimated_row_count() + 1) /
@@ -81,6 +88,16 @@ struct InputTraits {
 
   bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
 
+  // Returns whether a scan for the units decodes about all of their split, as for any other units.
+  bool scans_whole_split(UnitRange units) const {
+    if (!has_parallel_scans() || !has_seekable_segments) return false;
+    const std::vector<PositionRange> ranges = input.list_ranges({units.begin, units.begin + 1});
+    uint64_t unit_length = 0;
+    for (const PositionRange& range : ranges) unit_length += range.get_length();
+    return ranges.size() * units.get_length() * segment_length >
+           unit_length * input.find_split(units.begin).get_length();
+  }
+
   // Returns the memory of an open source.
   uint64_t estimate_source_size(UnitRange units) const {
     return input.is_shuffled() ? estimate_entry_count(units) * kShuffledEntrySize
@@ -91,6 +108,8 @@ struct InputTraits {
   const bool is_remote;
   const bool has_free_seeks;
   const bool is_sequential;
+  const double segment_length;
+  const bool has_seekable_segments;
   const bool has_overlapping_parts;  // The parts of a split need some of the same bytes.
   const double stored_entry_size;
 };
@@ -132,6 +151,9 @@ struct Task {
   MemoryReservation memory;
   const data::SeekHint seek_hint;
   std::shared_ptr<Stream> stream;  // Null once the rows are read.
+  // Busy streams whose rows the same scan reads, and the memory for more until that starts.
+  std::vector<std::shared_ptr<Stream>> companions;
+  uint64_t companion_capacity = 0;
   std::unique_ptr<PooledBuilder> builder;
   std::atomic<bool> is_cancelled = false;
 };
@@ -193,8 +215,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       add_streams({units.end, task.units.end}, task.units.get_length(), task.seek_hint);
     }
     for (Task& task : tasks_) {
-      if (task.is_opening() && task.stream && task.stream->units.get_length() == 0)
+      const auto is_empty = [](const auto& stream) { return stream->units.get_length() == 0; };
+      if (task.is_opening() && task.stream && is_empty(task.stream) &&
+          std::ranges::all_of(task.companions, is_empty)) {
         task.is_cancelled = true;
+      }
       if (task.is_cancelled && task.stream && task.stream->buffer &&
           !is_needed(*task.stream->buffer)) {
         task.stream->buffer->buffer->cancel_reads();
@@ -274,7 +299,48 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       tail.source = stream.source->share_rows();
       tail.memory.set_size(stream.traits.estimate_source_size(tail.units));
       stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
+    } else if (Task* scan = find_scan(stream)) {
+      add_companion(*scan, streams_.back());
+      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
     }
+  }
+
+  // Returns the task that is opening the source of stream, or null.
+  Task* find_scan(const Stream& stream) {
+    const auto task = std::ranges::find_if(tasks_, [&](const Task& candidate) {
+      return !candidate.is_cancelled &&
+             (candidate.stream.get() == &stream ||
+              std::ranges::count(candidate.companions, &stream, &std::shared_ptr<Stream>::get) > 0);
+    });
+    return task == tasks_.end() ? nullptr : &*task;
+  }
+
+  static void add_companion(Task& scan, const std::shared_ptr<Stream>& stream) {
+    stream->is_busy = true;
+    stream->memory.set_size(stream->traits.estimate_source_size(stream->units));
+    scan.companions.push_back(stream);
+  }
+
+  // A scan of its own would fetch and decode the same bytes, and delay the other.
+  bool try_join_scan(const std::shared_ptr<Stream>& stream) {
+    if (stream->source) return false;
+    const uint64_t unit = stream->units.begin;
+    const uint64_t size = stream->traits.estimate_source_size(stream->units);
+    for (Task& task : tasks_) {
+      if (size >= task.companion_capacity || task.is_cancelled ||
+          &task.stream->traits != &stream->traits ||
+          stream->traits.input.find_split(unit) !=
+              stream->traits.input.find_split(task.units.begin) ||
+          std::max(unit, task.units.begin) - std::min(unit, task.units.begin) >
+              kMaxCompanionDistance ||
+          !make_room(*stream, size)) {
+        continue;
+      }
+      task.companion_capacity -= size;
+      add_companion(task, stream);
+      return true;
+    }
+    return false;
   }
 
   bool is_needed(const SplitBuffer& buffer) const {
@@ -340,6 +406,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
       if (stream->is_busy || find_urgent_range(stream->units.begin) || waits_for_source(*stream))
         continue;
+      if (try_join_scan(stream)) continue;
       // An opening can take seconds, so one of later units does not delay this stream.
       const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
         return stream->source ? !task.is_opening()
@@ -363,7 +430,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
         return task.stream && !task.is_opening() && find_urgent_range(task.units.begin);
       };
       if (!stream->source) {
-        try_start_opening(stream);
+        if (!try_join_scan(stream)) try_start_opening(stream);
       } else if (std::ranges::none_of(tasks_, is_urgent_run)) {
         try_start_run(stream);
       }
@@ -400,13 +467,20 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const bool is_shuffled = stream.traits.input.is_shuffled();
     const UnitRange run = get_next_run(stream);
     const std::optional<UnitRange> urgent_range = find_urgent_range(run.begin);
+    const uint64_t run_size = stream.traits.estimate_source_size(run) + 1;
+    const uint64_t extra_run_count = get_companion_capacity(stream.traits, run) / 2 / run_size;
     const uint64_t end = urgent_range && (is_shuffled || used_size_ > budget_ / 2)
-                             ? std::clamp(urgent_range->end, run.end, stream.units.end)
+                             ? std::clamp(urgent_range->end + extra_run_count * run.get_length(),
+                                          run.end, stream.units.end)
                              : stream.units.end;
     if (!is_shuffled) return {run.begin, end};
     if (stream.traits.has_free_seeks) return run;
-    const uint64_t run_count = budget_ * 2 / 3 / (stream.traits.estimate_source_size(run) + 1);
+    const uint64_t run_count = budget_ * 2 / 3 / run_size;
     return {run.begin, std::clamp(run.begin + run_count * run.get_length(), run.end, end)};
+  }
+
+  uint64_t get_companion_capacity(const InputTraits& traits, UnitRange units) const {
+    return traits.scans_whole_split(units) ? std::min(budget_ / 4, kMaxCompanionSize) : 0;
   }
 
   uint64_t get_buffer_capacity() const { return std::min(budget_ / 4, kMaxBufferCapacity); }
@@ -462,9 +536,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
         .reader = {.standby_decoder = stream->standby_decoder.get()},
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};
-    add_task(stream, units.begin, [=, this](Task& task) {
-      open_source(task, units, options);
-    }).memory.set_size(scan_size);
+    Task& opening =
+        add_task(stream, units.begin, [=, this](Task& task) { open_source(task, options); });
+    opening.memory.set_size(scan_size);
+    opening.companion_capacity = get_companion_capacity(traits, units);
     return true;
   }
 
@@ -536,17 +611,30 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return builder;
   }
 
-  void open_source(Task& task, UnitRange units, data::RangeScanOptions options) {
+  void open_source(Task& task, data::RangeScanOptions options) {
     Stream& stream = *task.stream;
+    std::unique_lock lock(mutex_);
+    if (task.companion_capacity > 0) {
+      lock.unlock();
+      std::this_thread::sleep_for(kCompanionDelay);
+      lock.lock();
+      task.companion_capacity = 0;
+    }
+    const UnitRange units = stream.units;
+    std::vector<UnitRange> further_ranges;
+    further_ranges.reserve(task.companions.size());
+    for (const auto& companion : task.companions) further_ranges.push_back(companion->units);
+    lock.unlock();
     options.check_progress = [&] { return check_progress(task); };
-    Result<UnitSource> source =
-        UnitSource::open(stream.traits.input, units, std::move(options), task.seek_hint);
+    Result<UnitSource> source = UnitSource::open(stream.traits.input, units, std::move(options),
+                                                 task.seek_hint, std::move(further_ranges));
     const Status status = source.status();
     if (status.ok()) {
       report_seek_points(stream, *source, units.begin);
-      const std::lock_guard lock(mutex_);
+      lock.lock();
       stream.source = *std::move(source);
       if (stream.traits.input.is_shuffled()) stream.buffer.reset();
+      lock.unlock();
     }
     release_stream(task, units.begin, status.ok());
     if (!status.ok() && !task.is_cancelled) options_.on_failure(units.begin, status);
@@ -647,6 +735,12 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mutex_);
     Stream& stream = *std::exchange(task.stream, nullptr);
     stream.is_busy = false;
+    for (const std::shared_ptr<Stream>& companion : std::exchange(task.companions, {})) {
+      companion->is_busy = false;
+      if (stream.source) companion->source = stream.source->share_rows();
+      companion->memory.set_size(
+          stream.source ? stream.traits.estimate_source_size(companion->units) : 0);
+    }
     stream.has_read_rows = !task.is_cancelled && has_succeeded;
     if (stream.has_read_rows) {
       stream.units.begin = task.units.end = end_unit;

@@ -28,8 +28,12 @@ UnitInput::UnitInput(const pb::Manifest& manifest, const pb::UnitLayout& layout,
                                  1.0)) {}
 
 Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
-                                    data::RangeScanOptions options,
-                                    const data::SeekHint& seek_hint) {
+                                    data::RangeScanOptions options, const data::SeekHint& seek_hint,
+                                    std::vector<UnitRange> further_ranges) {
+  std::vector<UnitRange> unit_ranges = std::move(further_ranges);
+  unit_ranges.push_back(units);
+  for (const UnitRange range : unit_ranges)
+    units = {std::min(units.begin, range.begin), std::max(units.end, range.end)};
   UnitSource source(input, units);
   source.seek_index_ = std::make_unique<data::SeekIndex>(seek_hint);
   options.reader.includes_fields = input.get_reader_options().includes_fields;
@@ -47,9 +51,11 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
     return source;
   }
   std::vector<std::pair<PositionRange, size_t>> parts;  // With the index of the unit.
-  for (uint64_t unit = units.begin; unit < units.end; ++unit) {
-    for (const PositionRange& range : input.list_ranges({unit, unit + 1})) {
-      parts.emplace_back(range, unit - units.begin);
+  for (const auto [begin, end] : unit_ranges) {
+    for (uint64_t unit = begin; unit < end; ++unit) {
+      for (const PositionRange& range : input.list_ranges({unit, unit + 1})) {
+        parts.emplace_back(range, unit - units.begin);
+      }
     }
   }
   std::ranges::sort(parts, {}, [](const auto& part) { return part.first.begin; });

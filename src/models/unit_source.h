@@ -51,10 +51,11 @@ class UnitInput {
 class UnitSource {
  public:
   // Blocks until the first rows are fetched, or shuffled units are scanned. input must outlive the
-  // source.
+  // source. The same scan reads further_ranges, which are disjoint and require shuffled input.
   static Result<UnitSource> open(const UnitInput& input, UnitRange units,
                                  data::RangeScanOptions options = {},
-                                 const data::SeekHint& seek_hint = {});
+                                 const data::SeekHint& seek_hint = {},
+                                 std::vector<UnitRange> further_ranges = {});
 
   // Frees the rows of a shuffled unit. Fails as ExampleReader::read_range does.
   Status read_unit(uint64_t unit, data::BatchCallback callback);

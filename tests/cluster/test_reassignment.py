@@ -169,9 +169,11 @@ def test_scan_with_little_memory_fetches_small_row_groups_whole(server, start_jo
                "user": [generator.randbytes(64).hex() for _ in rows]}
     write_parquet_files((tmp_path / "table", columns, {"row_group_size": 4000}))
     server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
-    train = start_job("--order", "shuffle")
-    train.start_workers(1, "--input-memory-mib", 16)
+    train = start_job("--order", "shuffle", "--compute-time-ms", 10)  # Cuts the split into parts.
+    train.start_workers(2, "--input-memory-mib", 16)
     train.wait_for_success()
+    (counts,) = train.read_export().values()
+    assert [count for count, _ in counts.values()] == [1] * len(rows)
     assert sum(size for _, size in server.requests) / len(server.requests) > 200_000
 
 

@@ -92,6 +92,9 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
   const pb::SchedulerCheckpoint& checkpoint = state.get_scheduler_checkpoint();
   missing_worker_count_ = checkpoint.worker_count();
   previous_busy_worker_count_ = checkpoint.busy_worker_count();
+  // A new worker that joins first would otherwise be assigned what the others hold.
+  if (missing_worker_count_ > 0 && !split_ends_.empty())
+    assignments_start_at_ = now + rpc::kWorkerHeartbeatInterval;
   earlier_failover_seconds_ = checkpoint.failover_seconds();
   first_oldest_index_ = get_oldest_index();
   for (const auto& unit : checkpoint.failing_units()) {

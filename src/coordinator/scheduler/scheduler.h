@@ -264,6 +264,7 @@ class Scheduler {
   bool is_delaying_grants(const WorkerState& worker) const;
   bool allows_repeated_read(const WorkerState& worker, UnitRange units,
                             const Prediction& prediction);
+  bool needs_second_reader(const WorkerState& worker, UnitRange units) const;
   void check_assigned_units(WorkerState& worker, UnitRange units);
   base::Duration estimate_time_to_block(UnitIndex index) const;
   base::Duration estimate_time_to_idle(UnitIndex index) const;

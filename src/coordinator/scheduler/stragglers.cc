@@ -240,11 +240,31 @@ bool Scheduler::allows_repeated_read(const WorkerState& worker, UnitRange units,
   return true;
 }
 
+// The read of interrupted units may meet a fault of its own, and its usual timeout would then end
+// too late. So it is repeated early, if it delays the job and a read can still finish in time.
+bool Scheduler::needs_second_reader(const WorkerState& worker, UnitRange units) const {
+  constexpr uint32_t kMaxMoveCount = 2;
+  const RetryState& retry = open_units_.get_ranges(worker.id).find(units.begin)->value;
+  const ReadState* read = worker.find_read(units);
+  const bool is_aborted = units.begin < retry.aborted_end;
+  const bool is_waited_for = (is_aborted && retry.aborted_at) ||
+                             ((is_aborted || retry.is_retry) && units.begin == get_oldest_index());
+  return is_waited_for && read != nullptr && worker.unprepared_units.find(units.begin) != nullptr &&
+         retry.move_count < kMaxMoveCount &&
+         timing_.get_read_time() < rpc::kReassignmentDeadline * 3 / 4 &&
+         now_ - read->waiting_since > rpc::kReassignmentDeadline / 4;
+}
+
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
 // Assignments run ahead of the window, so any delay may block it.
 void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   if (!options_.enable_moves || trainer_count_ == 1) return;
   const uint32_t move_count = open_units_.get_ranges(worker.id).find(units.begin)->value.move_count;
+  RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
+  if (needs_second_reader(worker, units)) {
+    cause.aborted_end = units.begin + 1;  // Makes the first run urgent.
+    return unassign_units(worker, units, cause);
+  }
   const ReadState* read = worker.find_read(units);
   Prediction prediction;
   if (read != nullptr) prediction = timing_.predict_finish(worker, *read, move_count, now_);
@@ -286,7 +306,6 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
     open_units_.move_units(excess, worker.id, kNoWorker, {});
     return send_revocation(worker, excess);
   }
-  RetryState cause{.avoided_worker_ids = {worker.id}, .move_count = move_count + 1};
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   if (is_read_slow && !allows_repeated_read(worker, units, prediction)) return;
   if (is_read_slow && read->is_fetched) timing_.record_moved_read(worker, *read, now_);

@@ -322,6 +322,32 @@ TEST(FaultyWorkersTest, RetriesAvoidIdleWorkersThatCannotReachTheServers) {
   }
 }
 
+TEST(FaultyWorkersTest, AbortedRunGetsAnotherReaderEarlyIfItsNextOneIsSlow) {
+  FleetOptions options{.worker_count = 4,
+                       .partition_count = 1,
+                       .clock_count = 1,
+                       .store_latency = 2s,
+                       .connection_units_per_second = 100};
+  options.scheduling.set_prepares_runs(true);
+  options.scheduling.add_split_unit_counts(1);
+  FleetSimulation fleet(options);
+  int fault_count = 0;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
+    if (fault_count > 0) return;
+    ++fault_count;
+    fleet.schedule(1ms, [&] { fleet.kill_worker(worker); });
+  };
+  fleet.on_read = [&](Worker& worker, protocol::UnitRange) {
+    if (fault_count != 1) return;
+    ++fault_count;
+    worker.fetch_speed = 1e-4;
+  };
+  fleet.run_for(120s);
+  ASSERT_EQ(fault_count, 2);
+  EXPECT_TRUE(fleet.is_complete());
+  EXPECT_LT(fleet.take_measurements().counters.max_reassignment_seconds(), 5);
+}
+
 TEST(FaultyWorkersTest, ReassignmentTimeIncludesTheNewRead) {
   FleetOptions options{
       .worker_count = 4, .partition_count = 1, .clock_count = 1, .store_latency = 3s};

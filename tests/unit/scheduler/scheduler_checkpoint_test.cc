@@ -126,6 +126,21 @@ TEST_F(SchedulerCheckpointTest, CountsNoWorkerThatRejoins) {
   EXPECT_EQ(state_.get_counters().revocation_count(), 0);
 }
 
+TEST_F(SchedulerCheckpointTest, NewWorkerIsAssignedNothingBeforeTheOthersCanRejoin) {
+  pb::JobSpec spec = state_.get_spec();
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(80);
+  state_ = make_running_job(spec);
+  log_counters_after(1s);
+  start_term(/*worker_count=*/1, /*known_term=*/0);
+  pb::WorkerReport report;
+  report.mutable_input()->set_read_depth(1);
+  send_report_after(100ms, report);
+  EXPECT_EQ(effects_.updates[1].assignments_size(), 0);
+  send_report_after(400ms, report);
+  EXPECT_EQ(effects_.updates[1].assignments_size(), 1);
+}
+
 TEST_F(SchedulerCheckpointTest, OutageTimeoutContinuesAfterAFailover) {
   start_term(/*worker_count=*/1);
   ASSERT_FALSE(fail_attempts_for(15s));
