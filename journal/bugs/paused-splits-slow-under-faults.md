@@ -4,16 +4,26 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the independent check of histories (K27, K37)
-- **Test:** `tests/cluster/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults`, with `SPOTPS_LONG_TESTS=1`
-- **Known issue:** With shuffled remote input, about 16 MiB of `--input-memory-mib` and workers that live for seconds, a job advances very slowly.
+- **Test:** `tests/cluster/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
+- **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a slow or repeatedly lost read can take over 10 s to replace.
 
-`tools/check-history --scenarios paused_splits` had reassignments of 10.4 s and 76 s, and once no end in 400 s.
-With [urgent units](aborted-run-prepared-last.md), the bounds 0 and 3 passed twice each, on three cores of an
-overloaded machine. The shuffled run, with the bound 1, was at 94% when its 400 s ended. Each 11 MB of rows costs a
-scan of the whole input, which starts again whenever its worker is lost.
+`tools/check-history --scenarios paused_splits` had reassignments of 10.4 s and 76 s. With
+[urgent units](aborted-run-prepared-last.md), its shuffled run, with the bound 1, still did not end in 400 s.
+Each part of the split, and each aborted run, costs a scan of all 73 MB of Parquet. There were four causes:
 
-**Cost:** see that fix.
+- The small read buffer fetched consecutive row groups side by side, in 1,774 requests of 43 KB, and evicted footers before
+  their use. A scan now takes 279 requests, and 1.6 s instead of 7.7 s.
+- A worker ran one scan for each assignment, and started it again when a prefix was committed elsewhere. One scan now takes
+  along up to 4 MiB of rows for the other assignments.
+- An aborted run waited for the full timeout of a next reader that had a fault too. It gets another after 2.5 s, at most twice
+  (`AbortedRunGetsAnotherReaderEarlyIfItsNextOneIsSlow`).
+- After a failover, a new worker that joined first was assigned what the others held
+  (`NewWorkerIsAssignedNothingBeforeTheOthersCanRejoin`).
 
-A later run with the bound 1, on four shared cores, ended after 333 s with five reassignments over the limit, the
-slowest 21.2 s. Its shuffled job reads Parquet, which seek points do not concern, and made 191,576 requests, where the
-job in time order on gzip made 402.
+On five cores of an overloaded machine, the shuffled run then passed twice, in 153 and 157 s, with slowest reassignments of 7.5 and
+6.8 s. With only some of these changes they were 9.9 to 25 s, so several faults in a row can probably still exceed the limit.
+The bound 3 passed once. The bound 0, in time order, failed its one run: five reads on a slow link were not repeated in 13 s,
+while the oldest unit never waited over 3.8 s. That cause is not known.
+
+**Cost:** up to two more reads of an aborted run's assignment, 20 ms before a scan that takes other rows along, and no
+assignment in the first 0.5 s after a failover.

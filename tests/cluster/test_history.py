@@ -22,7 +22,7 @@ def test_history_under_faults_and_a_restart_meets_every_guarantee(tmp_path, back
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to 400 s")
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="each move of a shuffled read starts its scan again")
+                   reason="several faults in a row can interrupt the scans of one unit")
 def test_shuffled_job_with_little_memory_finishes_under_frequent_faults(tmp_path):
     command = [REPOSITORY_DIRECTORY / "tools" / "check-history", "--scenarios", "paused_splits",
                "--bounds", "1", "--directory", tmp_path, "--binary", SPOTPS_BINARY]

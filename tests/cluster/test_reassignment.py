@@ -222,7 +222,12 @@ def test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted(start_spotp
                             environment={"SPOTPS_TRACE_DIRECTORY": str(tmp_path / "traces")})
                for _ in range(2)]
     cluster.start_command("submit", *make_job_arguments(100_000, 200), "--output", tmp_path / "out")
-    min_clock = cluster.wait_for_first_commit()["min_clock"]
+    cluster.wait_for_first_commit()
+    # The next coordinator learns of the workers from a counters record, which takes up to 1 s.
+    status = cluster.wait_for_status(lambda status: status["worker_count"] == 2)
+    seconds = status["counters"]["training_seconds"]
+    min_clock = cluster.wait_for_status(
+        lambda status: status["counters"]["training_seconds"] > seconds + 1.5)["min_clock"]
     indexes = [(cluster.find_active_index() + offset) % 3 for offset in range(2)]
     cluster.coordinators.kill(*indexes)
     workers[0].kill()
