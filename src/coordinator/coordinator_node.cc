@@ -84,14 +84,15 @@ bool CoordinatorNode::Implementation::confirm_cluster(net::ConnectionId connecti
   const pb::ExpectedCluster& expected = request.expected_cluster();
   const uint64_t cluster_id = cache_.get_state().get_term().cluster_id();
   if (cluster_id == 0 || expected.id() == cluster_id) return true;
-  const bool is_other_cluster =
-      expected.id() != 0 &&
-      expected.address_hash() != protocol::hash_addresses(context_.options.coordinator_addresses);
+  const uint64_t address_hash = protocol::hash_addresses(context_.options.coordinator_addresses);
+  const bool is_other_cluster = expected.id() != 0 && expected.address_hash() != address_hash &&
+                                expected.session_address_hash() != address_hash;
   pb::Message reply;
   if (is_other_cluster) {
     reply.mutable_not_leader()->set_is_other_cluster(true);
   } else {
     reply.set_cluster_id(cluster_id);
+    reply.mutable_expected_cluster()->set_address_hash(address_hash);
   }
   if (is_other_cluster || active_) protocol::send_message(context_.transport, connection, reply);
   return !is_other_cluster;

@@ -61,6 +61,7 @@ bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message&
   denial_count_ = 0;
   if (message.has_cluster_id()) {
     get_peer(connection).cluster_id = message.cluster_id();
+    get_peer(connection).address_hash = message.expected_cluster().address_hash();
     return false;
   }
   if (message.not_leader().is_other_cluster()) {
@@ -75,7 +76,10 @@ bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message&
     return false;
   }
   if (connection != session_.connection) accept_candidate(connection);
-  if (session_.cluster_id != 0) cluster_id_ = session_.cluster_id;
+  if (session_.cluster_id != 0) {
+    cluster_id_ = session_.cluster_id;
+    session_address_hash_ = session_.address_hash;
+  }
   detector_.record_heartbeat(clock_.now());
   return true;
 }
@@ -134,6 +138,7 @@ pb::Message LeaderLink::make_hello(bool has_silent_session) const {
   pb::Message hello = listener_.make_hello(has_silent_session);
   hello.mutable_expected_cluster()->set_id(cluster_id_);
   hello.mutable_expected_cluster()->set_address_hash(protocol::hash_addresses(addresses_));
+  hello.mutable_expected_cluster()->set_session_address_hash(session_address_hash_);
   return hello;
 }
 

@@ -96,6 +96,7 @@ class LeaderLink {
     std::string address;
     std::optional<base::TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
     uint64_t cluster_id = 0;                    // 0 unless the coordinator has sent it.
+    uint64_t address_hash = 0;                  // Sent with cluster_id.
   };
 
   pb::Message make_hello(bool has_silent_session) const;
@@ -134,6 +135,7 @@ class LeaderLink {
   std::map<std::string, std::string> errors_by_address_;
   size_t denial_count_ = 0;
   uint64_t cluster_id_ = 0;
+  uint64_t session_address_hash_ = 0;
   std::set<std::string> foreign_addresses_;  // Since the start of the last session.
 };
 

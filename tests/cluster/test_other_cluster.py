@@ -6,7 +6,7 @@ import json
 import pytest
 
 from coordinator_group import CoordinatorGroup
-from harness import allocate_loopback_host, is_running, run_spotps, wait_until
+from harness import allocate_loopback_host, get_status, is_running, run_spotps, wait_until
 from integer_job import check_job_result, make_job_arguments
 from standing_cluster import StandingCluster
 
@@ -81,3 +81,16 @@ def test_idle_servers_follow_a_cluster_that_was_created_again(start_spotps, tmp_
     group.start(0, 1, 2)
     cluster.wait_for_status(lambda status: len(status["servers"]) == 3)
     cluster.run_integer_job("second")
+
+
+def test_server_with_an_unused_address_follows_a_cluster_that_was_created_again(start_spotps,
+                                                                                tmp_path):
+    address, unused_address = (f"{allocate_loopback_host()}:7001" for _ in range(2))
+    start_spotps("server", "--coordinators", f"{address},{unused_address}", "--listen",
+                 f"{allocate_loopback_host()}:7001", "--data-directory", tmp_path / "server")
+    for directory in (tmp_path / "first", tmp_path / "second"):
+        coordinator = start_single_coordinator(start_spotps, address, directory)
+        wait_until(lambda: (get_status(address) or {}).get("servers"), "the server has joined")
+        etcd_pid = int((directory / "etcd.pid").read_text())
+        coordinator.kill()
+        wait_until(lambda: not is_running(etcd_pid))
