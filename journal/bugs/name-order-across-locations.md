@@ -7,5 +7,5 @@
 - **Test:** `tests/cluster/test_input_limits.py::test_expanded_pattern_is_read_in_name_order`
 
 An unquoted `--data logs/hour=*` was read as 1, 10, 2, because only each location's own files were sorted. Locations in bytewise order
-are now put in name order, [except for scoring](predict-reorders-named-files.md); any other list keeps its order. A shell whose locale collates differently from bytes may still give a list that is kept.
+are now put in name order; any other list keeps its order. A shell whose locale collates differently from bytes may still give a list that is kept.
 If an unfinished job's file list is lost, it is also planned in the given order, as 0.3.0 did; that path has no test. **Cost:** none.

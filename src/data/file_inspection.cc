@@ -61,12 +61,11 @@ struct Candidate {
 
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<std::string> locations = options.locations;
-  // The results of scoring are paired with the rows of the locations, so those keep their order.
-  if (!options.keeps_location_order && !options.is_scoring && std::ranges::is_sorted(locations)) {
+  if (!options.keeps_location_order && std::ranges::is_sorted(locations)) {
     std::ranges::stable_sort(locations, object_store::precedes_in_name_order);
   }
   const auto [actual, given] = std::ranges::mismatch(locations, options.locations);
-  if (actual != locations.end()) {
+  if (actual != locations.end() && options.label_type == pb::LABEL_IGNORED) {
     spdlog::warn("the files are read in name order, so the rows of {} precede those of {}",
                  object_store::redact_location(*actual), object_store::redact_location(*given));
   }

@@ -35,8 +35,7 @@ struct InputOptions {
   pb::WeightDetection weight_detection = {};
   // If not null, it may hold the files of locations that have just been listed.
   std::shared_ptr<Listings> listings = nullptr;
-  // Without this or is_scoring, locations in text order, as a shell expands a pattern, are read in
-  // name order.
+  // Otherwise locations in text order, as a shell expands a pattern, are read in name order.
   bool keeps_location_order = false;
   // If not null, it removes the files that are no input from each location's listing.
   ListingFilter listing_filter = nullptr;

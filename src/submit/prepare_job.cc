@@ -60,6 +60,7 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
                                      {.locations = options.validation_paths,
                                       .label_type = workload.manifest().label_type(),
                                       .max_bad_row_count = spec.max_bad_row_count(),
+                                      .keeps_location_order = true,
                                       .listing_filter = make_output_filter(options)},
                                      get_validation_scratch_directory(options));
 }

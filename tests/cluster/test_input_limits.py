@@ -1,7 +1,6 @@
 """The order, the errors and the memory of unusual input."""
 
 import gzip
-import json
 import random
 import sys
 
@@ -27,24 +26,23 @@ def test_expanded_pattern_is_read_in_name_order(tmp_path, hours, expected_hours)
             for key in examples.keys.tolist()] == expected_hours
 
 
-def test_only_training_reorders_an_expanded_pattern(tmp_path):
+def test_predict_warns_if_it_reorders_files(tmp_path):
     paths = [tmp_path / "part-10", tmp_path / "part-2"]
-    paths[0].write_text("1 1:1\n" * 100)
-    paths[1].write_text("0 2:1\n" * 100)
-    result = run_train(tmp_path / "out", "--data", *paths, "--order", "shuffle")
-    assert "part-2 precede" in result.stderr
-    report = json.loads((tmp_path / "out/report.json").read_text())
-    assert (report["last_input_file"], report["first_input_file"]) == tuple(map(str, paths))
+    for path in paths:
+        path.write_text("1 1:1\n0 2:1\n" * 100)
+    arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
+    assert "part-2 precede" in run_spotps(*arguments, *paths).stderr
+    assert "precede" not in run_spotps(*arguments, *reversed(paths)).stderr
 
-    def predict_lines(*locations):
-        return run_spotps("predict", "--model", tmp_path / "out/model", "--data", *locations).stdout
 
-    first_lines, second_lines = map(predict_lines, paths)
-    assert first_lines != second_lines
-    assert predict_lines(*paths) == first_lines + second_lines
-    assert predict_lines(tmp_path / "part-*") == second_lines + first_lines
-    assert [key for examples in spotps.read_examples(paths)
-            for key in examples.keys.tolist()] == [1] * 100 + [2] * 100
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an expanded pattern is read in name order, as in training")
+def test_predict_keeps_the_order_of_an_expanded_pattern(tmp_path):
+    paths = [tmp_path / "part-10", tmp_path / "part-2"]
+    paths[0].write_text("1 1:1\n0 2:1\n" * 100)
+    paths[1].write_text("0 2:1\n1 1:1\n" * 100)
+    arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
+    assert run_spotps(*arguments, *paths).stdout.startswith(run_spotps(*arguments, paths[0]).stdout)
 
 
 def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):
