@@ -3,6 +3,8 @@
 from harness import get_status, wait_until
 from server_group import ServerGroup, allocate_address
 
+JOIN_TIMEOUT_SECONDS = 15
+
 
 def list_server_addresses(group):
     return {server["address"] for server in (get_status(group.address) or {}).get("servers", [])}
@@ -16,4 +18,4 @@ def test_new_server_joins_at_the_former_address_of_another(start_process, tmp_pa
         wait_until(lambda: address in list_server_addresses(group), f"a server is at {address}")
     group.start_servers(["new"], name=None, address=first_address)
     wait_until(lambda: list_server_addresses(group) == {first_address, second_address},
-               "both servers are listed")
+               "both servers are listed", JOIN_TIMEOUT_SECONDS)
