@@ -136,8 +136,15 @@ class Unit:
         self._native_unit.assign(table_info.index, key_array, rows.view(np.uint8), if_absent)
 
     def set_metrics(self, example_count: int, loss_sum: float | None = None,
-                    label_sum: float = 0) -> None:
-        """Sets what the unit adds to status and the report, if it is saved."""
+                    label_sum: float | None = None) -> None:
+        """Sets what the unit adds to status and the report, if it is saved.
+
+        The default of label_sum is example_count times the mean label of a validation unit, and 0
+        in other units.
+        """
+        if label_sum is None:
+            label_sum = (example_count * float(self.examples.labels.mean(dtype=np.float64))
+                         if self.is_validation and self._examples else 0)
         self._native_unit.set_metrics(example_count, loss_sum, label_sum)
 
     def set_loss(self, loss_sum: float) -> None:

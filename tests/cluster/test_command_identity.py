@@ -499,13 +499,27 @@ def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export):
     assert start_hung_export("hang").wait_for_exit(timeout_seconds=12) == 1
 
 
+def seal_job_and_delete_its_input(cluster, directory):
+    """Returns the job's arguments without --validation."""
+    for name in ("input", "validation"):
+        (directory / name).write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--data", directory / "input", "--output", directory / "out"]
+    cluster.seal_job(*arguments, "--validation", directory / "validation")
+    for name in ("input", "validation"):
+        (directory / name).unlink()
+    return arguments
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the exporting command reads --validation")
+def test_sealed_job_finishes_without_its_validation_input(cluster, tmp_path):
+    arguments = seal_job_and_delete_its_input(cluster, tmp_path)
+    submitter = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
+    assert submitter.wait_for_exit() == 0
+
+
 def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path):
-    for name in ("input", "validation"):
-        (tmp_path / name).write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    arguments = ["--data", tmp_path / "input", "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments, "--validation", tmp_path / "validation")
-    for name in ("input", "validation"):
-        (tmp_path / name).unlink()
+    arguments = seal_job_and_delete_its_input(cluster, tmp_path)
     refusal = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
     assert refusal.wait_for_exit() == 1 and "or without --validation" in refusal.read_log()
     cluster.run_submitter(*arguments).wait_for_success()

@@ -50,6 +50,14 @@ def test_only_reported_losses_count(tmp_path, report_loss, expected_loss):
     assert (tmp_path / "out" / "model").exists() == (expected_loss is not None)
 
 
+def test_omitted_label_sum_is_that_of_the_validation_rows(tmp_path):
+    report = validate_ratings(
+        tmp_path, lambda unit: unit.set_metrics(len(unit.examples), 0.1 * len(unit.examples)),
+        labels=(np.arange(1000) % 4 == 0).astype(int))
+    assert report["validation_mean_label"] == pytest.approx(0.25)
+    assert (tmp_path / "out" / "model").exists()
+
+
 @pytest.mark.parametrize("labels, arguments", [([-1, 0, 1], ["--label-type=real"]),
                                                ([-2, 0, 2], [])], ids=["given", "detected"])
 def test_read_examples_uses_the_label_type_of_the_model(tmp_path, labels, arguments):
