@@ -19,6 +19,10 @@ def count_private_references(value: object, frame: FrameType | None) -> int:
                 variables.add((id(frame), name))
             elif namespace is frame.f_globals and not is_global_used_by_function(name, frame):
                 variables.add((id(namespace), name))
+        if is_function and isinstance(namespace, dict):
+            # Before Python 3.13 the frame keeps this copy, which would delay a unit's destruction.
+            for name in [name for name, held in namespace.items() if type(held) is type(value)]:
+                del namespace[name]
         frame = frame.f_back
     return len(variables)
 

@@ -3,11 +3,13 @@
 import signal
 import sys
 import threading
+import weakref
 
 import pytest
 
 import spotps
 import spotps.worker
+from spotps.reachability import count_private_references
 
 CUSTOM_JOB = ["--model", "custom", "--table", "t:int64:1:add", "--partitions", 4,
               "--clocks", 100_000]
@@ -143,3 +145,12 @@ spotps._native.Unit.fail_as_invalid = lambda _, reason: os._exit(1)
             worker.drain()
 {"run_loop()" if is_in_function else ""}
 """).wait_for_success()
+
+
+def test_reachability_check_does_not_keep_the_object():
+    value = threading.Event()
+    reference = weakref.ref(value)
+    reference_count = count_private_references(value, sys._getframe())
+    del value
+    assert reference_count == 1
+    assert reference() is None
