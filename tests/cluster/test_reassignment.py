@@ -254,9 +254,9 @@ def start_cluster(start_spotps, directory, outage_timeout_ms):
     return StandingCluster(start_with_timeout, directory)
 
 
-def start_hanging_job(start_spotps, start_process, directory):
+def start_hanging_job(start_spotps, start_process, directory, outage_timeout_ms=8000):
     """Returns the cluster, the only worker and the submitter, once the worker hangs."""
-    cluster = start_cluster(start_spotps, directory, outage_timeout_ms=8000)
+    cluster = start_cluster(start_spotps, directory, outage_timeout_ms)
     worker = start_process([sys.executable, "-c", HANGING_WORKER_SCRIPT, directory / "hang"],
                            {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
     submitter = cluster.start_command("submit", "--model=custom", "--table=counts:int64:1:add",
@@ -274,13 +274,14 @@ def test_unit_that_hangs_through_a_failover_pauses_the_job(start_spotps, start_p
 
 
 def test_stopped_worker_gets_no_unit_blamed_for_a_hang(start_spotps, start_process, tmp_path):
-    cluster, worker, submitter = start_hanging_job(start_spotps, start_process, tmp_path)
+    cluster, worker, submitter = start_hanging_job(start_spotps, start_process, tmp_path,
+                                                   outage_timeout_ms=18000)
     os.kill(worker.pid, signal.SIGSTOP)
-    time.sleep(9)
+    time.sleep(19)
     cluster.wait_for_status(lambda status: status["worker_count"] == 0)
     os.kill(worker.pid, signal.SIGCONT)
     cluster.wait_for_status(lambda status: status["worker_count"] == 1)
-    time.sleep(1.5)  # The coordinator looks for hangs every 0.5 s.
+    time.sleep(MAX_REASSIGNMENT_SECONDS + 3)  # A rejoin defers a pause for a hang.
     (tmp_path / "hang").unlink()
     submitter.wait_for_success()
 

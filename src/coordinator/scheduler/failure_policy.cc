@@ -205,6 +205,7 @@ void FailurePolicy::record_commit(WorkerState& worker, const AttemptState& attem
 
 void FailurePolicy::check_for_hang(std::span<const UnitTask> tasks,
                                    std::optional<base::Duration> typical_time,
+                                   std::optional<base::TimePoint> outage_seen_at,
                                    base::TimePoint now) {
   const base::Duration timeout = typical_time
                                      ? std::max(outage_timeout_, kMinHangRatio * *typical_time)
@@ -214,6 +215,11 @@ void FailurePolicy::check_for_hang(std::span<const UnitTask> tasks,
            task.compute_time > (typical_time ? kActiveTimeoutRatio * timeout : timeout);
   });
   if (hung_count == 0 || hung_count < std::min<size_t>(tasks.size(), kConfirmationCount)) return;
+  // A healthy worker needs time to rejoin and to finish its own units before it takes this one.
+  const base::Duration recovery_time =
+      rpc::kReassignmentDeadline + 2 * typical_time.value_or(base::Duration{0});
+  if (hung_count < kConfirmationCount && outage_seen_at && now - *outage_seen_at < recovery_time)
+    return;
   pause_job(tasks.front().units,
             fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
                         "only slow, raise --outage-timeout-ms",

@@ -58,9 +58,9 @@ class FailurePolicy {
   void record_commit(WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
 
   // tasks are all those of one unit, the oldest first. typical_time is their usual time, if that is
-  // known.
+  // known. An outage may have kept other workers from trying the unit until outage_seen_at.
   void check_for_hang(std::span<const UnitTask> tasks, std::optional<base::Duration> typical_time,
-                      base::TimePoint now);
+                      std::optional<base::TimePoint> outage_seen_at, base::TimePoint now);
 
   // Returns whether several tasks of one of the units have failed or lost their worker. Give such a
   // unit to a random worker that holds no other suspect, so that the outcome is evidence about it.

@@ -257,6 +257,7 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
 // Coordinators share no clock, so the workers tell when the previous one was last heard.
 void Scheduler::record_rejoin(const pb::WorkerHello& hello) {
   if (missing_worker_count_ > 0) --missing_worker_count_;
+  outage_seen_at_ = now_;
   const base::Duration outage_time =
       convert_milliseconds(hello.coordinator_silence_ms()) - (now_ - started_at_);
   if (outage_time > base::Duration{0})

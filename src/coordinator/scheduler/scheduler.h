@@ -271,6 +271,7 @@ class Scheduler {
   base::Duration estimate_fleet_time(int64_t unit_count) const;
   bool has_idle_worker() const;
   bool has_unblocked_worker();
+  bool is_waiting_for_outage(const WorkerState& worker) const;
   void check_for_hung_attempts();
   void check_for_hung_reads();
 
@@ -355,6 +356,8 @@ class Scheduler {
   base::TimePoint servers_verified_at_;
   std::optional<base::TimePoint> probe_searched_at_;
   base::TimePoint hang_checked_at_;
+  // The last time that a worker rejoined, or waited for the end of an outage.
+  std::optional<base::TimePoint> outage_seen_at_;
   base::TimePoint next_server_probe_at_;
   WorkerId last_silent_worker_id_ = kNoWorker;
   base::TimePoint silence_seen_at_;

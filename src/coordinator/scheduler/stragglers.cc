@@ -34,6 +34,9 @@ void Scheduler::tick(base::TimePoint now) {
   utilization_.add_interval(find_current_constraint(), options_.tick_interval);
   if (now_ - hang_checked_at_ >= rpc::kWorkerHeartbeatInterval) {
     hang_checked_at_ = now_;
+    if (std::ranges::any_of(
+            workers_, [this](const auto& entry) { return is_waiting_for_outage(entry.second); }))
+      outage_seen_at_ = now_;
     check_for_hung_attempts();
     check_for_hung_reads();
     request_server_probes();
@@ -356,6 +359,17 @@ bool Scheduler::has_unblocked_worker() {
                              [](const auto& entry) { return entry.second->attempts.empty(); });
 }
 
+// Returns whether the worker might take a hung unit if the servers and the network were available.
+bool Scheduler::is_waiting_for_outage(const WorkerState& worker) const {
+  const bool may_be_hung =
+      worker.has_aborted_attempt ? !worker.aborted_computations.empty() : worker.is_computing();
+  if (may_be_hung || worker.has_hung_reader() || !is_eligible(worker)) return false;
+  return !pause_reason_.empty() || worker.is_silent || worker.has_unresponsive_server ||
+         std::ranges::any_of(worker.attempts, [this](const AttemptState& attempt) {
+           return attempt.is_blocked() && now_ - attempt.blocked_since > kSuspicionTimeout;
+         });
+}
+
 // Examines the run with the most attempts. Others may only be queued behind it in a pipeline. An
 // attempt that a failover has aborted counts for as long as its worker computes it.
 void Scheduler::check_for_hung_attempts() {
@@ -384,7 +398,8 @@ void Scheduler::check_for_hung_attempts() {
   std::ranges::sort(tasks, {}, &UnitTask::started_at);
   const base::Duration typical_time = timing_.get_typical_compute_time();
   failure_policy_.check_for_hang(
-      tasks, typical_time > base::Duration{0} ? typical_time : logged_unit_time_, now_);
+      tasks, typical_time > base::Duration{0} ? typical_time : logged_unit_time_, outage_seen_at_,
+      now_);
 }
 
 // Examines the oldest unit, which any unit that hangs its readers becomes.
@@ -401,7 +416,7 @@ void Scheduler::check_for_hung_reads() {
     }
   }
   std::ranges::sort(tasks, {}, &UnitTask::started_at);
-  failure_policy_.check_for_hang(tasks, base::Duration{0}, now_);
+  failure_policy_.check_for_hang(tasks, base::Duration{0}, outage_seen_at_, now_);
 }
 
 }  // namespace spotps::coordinator

@@ -88,6 +88,7 @@ class SchedulerCheckpointTest : public ::testing::Test {
   bool send_report_after(base::Duration delay, const pb::WorkerReport& report) {
     log_counters_after(delay);
     scheduler_->handle_report(1, report, now_);
+    if (second_report_) scheduler_->handle_report(2, *second_report_, now_);
     scheduler_->tick(now_);
     effects_ = scheduler_->take_effects(now_);
     return effects_.job_pause.has_value();
@@ -105,6 +106,7 @@ class SchedulerCheckpointTest : public ::testing::Test {
   protocol::JobState state_;
   std::optional<Scheduler> scheduler_;
   SchedulerEffects effects_;
+  std::optional<pb::WorkerReport> second_report_;  // Worker 2 sends it with each of worker 1's.
 };
 
 TEST_F(SchedulerCheckpointTest, CountsOnceAWorkerThatMissesTwoFailovers) {
@@ -165,6 +167,38 @@ TEST_F(SchedulerCheckpointTest, HangTimeoutContinuesAfterAFailover) {
   start_term(/*worker_count=*/1);
   EXPECT_FALSE(continue_hang(70s, 95s));
   EXPECT_TRUE(continue_hang(95s, 110s));
+}
+
+TEST_F(SchedulerCheckpointTest, HungWorkerThatRejoinsFirstLeavesOthersTimeToRejoin) {
+  start_term(/*worker_count=*/1, /*known_term=*/1, /*coordinator_silence=*/200s);
+  EXPECT_FALSE(continue_hang(200s, 208s));
+  EXPECT_TRUE(continue_hang(208s, 212s));
+}
+
+TEST_F(SchedulerCheckpointTest, HungWorkerPausesNoJobWhileGrantsWaitForServers) {
+  start_term(/*worker_count=*/2);
+  second_report_.emplace();
+  scheduler_->set_pause_reason("waiting for servers");
+  ASSERT_FALSE(continue_hang(0s, 200s));
+  scheduler_->set_pause_reason("");
+  ASSERT_FALSE(continue_hang(200s, 200s));
+  ASSERT_FALSE(effects_.updates[2].grants().empty());
+  EXPECT_EQ(effects_.updates[2].grants(0).partition(), 0);
+}
+
+TEST_F(SchedulerCheckpointTest, HungWorkerPausesNoJobWhileAnotherWaitsInAPush) {
+  start_term(/*worker_count=*/2, /*known_term=*/0);
+  pb::WorkerReport::Attempt& attempt = *second_report_.emplace().add_attempts();
+  attempt.set_attempt_id(effects_.updates[2].grants(0).attempt_id());
+  attempt.set_phase(pb::ATTEMPT_PUSHING);
+  attempt.set_blocked_us(5s / 1us);
+  EXPECT_FALSE(hang_attempts_for(200s));
+}
+
+TEST_F(SchedulerCheckpointTest, OnlyWorkerThatHangsPausesTheJobWhileGrantsWaitForServers) {
+  start_term(/*worker_count=*/1);
+  scheduler_->set_pause_reason("waiting for servers");
+  EXPECT_TRUE(hang_attempts_for(110s));
 }
 
 TEST_F(SchedulerCheckpointTest, FailureCountContinuesAfterAFailover) {
