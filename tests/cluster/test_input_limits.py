@@ -249,3 +249,17 @@ def test_burst_of_new_keys_in_remote_parquet_trains(server, tmp_path):  # noqa: 
                         "--output", tmp_path / "out", "--data", "s3://bucket/clicks", *arguments,
                         check=False, env=make_environment(server.url))
     assert result.returncode in (0, 3), result.stderr
+
+
+def test_small_job_with_a_burst_of_new_keys_has_one_partition(tmp_path):
+    short_rows = "".join(f"{row % 2} {1 + row % 10}:1 {11 + row % 7}:1\n" for row in range(4096))
+    long_rows = "".join(
+        f"{row % 2} " + " ".join(f"{100 + 700 * row + index}:1" for index in range(700)) + "\n"
+        for row in range(4096))
+    path = tmp_path / "rows.svm.gz"
+    path.write_bytes(gzip.compress((short_rows * 25 + long_rows + short_rows * 50).encode(), 1))
+    result = run_train(tmp_path / "out", "--data", path, "--model", "fm", "--order", "time",
+                       "--epochs", 1, "--learning-rate", 0.001, "--factor-learning-rate", 0.01,
+                       check=False)
+    assert result.returncode in (0, 3) and "consecutive long rows" in result.stderr, result.stderr
+    assert json.loads((tmp_path / "out" / "report.json").read_text())["partition_count"] == 1

@@ -134,7 +134,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
     spdlog::warn("the input has consecutive long rows, so a unit has {:.0f} rows instead of {:.0f}",
                  unit_row_count / divisor, unit_row_count);
     unit_row_count /= divisor;
-    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN) {
+    // A small job's one partition makes its model the same on any fleet.
+    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN && !is_small_job(workload)) {
       spec.set_partition_count(
           std::min(spec.partition_count() * divisor, kMaxPlannedPartitionCount));
       spec.mutable_scheduling()->set_max_run_length(divisor);

@@ -1,0 +1,14 @@
+# A small job with a burst of long rows depends on the fleet
+
+- **Status:** fixed
+- **Severity:** 3
+- **Area:** Built-in models
+- **Found by:** the tester of the fixes to input limits
+- **Test:** `tests/cluster/test_input_limits.py::test_small_job_with_a_burst_of_new_keys_has_one_partition`
+
+An `fm` job of 720,896 rows with a burst of 2.9 million keys predicted differently, by up to 0.0078, with one and with four workers. No release had this bug.
+[Dividing its units](burst-pauses-converted-input.md) multiplied its partitions, and only a job with one partition gets the staleness bound 0.
+
+**Fix:** a job below 0.82 million rows keeps its one partition.
+
+**Cost:** such a job's divided units do not merge into runs, so it has up to 1,024 times as many attempts, one after the other.
