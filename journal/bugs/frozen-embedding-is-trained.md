@@ -9,8 +9,8 @@
 A warm start trained the rows of an embedding after `embedding.requires_grad_(False)`. PyTorch's method visits only parameters,
 and a sparse module had none. Overriding the method missed a parent's call and a loop over `parameters()`.
 
-A sparse module now has an empty parameter, whose `requires_grad` decides. It adds no values, draws no random numbers, receives an
-empty gradient, and is left out of `state_dict()` and of `Dense` layouts.
+A sparse module now has [a placeholder parameter](placeholder-breaks-parameter-loops.md), whose `requires_grad` decides. It is left out of
+`Dense` layouts.
 
 **Cost:** a program that already freezes an embedding in one of these ways no longer trains that table. `parameters()` has one more
 entry for each embedding, and a trained lookup copies its output once more.

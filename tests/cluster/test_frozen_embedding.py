@@ -27,11 +27,11 @@ def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_
     assert spotps.load_model(tmp_path / "out" / "model")["embedding"].keys.tolist() == [1]
 
 
-def test_placeholder_parameter_changes_no_state_and_has_a_gradient(tmp_path):
+def test_placeholder_parameter_changes_no_layout_and_has_a_gradient(tmp_path):
     module = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
     network = spotps_torch.Dense("dense", module)
-    assert list(module.state_dict()) == ["1.weight", "1.bias"]
     module.load_state_dict(module.state_dict())
+    module.load_state_dict({"1.weight": module[1].weight, "1.bias": module[1].bias})
     torch.nn.init.xavier_uniform_(next(module.parameters()))
 
     def compute_gradients(unit):
@@ -44,3 +44,28 @@ def test_placeholder_parameter_changes_no_state_and_has_a_gradient(tmp_path):
     # The Dense layout is that of a module without the parameter.
     plain_module = torch.nn.Sequential(torch.nn.Identity(), torch.nn.Linear(4, 1))
     spotps_torch.Dense("dense", plain_module).attach_model(model)
+
+
+def test_loops_over_parameters_give_the_results_of_the_dense_ones(tmp_path):
+    linear = torch.nn.Linear(4, 1)
+    network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4),
+                                  spotps_torch.Dense("dense", linear))
+    for parameter in network.parameters():
+        torch.nn.init.ones_(parameter)
+    assert dict(network.named_parameters()).keys() <= network.state_dict().keys()
+
+    def compute_penalty(module):
+        return sum(parameter.square().mean() for parameter in module.parameters())
+
+    def compute_gradients(unit):
+        with spotps_torch.train_unit(network, unit):
+            assert compute_penalty(network) == compute_penalty(linear)
+            (network(torch.arange(5)).sum() + compute_penalty(network)).backward()
+            for norm_type in [1, float("inf")]:
+                expected_norm, norm = (
+                    torch.nn.utils.clip_grad_norm_(module.parameters(), 1e9, norm_type).item()
+                    for module in [linear, network])
+                assert norm == pytest.approx(expected_norm)
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
+                   compute_gradients)

@@ -70,7 +70,7 @@ class DenseLayout:
         persistent_names = module.state_dict().keys()
         self._parameter_names = list(parameters)
         self._buffer_names = [
-            name for name, _ in [*module.named_parameters(), *module.named_buffers()]
+            name for name in [*list_stored_parameters(module), *dict(module.named_buffers())]
             if name in persistent_names and name not in parameters]
         shapes = [[name, *operator.attrgetter(name)(module).shape]
                   for name in self._parameter_names + self._buffer_names]

@@ -32,7 +32,8 @@ class Lookup:
 class SparseModule(TableModule):
     """dimension, optimizer and options define the table for make_tables, as in spotps.Table.
 
-    An empty parameter stands for the rows, which are trained only while it requires a gradient.
+    A parameter of one unused value stands for the rows, which are trained only while it requires a
+    gradient.
     """
 
     def __init__(self, table: str, dimension: int | None = None, *,
@@ -55,6 +56,13 @@ class SparseModule(TableModule):
         stddev = DEFAULT_INITIAL_STDDEV if self._dimension > 1 else 0
         return Table(self.table, "float32", self._dimension, self._optimizer,
                      {"initial_stddev": stddev, **self._options})
+
+    def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
+        super().attach_unit(unit, rows)
+        # With a value and a gradient of 0, it adds nothing to a penalty or to a gradient's norm.
+        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
+        placeholder.data.zero_()
+        placeholder.grad = None
 
     def detach_source(self) -> None:
         super().detach_source()
@@ -89,17 +97,14 @@ class SparseModule(TableModule):
             return lookup.leaf
         self._lookups.append(lookup)
         # Adds 0. A loop over a network's parameters may expect each to have a gradient.
-        return lookup.leaf.requires_grad_() + placeholder.sum().to(lookup.leaf)
+        return lookup.leaf.requires_grad_() + placeholder[:0].sum().to(lookup.leaf)
 
     def _add_placeholder(self) -> None:
-        # Initializers such as xavier_uniform_ require two dimensions.
-        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.empty(0, 1)))
-
-    def _save_to_state_dict(self, destination: Any, prefix: str, keep_vars: bool) -> None:
-        super()._save_to_state_dict(destination, prefix, keep_vars)
-        del destination[prefix + PLACEHOLDER_NAME]
+        # Initializers such as xavier_uniform_ require two dimensions, and max and mean one value.
+        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.zeros(1, 1)))
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *arguments: Any) -> None:
+        # The state of an earlier release has no placeholder.
         placeholder = {prefix + PLACEHOLDER_NAME: getattr(self, PLACEHOLDER_NAME)}
         super()._load_from_state_dict({**state_dict, **placeholder}, prefix, *arguments)
 

@@ -13,7 +13,7 @@ from spotps.errors import Error
 from spotps.model import Model
 from spotps.unit import Unit
 
-# The name of the empty parameter that stands for the rows of a sparse table.
+# The name of the parameter that stands for the rows of a sparse table.
 PLACEHOLDER_NAME = "table_rows_placeholder"
 
 
