@@ -241,6 +241,16 @@ def test_escaped_backslash_has_one_key_in_all_files_of_a_model(tmp_path: Path) -
         spotps.Predictor(model).predict([{"query": "a\\b,c"}])[0]
 
 
+def test_escaped_quote_changes_no_other_key_of_a_model(tmp_path: Path) -> None:
+    rows = "label,path\n" + '1,"a\\\\b,c"\n0,"a\\\\d,e"\n' * 100
+    (tmp_path / "first").write_text(rows)
+    (tmp_path / "second").write_text(rows + '0,"55\\" tv"\n')
+    model = train_model(tmp_path / "out", tmp_path / "first")
+    assert predict_file(model, tmp_path / "second")[:-1] == predict_file(model, tmp_path / "first")
+    next_model = train_model(tmp_path / "next", tmp_path / "second", "--init-model", model)
+    assert len(load_feature_keys(next_model)) == len(load_feature_keys(model)) + 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample is valid RFC 4180")
 def test_escaped_backslash_has_one_key_without_a_sampled_escaped_quote(tmp_path: Path) -> None:
     table: Table = {"label": [1] * 20_000, "query": ["a\\b,c"] * 20_000,

@@ -30,10 +30,8 @@ bool has_unpadded_outer_separator(std::string_view row, char separator) {
 }
 
 bool prefers_backslash_escapes(const pb::InputSchema& schema, const pb::TextLayout& layout) {
-  if (schema.reading_version() < 3) return false;
-  return layout.sampled_quoting() == pb::QUOTING_DETECT
-             ? schema.has_backslash_escapes()
-             : layout.sampled_quoting() == pb::QUOTING_BACKSLASH;
+  return schema.reading_version() >= 3 && schema.has_backslash_escapes() &&
+         layout.sampled_quoting() != pb::QUOTING_DOUBLE;
 }
 
 }  // namespace

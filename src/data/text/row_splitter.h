@@ -12,8 +12,8 @@ namespace spotps::data {
 // Splits the rows of a Criteo or CSV file into one cell for each column.
 //
 // Without --quoting, a row that is not valid RFC 4180 is tried with Spark's escapes and then with
-// literal quotes. Spark's escapes are tried first if the file's sample shows them, or if it shows
-// neither syntax and the schema has them.
+// literal quotes. Spark's escapes are tried first if the schema has them, unless the file's sample
+// has a row that is valid only in RFC 4180.
 class RowSplitter {
  public:
   RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout);

@@ -135,7 +135,8 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
                  unit_row_count / divisor, unit_row_count);
     unit_row_count /= divisor;
     // A small job's one partition makes its model the same on any fleet.
-    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN && !is_small_job(workload)) {
+    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN &&
+        !is_small_job(workload)) {
       spec.set_partition_count(
           std::min(spec.partition_count() * divisor, kMaxPlannedPartitionCount));
       spec.mutable_scheduling()->set_max_run_length(divisor);
