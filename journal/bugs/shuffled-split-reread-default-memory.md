@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd)
-- **Known issue:** With several GB of shuffled remote zstd, or of gzip that is sorted by label, a lost worker's unit can start again after more than 10 s.
+- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd, and for ten commits with gzip)
+- **Known issue:** With several GB of shuffled remote zstd or gzip, a lost worker's units can start again after more than 10 s, and stop the job until then.
 
 A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.
 Reading [only the urgent units](aborted-run-prepared-last.md) took the original script's wait from about 17 s to
@@ -20,5 +20,8 @@ ranges lie before and after each other. That doubles the scans and the memory, a
 
 The earlier cluster test withheld the object's first quarter, where every one of its units had rows, so no system could
 pass it. Its replacement has the same kill and limit, and withholds all but 40% of the bytes, which a read from the start exceeds.
+It first checked only the first commit after the loss of unit 0, which two testers found weaker. With the earlier test's loss
+after half of a clock and its ten commits, gzip fails too, and that case is expected to fail. Each block costs up to 64 MiB of
+text, so a few units cover most of the file: even the first commit after the loss of unit 65 needed more than 40% of the bytes.
 
 **Cost:** see that fix.

@@ -27,13 +27,17 @@ with spotps.Worker() as worker:
     while unit := worker.next_unit():
         unit.fail("the unit's input is unavailable")
 """
-TIMED_WORKER_SCRIPT = """
+# It commits sys.argv[1] units, and blocks in the next one.
+BLOCKING_WORKER_SCRIPT = """
 import sys, time
 import spotps
 with spotps.Worker() as worker:
+    remaining_count = int(sys.argv[1])
     while unit := worker.next_unit():
-        print("unit started", flush=True)
-        time.sleep(float(sys.argv[1]))
+        if remaining_count == 0:
+            print("unit blocked", flush=True)
+            time.sleep(600)
+        remaining_count -= 1
         unit.push()
 """
 # Its third unit creates the file sys.argv[1], and lasts for as long as that exists.
@@ -86,8 +90,15 @@ def check_takeover(storage_server, train, lose_reader):
     assert time.monotonic() < available_time - 1
 
 
-def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job):  # noqa: F811
-    rows = put_long_object(server, compress_with_gzip, 25)
+def mark_expected_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
+    compress_with_zstd, marks=mark_expected_failure("a zstd frame is read from its start"))])
+def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
+                                                          compress):
+    rows = put_long_object(server, compress, 25)
     train = start_job("--order", "time", "--compute-time-ms", 20)
     (reader,) = train.start_workers(1)
     train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
@@ -124,11 +135,14 @@ def test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time(server, start_
     check_feature_counts(train, count_keys(rows))
 
 
-@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
-    compress_with_zstd, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                                reason="a zstd frame is read from its start"))])
-def test_lost_shuffled_unit_of_a_long_object_starts_in_time(server, start_train,  # noqa: F811
-                                                            start_process, tmp_path, compress):
+@pytest.mark.parametrize("compress, lost_index, commit_count", [
+    (compress_with_gzip, 0, 1),
+    pytest.param(compress_with_gzip, 65, 10, marks=mark_expected_failure(
+        "a few units have blocks after most of the seek points")),
+    pytest.param(compress_with_zstd, 0, 1, marks=mark_expected_failure(
+        "a zstd frame is read from its start"))])
+def test_lost_shuffled_unit_of_a_long_object_starts_in_time(
+        server, start_train, start_process, compress, lost_index, commit_count):  # noqa: F811
     generator = random.Random(1)
     text = "".join(f"{row % 2} {row}:1 # {generator.randbytes(400).hex()}{'x' * 3200}\n"
                    for row in range(2000)).encode()
@@ -141,11 +155,12 @@ def test_lost_shuffled_unit_of_a_long_object_starts_in_time(server, start_train,
                         "--servers=2", environment=make_environment(server.url))
     environment = make_environment(server.url, SPOTPS_COORDINATORS=train.get_coordinators())
 
-    def start_worker(compute_seconds):
-        return start_process([sys.executable, "-c", TIMED_WORKER_SCRIPT, str(compute_seconds)],
+    def start_worker(unit_count):
+        return start_process([sys.executable, "-c", BLOCKING_WORKER_SCRIPT, str(unit_count)],
                              environment)
-    reader = start_worker(600)
-    wait_until(lambda: "unit started" in reader.read_log())
+    reader = start_worker(lost_index)
+    wait_until(lambda: "unit blocked" in reader.read_log())
+    train.wait_for_status(lambda status: status["committed_unit_count"] == lost_index)
     # Stands for an object so large that the store sends only 40% of it within the deadline.
     available_time = time.monotonic() + MAX_REASSIGNMENT_SECONDS + 1
     record_request, server.requests = server.select_request_fault, []
@@ -156,8 +171,9 @@ def test_lost_shuffled_unit_of_a_long_object_starts_in_time(server, start_train,
             time.sleep(max(available_time - time.monotonic(), 0))
     server.select_request_fault = limit_bytes
     reader.kill()
-    start_worker(0)
-    train.wait_for_status(lambda status: status["committed_unit_count"] > 0)
+    start_worker(128)
+    target = lost_index + commit_count
+    train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
     assert time.monotonic() < available_time - 1
 
 
