@@ -1,6 +1,7 @@
 """The order, the errors and the memory of unusual input."""
 
 import gzip
+import json
 import random
 import sys
 
