@@ -10,5 +10,5 @@
 The quote syntax was detected for each row, and RFC 4180 came first. `"a\\b,c"` thus kept both backslashes, unless its row also had an escaped quote.
 
 **Fix:** if a sampled row of an input without a model is valid only with Spark's escapes, these are tried first in every file of the input and of its model, except a file whose sample
-has a row that is valid only in RFC 4180. Released models keep their keys. Without such a row the sample is valid RFC 4180, and only a pass over all
+has a row that is valid only in RFC 4180, or [an unescaped backslash](spark-escapes-applied-to-other-writers.md). Released models keep their keys. Without such a row the sample is valid RFC 4180, and only a pass over all
 input before the first row could tell. **Cost:** planning decompresses 128 KiB of each inspected compressed CSV file.

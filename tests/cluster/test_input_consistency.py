@@ -152,3 +152,11 @@ def test_predictor_accepts_its_own_latin_1_column_name(tmp_path):
     lines = run_spotps("predict", "--model", model, "--data", tmp_path / "train.csv").stdout.split()
     (name,) = spotps.Predictor(model).columns
     assert str(predict_row(model, {name: "a"})) == str(np.float32(lines[0]))
+
+
+def test_adjacent_unlabeled_addresses_are_one_row(tmp_path):
+    model = train_on_text(tmp_path, "label,billing,shipping\n" + "1,x,a\n0,y,b\n" * 100)
+    address = '"Ann\n12 Main St, Apt 4\nSpringfield, IL, 62701"'
+    result = run_spotps("predict", "--model", model, "--data", "-",
+                        input=f"billing,shipping\n{address},{address}\nx,a\n")
+    assert len(result.stdout.split()) == 2

@@ -251,6 +251,15 @@ def test_escaped_quote_changes_no_other_key_of_a_model(tmp_path: Path) -> None:
     assert len(load_feature_keys(next_model)) == len(load_feature_keys(model)) + 1
 
 
+def test_backslashes_are_kept_if_their_writer_does_not_escape_them(tmp_path: Path) -> None:
+    """As in R's write.table. An unquoted cell is literal in every syntax."""
+    path = tmp_path / "rows"
+    path.write_text("label,value\n" + "".join(
+        f'1,"{value}"\n1,{value}\n' for value in [r"\\srv\a", r"\\srv"]) + '0,"55\\" tv"\n')
+    keys = read_keys(path)
+    assert keys[0] == keys[1] and keys[2] == keys[3]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample is valid RFC 4180")
 def test_escaped_backslash_has_one_key_without_a_sampled_escaped_quote(tmp_path: Path) -> None:
     table: Table = {"label": [1] * 20_000, "query": ["a\\b,c"] * 20_000,

@@ -60,6 +60,7 @@ size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) 
 }
 
 Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
+  has_unpadded_separator_ = has_literal_backslash_ = false;
   if (syntax == QuoteSyntax::kNone || row.find('"') == kNotFound) {
     split_literal_row(row);
     return {};
@@ -68,6 +69,7 @@ Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
   unescaped_text_.clear();
   unescaped_text_.reserve(row.size());  // Cells point into it, so it must not reallocate.
   for (size_t index = 0; index <= row.size(); ++index) {
+    has_unpadded_separator_ |= index > 0 && index < row.size() && row[index] != ' ';
     const size_t begin = skip_blanks(row, index, separator_);
     if (begin < row.size() && row[begin] == '"' && syntax != QuoteSyntax::kNone) {
       const size_t end = find_closing_quote(row, begin, syntax);
@@ -113,8 +115,12 @@ std::string_view CellSplitter::unescape_quotes(std::string_view text, QuoteSynta
   if (text.find(escape) == kNotFound) return text;
   const size_t begin = unescaped_text_.size();
   for (size_t index = 0; index < text.size(); ++index) {
-    index += text[index] == escape && index + 1 < text.size() &&
-             (text[index + 1] == '"' || text[index + 1] == escape);
+    if (text[index] == escape) {
+      const bool is_escape =
+          index + 1 < text.size() && (text[index + 1] == '"' || text[index + 1] == escape);
+      has_literal_backslash_ |= !is_escape;
+      index += is_escape;
+    }
     unescaped_text_.push_back(text[index]);
   }
   return std::string_view(unescaped_text_).substr(begin);

@@ -42,6 +42,12 @@ class CellSplitter {
   // Valid until the next split_row, and as long as its row.
   std::span<const std::string_view> get_cells() const { return cells_; }
 
+  // Of the last row, which must have a quote: whether text directly follows a separator of cells.
+  bool has_unpadded_separator() const { return has_unpadded_separator_; }
+
+  // Of the last row: whether kBackslash has kept a quoted backslash that escapes nothing.
+  bool has_literal_backslash() const { return has_literal_backslash_; }
+
  private:
   void split_literal_row(std::string_view row);
   Status make_quote_error(bool is_closed) const;
@@ -50,6 +56,8 @@ class CellSplitter {
   char separator_;
   std::vector<std::string_view> cells_;
   std::string unescaped_text_;
+  bool has_unpadded_separator_ = false;
+  bool has_literal_backslash_ = false;
 };
 
 }  // namespace spotps::data

@@ -22,13 +22,6 @@ bool has_only_padded_separators(std::string_view line, char separator) {
          !has_unpadded_separator(line, separator);
 }
 
-// Whether a separator before or after the multiline cells of row is unpadded.
-bool has_unpadded_outer_separator(std::string_view row, char separator) {
-  const std::string_view last_line = row.substr(row.rfind('\n') + 1);
-  return has_unpadded_separator(row.substr(0, row.rfind('"', row.find('\n')) + 1), separator) ||
-         has_unpadded_separator(last_line.substr(last_line.find('"') + 1), separator);
-}
-
 bool prefers_backslash_escapes(const pb::InputSchema& schema, const pb::TextLayout& layout) {
   return schema.reading_version() >= 3 && schema.has_backslash_escapes() &&
          layout.sampled_quoting() != pb::QUOTING_DOUBLE;
@@ -58,7 +51,8 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
 }
 
 Status RowSplitter::split_row(std::string_view row) {
-  if (prefers_backslash_ && row.find('\\') != kNotFound && try_syntax(row, QuoteSyntax::kBackslash))
+  if (prefers_backslash_ && row.find('\\') != kNotFound &&
+      try_syntax(row, QuoteSyntax::kBackslash) && !has_literal_backslash())
     return {};
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
@@ -104,7 +98,7 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
   };
   // Without a label, only the spacing tells punctuation from this file's separators.
   const char separator = separator_.front();
-  const bool checks_spacing = !has_label_column() && has_unpadded_outer_separator(row, separator);
+  const bool checks_spacing = !has_label_column() && splitter_.has_unpadded_separator();
   std::string_view text = row;
   const bool is_first_complete = take_complete_row(text);
   bool is_previous_complete = false;

@@ -13,7 +13,7 @@ namespace spotps::data {
 //
 // Without --quoting, a row that is not valid RFC 4180 is tried with Spark's escapes and then with
 // literal quotes. Spark's escapes are tried first if the schema has them, unless the file's sample
-// has a row that is valid only in RFC 4180.
+// has a row that Spark would not write.
 class RowSplitter {
  public:
   RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout);
@@ -23,6 +23,9 @@ class RowSplitter {
 
   // Whether row is valid in syntax, and has every column.
   bool try_syntax(std::string_view row, QuoteSyntax syntax);
+
+  // After try_syntax with kBackslash: whether the row's writer does not escape backslashes.
+  bool has_literal_backslash() const { return splitter_.has_literal_backslash(); }
 
   // After an error, the cells that were found.
   std::span<const std::string_view> get_cells() const { return cells_; }

@@ -59,8 +59,9 @@ pb::Quoting detect_escapes(std::span<const std::string> windows, RowSplitter& sp
   for (std::string_view text : windows) {
     while (skip_to_quoted_line(text)) {
       const std::string_view line = take_line(text);
-      if (!has_escaped_quote(line) && line.find("\"\"") == kNotFound) continue;
+      if (line.find('\\') == kNotFound && line.find("\"\"") == kNotFound) continue;
       const bool is_escaped_row = splitter.try_syntax(line, QuoteSyntax::kBackslash);
+      if (is_escaped_row && splitter.has_literal_backslash()) return pb::QUOTING_DOUBLE;
       if (is_escaped_row == splitter.try_syntax(line, QuoteSyntax::kDouble)) continue;
       if (!is_escaped_row) return pb::QUOTING_DOUBLE;
       quoting = pb::QUOTING_BACKSLASH;
