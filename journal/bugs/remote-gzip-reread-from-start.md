@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
+- **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (expected to fail; with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
 - **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby lags, as when the workers share a link that limits the job.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
@@ -23,7 +23,12 @@ and backups, whose reader continues that decompressor.
 **Still open:** without a second worker the frame is read from its start, and a standby that lags must first read the rest.
 A tester of this fix let three workers share 4 MB/s for a frame of 80 MiB, and lost the reader at 75%. Commits stopped for
 22 to 29 s (30 s in 0.3.0), and for 5 to 10 s with 4 MB/s for each worker. The standby starts later than the reader and gets
-less of the link, so its lag grows: it fetched 24 MiB in a run without a fault.
+less of the link, so its lag grows: it has one request in flight, and the reader three. After a takeover, the next standby
+starts at byte 0 and takes half of the link.
+
+With 4 MiB more of prefetch, the standby kept pace, and the tester's script stopped for 10.2 s (one run). But the job without a
+fault took 43 s instead of 29 s, and a reader with more input memory has a deeper prefetch again, so that change was not kept. A
+bound needs a reader that waits for its standby, and a next standby that waits for the takeover.
 
 The gzip test's first object had 21 MB of text, less than one interval; it now has 200 MB and the same limit.
 

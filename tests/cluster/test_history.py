@@ -20,10 +20,22 @@ def test_history_under_faults_and_a_restart_meets_every_guarantee(tmp_path, back
     assert len(recording.history.attempts) > len(recording.history.commits)
 
 
+def check_paused_splits(staleness_bound, directory):
+    command = [REPOSITORY_DIRECTORY / "tools" / "check-history", "--scenarios", "paused_splits",
+               "--bounds", str(staleness_bound), "--directory", directory,
+               "--binary", SPOTPS_BINARY]
+    assert subprocess.run(command).returncode == 0
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to 400 s")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a new coordinator does not know a lost worker's assignments")
+def test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time(tmp_path):
+    check_paused_splits(0, tmp_path)
+
+
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to 400 s")
 @pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="several faults in a row can interrupt the scans of one unit")
 def test_shuffled_job_with_little_memory_finishes_under_frequent_faults(tmp_path):
-    command = [REPOSITORY_DIRECTORY / "tools" / "check-history", "--scenarios", "paused_splits",
-               "--bounds", "1", "--directory", tmp_path, "--binary", SPOTPS_BINARY]
-    assert subprocess.run(command).returncode == 0
+    check_paused_splits(1, tmp_path)

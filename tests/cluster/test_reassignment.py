@@ -1,5 +1,6 @@
 """The 10 s of a reassignment and a worker's resources, with remote input and coordinator faults."""
 
+import functools
 import gzip
 import os
 import random
@@ -133,6 +134,45 @@ def test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time(server, start_
          if re.search(r"standby decoding to byte \d{9}", worker.read_log())), None)))
     check_takeover(server, train, lambda: (workers[0].kill(), is_reader_lost.set()))
     check_feature_counts(train, count_keys(rows))
+
+
+def limit_total_rate(storage_server, bytes_per_second):
+    """Makes all responses share bytes_per_second, in equal parts."""
+    link_lock = threading.Lock()
+    packet_size = 64 << 10
+
+    def send_packets(connection, contents):
+        for offset in range(0, len(contents), packet_size):
+            packet = contents[offset:offset + packet_size]
+            with link_lock:
+                time.sleep(len(packet) / bytes_per_second)
+            connection.sendall(packet)
+
+    def limit_response_rate(request):
+        request.wfile.write = functools.partial(send_packets, request.connection)
+    storage_server.select_request_fault = limit_response_rate
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a standby gets less of a shared link than the reader, and lags")
+def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
+        server, start_job):  # noqa: F811
+    generator = random.Random(1)
+    server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
+        f"{row % 2} {row}:1 # {generator.randbytes(200).hex()}{'x' * 1600}\n".encode()
+        for row in range(400_000))))
+    train = start_job("--order", "time", "--unit-size", 1000)
+    limit_total_rate(server, 4e6)
+    workers = {f"worker-{index}": train.start_workers(
+        1, "--name", f"worker-{index}", "--input-memory-mib", 32)[0] for index in range(3)}
+    status = train.wait_for_status(lambda status: status["progress_fraction"] > 0.75)
+    reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
+    workers[reader["name"]].kill()
+    deadline = time.monotonic() + MAX_REASSIGNMENT_SECONDS
+    target = train.wait_for_status(bool)["committed_unit_count"] + 10
+    train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
+    assert time.monotonic() < deadline
 
 
 @pytest.mark.parametrize("compress, lost_index, commit_count", [
