@@ -117,3 +117,16 @@ def test_subnormal_weights_train_like_weights_of_1(tmp_path, weight):
     expected, actual = (FinishedJob(path.with_suffix(".out"), "--data", path, "--weight-column",
                                     "w").predict_rows(paths[0]) for path in paths)
     assert np.abs(actual - expected).mean() < 0.002
+
+
+def test_fm_trains_if_a_few_rows_have_all_the_weight(tmp_path):
+    generator = np.random.default_rng(0)
+    sites = generator.integers(0, 50, 150_000)
+    labels = generator.random(len(sites)) < 0.1 + 0.6 * (sites % 2)
+    weights = np.where(generator.random(len(sites)) < 0.001, 1, 1e-30)
+    path = tmp_path / "rows.csv"
+    np.savetxt(path, np.column_stack([labels, sites, weights]), fmt="%d,%d,%g",
+               header="label,site,w", comments="")
+    predictions = FinishedJob(tmp_path / "out", "--data", path, "--model", "fm", "--epochs", 2,
+                              "--weight-column", "w").predict_rows(path)
+    assert predictions[sites % 2 == 1].mean() > predictions[sites % 2 == 0].mean()

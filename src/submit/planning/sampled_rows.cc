@@ -113,8 +113,10 @@ double measure_weight_scale(const SampledRows& sample, double mean_label) {
   const models::UnitExamples& examples = sample.examples;
   if (examples.weights.empty()) return 1;
   std::array<std::vector<float>, 2> side_weights;
+  float max_weight = 0;
   for (size_t row = 0; row < sample.input_row_count; ++row) {
     const float weight = examples.weights[row];
+    max_weight = std::max(max_weight, weight);
     if (weight > 0) side_weights[examples.labels[row] > mean_label].push_back(weight);
   }
   std::array<float, 2> max_weights = {};
@@ -136,8 +138,12 @@ double measure_weight_scale(const SampledRows& sample, double mean_label) {
   };
   const double mean = sum_rows([](double, double label) { return label; }) /
                       sum_rows([](double, double) { return 1; });
-  return sum_rows([&](double weight, double label) { return weight * std::pow(label - mean, 2); }) /
-         sum_rows([&](double, double label) { return std::pow(label - mean, 2); });
+  const double scale =
+      sum_rows([&](double weight, double label) { return weight * std::pow(label - mean, 2); }) /
+      sum_rows([&](double, double label) { return std::pow(label - mean, 2); });
+  // The updates of a row with a higher scaled weight can overflow.
+  constexpr double kMaxScaledWeight = 1e9;
+  return std::max(scale, max_weight / kMaxScaledWeight);
 }
 
 }  // namespace
