@@ -121,6 +121,20 @@ def test_predictor_has_the_keys_of_a_released_model(tmp_path, values, file_name)
     assert predictions.min() > predictor.predict([{"value": None}])[0] + 1e-3
 
 
+@pytest.mark.parametrize("is_released", [False, True], ids=["new", "released"])
+def test_predictor_finds_the_spelling_of_a_typed_value_in_a_text_column(tmp_path, is_released):
+    values = [0.0005, -0.0002, 1e16, np.float32(1e20), np.float32(3e16), datetime.time(5, 0, 0, 10),
+              datetime.datetime(2024, 1, 1, 5, 0, 0, 120000), datetime.datetime(2024, 1, 2)]
+    path = write_values(tmp_path / "rows.csv", map(str, values))
+    arguments = (["--init-model", copy_released_model(tmp_path)] if is_released
+                 else ["--categorical-columns", "value"])
+    job = FinishedJob(tmp_path / "out", "--data", path, *arguments)
+    predictor = spotps.Predictor(job.model_directory)
+    predictions = predictor.predict({"value": value} for value in values)
+    assert predictions == pytest.approx(job.predict_rows(path), abs=1e-6)
+    assert predictions.min() > predictor.predict([{"value": None}])[0] + 1e-4
+
+
 @pytest.mark.parametrize("value, texts", [
     (0.0005, ["0.0005", "5e-04", "5.0E-4"]), (-1e-9, ["-0.000000001", "-1e-09", "-1e-9"]),
     (1e16, ["10000000000000000", "1e+16"])])

@@ -1,5 +1,7 @@
 #include "models/serving/named_row_encoder.h"
 
+#include <array>
+#include <charconv>
 #include <cmath>
 
 #include "data/features/text_key.h"
@@ -48,6 +50,47 @@ data::Cell restore_former_parquet_text(const NamedRowEncoder::Cell& cell, const 
   const size_t exponent_index = text->starts_with('-') ? 2 : 1;
   if (!cell.is_decimal || text->find('E') != exponent_index) return value;
   return std::string_view(buffer.assign(*text).insert(exponent_index, "."));
+}
+
+// Returns the texts of a small or a large number with and without an exponent.
+std::vector<std::string> list_number_spellings(double number) {
+  const bool is_large = std::abs(number) >= 1e16;
+  if (number == 0 || !std::isfinite(number) || (std::abs(number) >= 1e-3 && !is_large)) return {};
+  std::vector<std::string> texts;
+  const auto add_text = [&](auto value, std::chars_format format) {
+    std::array<char, 32> buffer;
+    const auto [end, error] = std::to_chars(buffer.begin(), buffer.end(), value, format);
+    if (error == std::errc()) texts.emplace_back(buffer.data(), end);
+  };
+  add_text(number, std::chars_format::fixed);
+  add_text(number, std::chars_format::scientific);
+  if (is_large && static_cast<float>(number) == number)
+    add_text(static_cast<float>(number), std::chars_format::scientific);
+  return texts;
+}
+
+// Returns the texts of a normalized time with its trailing zeros.
+std::vector<std::string> list_time_spellings(std::string_view time) {
+  std::string text(time);
+  if (time.find(':') == std::string_view::npos) text += " 00:00:00";
+  std::vector<std::string> texts = {text};
+  if (time.find('.') == std::string_view::npos) text += '.';
+  for (const size_t digit_count : {3, 6, 9}) {
+    const size_t size = text.find('.') + 1 + digit_count;
+    if (size > text.size()) texts.push_back(text.append(size - text.size(), '0'));
+  }
+  return texts;
+}
+
+// Returns the texts that a typed value of cell may have had in the training input.
+std::vector<std::string> list_spellings(const NamedRowEncoder::Cell& cell,
+                                        const data::Cell& value) {
+  if (const auto* number = std::get_if<double>(&value)) return list_number_spellings(*number);
+  if (const auto* number = std::get_if<float>(&value)) return list_number_spellings(*number);
+  const auto* const text = std::get_if<std::string_view>(&value);
+  if (text == nullptr) return {};
+  if (cell.is_decimal) return list_number_spellings(data::parse_double(*text).value_or(0));
+  return cell.is_time ? list_time_spellings(*text) : std::vector<std::string>();
 }
 
 bool is_null(const NamedRowEncoder::Cell& cell) {
@@ -124,6 +167,25 @@ bool NamedRowEncoder::has_feature(size_t column_index, const data::Cell& value) 
          has_key_(features.front().key);
 }
 
+// Returns a text of value whose key the model has, if it lacks that of value.
+std::optional<std::string> NamedRowEncoder::find_known_spelling(size_t column_index,
+                                                                const Cell& cell,
+                                                                const data::Cell& value) const {
+  const data::Column& column = encoder_.get_columns()[column_index];
+  if (column.type != data::ColumnType::kCategorical) return std::nullopt;
+  const std::vector<std::string> texts = list_spellings(cell, value);
+  std::vector<data::Feature> features;
+  // An invalid value keeps its error.
+  if (texts.empty() || !encoder_.encode_element(column_index, value, features).ok() ||
+      features.empty() || has_key_(features.front().key)) {
+    return std::nullopt;
+  }
+  for (const std::string& text : texts) {
+    if (has_feature(column_index, std::string_view(text))) return text;
+  }
+  return std::nullopt;
+}
+
 Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
                                         data::BatchBuilder& builder) {
   if (is_version_0_csv_ && std::holds_alternative<bool>(cell.value)) {
@@ -139,7 +201,10 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
       const data::Cell former_value = restore_former_parquet_text(cell, value, buffer);
       if (former_value != value && has_feature(column_index, former_value)) value = former_value;
     }
-    return cell.is_decimal ? encoder_.convert_decimal(column_index, value) : value;
+    if (cell.is_decimal) value = encoder_.convert_decimal(column_index, value);
+    if (auto text = find_known_spelling(column_index, cell, value))
+      value = std::string_view(buffer = *std::move(text));
+    return value;
   };
   for (const data::Cell& element : cell.elements) {
     RETURN_IF_ERROR(encoder_.add_element(column_index, convert_value(element), builder));

@@ -35,6 +35,8 @@ class NamedRowEncoder {
 
   const ResolvedName& resolve_name(size_t cell_index, std::string_view name);
   bool has_feature(size_t column_index, const data::Cell& value) const;
+  std::optional<std::string> find_known_spelling(size_t column_index, const Cell& cell,
+                                                 const data::Cell& value) const;
   Status add_column_cell(size_t column_index, const Cell& cell, data::BatchBuilder& builder);
   Status check_no_column_is_omitted(std::span<const Cell> row, std::string_view unknown_name) const;
 
