@@ -139,12 +139,14 @@ class Unit:
                     label_sum: float | None = None) -> None:
         """Sets what the unit adds to status and the report, if it is saved.
 
-        The default of label_sum is example_count times the mean label of a validation unit, and 0
-        in other units.
+        The default of label_sum is example_count times the weighted mean label of a validation
+        unit, and 0 in other units.
         """
         if label_sum is None:
-            label_sum = (example_count * float(self.examples.labels.mean(dtype=np.float64))
-                         if self.is_validation and self._examples else 0)
+            label_sum = 0
+            if self.is_validation and self._examples and self._examples.weights.any():
+                label_sum = example_count * float(np.average(
+                    self._examples.labels, weights=self._examples.weights.astype(np.float64)))
         self._native_unit.set_metrics(example_count, loss_sum, label_sum)
 
     def set_loss(self, loss_sum: float) -> None:

@@ -50,11 +50,14 @@ def test_only_reported_losses_count(tmp_path, report_loss, expected_loss):
     assert (tmp_path / "out" / "model").exists() == (expected_loss is not None)
 
 
-def test_omitted_label_sum_is_that_of_the_validation_rows(tmp_path):
+@pytest.mark.parametrize("click_weight, expected_mean_label", [(1, 0.25), (3, 0.5)])
+def test_omitted_label_sum_is_that_of_the_validation_rows(tmp_path, click_weight,
+                                                          expected_mean_label):
+    labels = (np.arange(1000) % 4 == 0).astype(int)
     report = validate_ratings(
         tmp_path, lambda unit: unit.set_metrics(len(unit.examples), 0.1 * len(unit.examples)),
-        labels=(np.arange(1000) % 4 == 0).astype(int))
-    assert report["validation_mean_label"] == pytest.approx(0.25)
+        labels, np.where(labels, click_weight, 1))
+    assert report["validation_mean_label"] == pytest.approx(expected_mean_label, abs=0.01)
     assert (tmp_path / "out" / "model").exists()
 
 

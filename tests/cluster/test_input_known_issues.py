@@ -3,7 +3,7 @@
 import pytest
 
 from storage_server import StorageServer, make_environment
-from test_splits import server, start_job  # noqa: F401
+from test_splits import MIB, server, start_job  # noqa: F401
 
 
 def test_pause_names_a_malformed_row_without_reading_earlier_rows(
