@@ -18,6 +18,13 @@ bool is_untried(const WorkerState& worker) {
          !(worker.failures && worker.failures->is_excluded);
 }
 
+// Returns whether the worker's next task decides on its exclusion. If that task fails, the failure
+// counts against no unit.
+bool awaits_verdict(const WorkerState& worker) {
+  return worker.failures && worker.failures->contradicted_at && !worker.failures->is_excluded &&
+         worker.failures->crash_count == 0;
+}
+
 }  // namespace
 
 bool Scheduler::is_eligible(const WorkerState& worker) const {
@@ -96,6 +103,8 @@ bool Scheduler::accepts_units(const WorkerState& worker, UnitRange units, const 
     }
   }
   if (fixed_assignment_) return true;
+  // A failed read makes its whole split a retry, so the job may have no other units left.
+  if (requires_preparation() && awaits_verdict(worker) && !retry.interrupted_at) return true;
   const auto can_retry = [&](const WorkerState* candidate) {
     return candidate != nullptr && is_preferred(*candidate) && !candidate->has_attempt(units);
   };

@@ -446,6 +446,21 @@ TEST(SplitsTest, WorkersThatCannotReadAreExcluded) {
   EXPECT_TRUE(fleet.is_complete());
 }
 
+TEST(SplitsTest, WorkersThatCannotReadAreExcludedIfEverySplitHasFailed) {
+  FleetOptions options = make_split_options(12, 10);
+  options.get_unit_time = [](protocol::UnitId) { return 200ms; };
+  FleetSimulation fleet(options);
+  for (size_t index = 0; index < 12; ++index) {
+    fleet.get_worker(index).fails_read = [](UnitRange) { return true; };
+  }
+  fleet.run_for(10s);
+  fleet.add_worker();
+  fleet.run_for(76s);
+  EXPECT_EQ(fleet.get_status().excluded_worker_count(), 12);
+  fleet.run_for(60s);
+  EXPECT_TRUE(fleet.is_complete());
+}
+
 TEST(SplitsTest, ThrottledStoreRepeatsFewReads) {
   FleetSimulation fleet(make_split_options(32, 400));
   fleet.run_for(3s);
