@@ -5,8 +5,8 @@ README lists those that remain.
 
 ## What the tests of the fixes showed
 
-Two groups of three testers covered the core, the clients and the operator's tools, and found 28 and 16 more bugs. Further testers
-read each batch of fixes and tried to break it. Over 20 of all these finds were regressions, which had passed the project's tests.
+Three groups of three testers covered the core, the clients and the operator's tools, and found 28, 16 and 19 more bugs. Further testers
+read each batch of fixes and tried to break it. About 40 of all these finds were regressions, which had passed the project's tests.
 Most were of two kinds:
 
 - A new check refused legal input, or blocked a publication: JSON cells, renewed URLs, a deleted file's 410, a private file list.
@@ -15,8 +15,12 @@ Most were of two kinds:
 Heuristics for ambiguous text, such as stray quotes and `label:weight`, broke another case at each change. Run the previous release
 on the same input before changing one.
 
-A recorded history of 88 jobs and 12,756 pushes under 105 faults had no violation at e092e43. Its disks were tmpfs, and its checker
-was not tried on a planted violation.
+At c3973a5, a recorded history of 11 jobs, 31,195 saved pushes and 40,574 pulls under 240 machine faults, with power losses of ext4, EIO, and
+full and frozen disks, had no lost or repeated push and no stale read. Its checker caught seven kinds of planted violation. Four reassignments
+took 11 to 15 s, all during overlapping faults of coordinators. 112 chained nights under kills and duplicates were exact, as were 4,200 consecutive jobs.
+
+Two tests of CI failed only now and then, and both had found a bug: [a stale error](bugs/resume-misses-rollback-report.md) and
+[idle workers](bugs/failed-readers-never-retried.md). Running 32 copies of a test at once reproduces such a failure in a minute.
 
 ## Cost
 
@@ -26,24 +30,30 @@ was not tried on a planted violation.
 |---|---|---|
 | 1757bf9 | 2.44 (2.26-2.53) | 2.35 (2.19-2.49) |
 | 2732260, which also hashes local input whole | 2.38 (2.34-2.51) | 2.26 (2.17-2.32) |
+| 8c84992 | 2.52 (2.37-2.61) | 2.43 (2.27-2.50) |
 
-Log-loss is unchanged. Single fixes and later commits were not timed.
+Log-loss is unchanged. Single fixes and later commits were not timed. Running a small job one unit at a time is dear with a small
+`--unit-size`: 500,000 rows in units of 100 took 85 s instead of 11 s, in one run on a loaded machine.
 
 ## Not done
 
-- Not run on the last commit: all original scripts together, `tools/check-history`, 100,000 seeds, the fuzzers,
-  `tools/check_release.py`, the quality suite, and a build in a minimal Debian root.
-- No tester has tried the fixes of the last regressions, of [etcd's downgrade](bugs/etcd-downgrade-discards-intact-logs.md), or the
-  refusal of a job that cannot fit etcd.
+- `tools/check-history`: 17 scenarios passed with the bound 1 only, most of them before 1d1da55. `large_updates` failed once, with a stall of 13 s at a
+  load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [still fails](bugs/paused-splits-slow-under-faults.md).
+- The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
+  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 49d8f65.
+- Not run since 0.3.0: the fuzzers, `tools/check-threads`, and the long night with real processes.
+- No fix was tried for [the large fleet](bugs/large-fleet-failover.md).
 
 ## Leads
 
-- Two corrupt etcd logs beside a stale third one probably recover from the stale one without `recover`.
-- With a low `--max-request-bytes`, a specification may fit while its shard map does not.
-- 64 seeds without a joining peer may give a false "logs have diverged".
-- Servers exit with 1 after a restore that pauses the job, which the manual does not say.
-- `--init-model=` and other options with `=` are still accepted empty.
-- For Parquet models of 0.2.0 and 0.3.0, `Predictor` differed from `predict` on rows with early dates and decimal zeros.
-- Stray quotes still merge rows if the closing line has an additional comma.
-- `predict` refuses a `label:weight` file with 95% clicks that 0.3.0 scored, until it gets `--weight-column label`.
-- Untested: expiring certificates, EIO, a hung `--output`, memory cgroups, skewed shards, and over 4,096 jobs.
+- A worker that misses a successful job's end exits with 1 once the next job starts.
+- A submitter that is cut off from only the active coordinator times out; the job is kept.
+- `cluster/` can reappear after a power loss that follows publication.
+- A resume with another `--output` exits with 6 for a warm start of 0.2.0 with inherited admission, for a job of 0.3.0 with linked files, and for moved input.
+- Failovers under 10 s apart may postpone the pause for a hung unit without a limit.
+- Healthy servers may be evicted in a large fleet because their periodic checkpoints coincide.
+- `convert` lists its input again for its second pass. An empty `ETag` header seems to count as a version.
+- The scan for long rows missed a burst of 5.3 million consecutive keys. `train` takes 2.6 GB to convert a burst.
+- Hive-partitioned CSV loses its partition column. One damaged Parquet page without a checksum gave 35 wrong rows, where pyarrow refuses it.
+- A `BatchNorm(affine=False)` outside `Dense` loses its buffers silently.
+- Untested: memory cgroups, NFS as `--output`, slow DNS, and a downgrade of etcd.

@@ -51,6 +51,20 @@ expected failure, or add cases.
 | `test_copy_that_differs_outside_the_samples_is_not_trained_on` | Requires exit status 4 and the message | Stricter |
 | `benchmarks/failover.py` | 10^8 units in all, not 10^9 clocks | The job still outlasts the run. The former one is now refused, since its history cannot fit etcd. |
 
+Testers who wrote none of them read the changes from c3973a5 to 79c42b7. These were not simply as strict or stricter:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_new_server_joins_at_the_former_address_of_another` | 120 s instead of 15 | **Was weaker.** Restored. |
+| The loop that never pushes | No 5 s timer | **Was weaker.** Restored. |
+| `test_lost_reader_of_a_long_object_is_replaced_in_time` | The zstd case waited for a standby | **Was weaker,** and hid an open bug. Restored as an expected failure. |
+| `test_lost_shuffled_unit_of_a_long_object_starts_in_time` | Replaces a test that could never pass, but checked only the first commit | **Was weaker.** It has the former case again, which is expected to fail. |
+| `test_scan_with_little_memory_fetches_small_row_groups_whole` | Two workers instead of one | Both cases now run. |
+| The list that is joined by a character of its elements | `Predictor`'s assertion is expected to fail | **Weaker,** and a known issue: the check by cell refused legal input, and was undone. |
+| `test_pause_names_a_malformed_row_without_reading_earlier_rows` | Denies the first 50 MiB, not every read | **Weaker, and kept:** the command now reads the rows of the one commit. |
+| The quorum test | Waits for a checkpoint before its fault | The same assertions. The figures are promised only from a checkpoint on. |
+| Seed selection with one corrupt log; empty option values | The opposite expectation | The old ones asserted the bugs. |
+
 ## Mutations
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed

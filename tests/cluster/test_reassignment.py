@@ -217,16 +217,18 @@ def test_lost_shuffled_unit_of_a_long_object_starts_in_time(
     assert time.monotonic() < available_time - 1
 
 
+# A compute time cuts the split into parts.
+@pytest.mark.parametrize("worker_count, options", [(1, []), (2, ["--compute-time-ms", 10])])
 def test_scan_with_little_memory_fetches_small_row_groups_whole(server, start_job,  # noqa: F811
-                                                                tmp_path):
+                                                                tmp_path, worker_count, options):
     generator = random.Random(1)
     rows = range(100_000)
     columns = {"label": [row % 2 for row in rows],
                "user": [generator.randbytes(64).hex() for _ in rows]}
     write_parquet_files((tmp_path / "table", columns, {"row_group_size": 4000}))
     server.put_object("/bucket/clicks", (tmp_path / "table").read_bytes())
-    train = start_job("--order", "shuffle", "--compute-time-ms", 10)  # Cuts the split into parts.
-    train.start_workers(2, "--input-memory-mib", 16)
+    train = start_job("--order", "shuffle", *options)
+    train.start_workers(worker_count, "--input-memory-mib", 16)
     train.wait_for_success()
     (counts,) = train.read_export().values()
     assert [count for count, _ in counts.values()] == [1] * len(rows)
