@@ -10,7 +10,7 @@ One of three workers hung, and the coordinators, the servers or both were down f
 ... (1 tried)". A unit with fewer than three attempts was blamed once all of them were overdue, although the outage had prevented a backup. 0.3.0 did that
 in an outage of the servers. The other variants came with [the fix](failover-restarts-failure-timeouts.md) that counts attempts which a failover has aborted.
 
-**Fix:** the scheduler records when a worker last rejoined, and when one that is not hung was last silent or waited for servers. Fewer than three
-hung attempts or reads pause the job only 10 s and two typical units after that.
+**Fix:** the scheduler records when a worker last rejoined, and when one that is not hung was last silent or waited for servers. A single
+hung attempt or read pauses the job only 10 s and two typical units after that.
 
-**Cost:** a unit that hangs a fleet of one or two workers pauses the job that much later after an outage.
+**Cost:** a unit that hangs the only worker pauses the job that much later after an outage.

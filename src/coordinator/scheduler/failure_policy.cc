@@ -218,8 +218,7 @@ void FailurePolicy::check_for_hang(std::span<const UnitTask> tasks,
   // A healthy worker needs time to rejoin and to finish its own units before it takes this one.
   const base::Duration recovery_time =
       rpc::kReassignmentDeadline + 2 * typical_time.value_or(base::Duration{0});
-  if (hung_count < kConfirmationCount && outage_seen_at && now - *outage_seen_at < recovery_time)
-    return;
+  if (hung_count == 1 && outage_seen_at && now - *outage_seen_at < recovery_time) return;
   pause_job(tasks.front().units,
             fmt::format("hangs: it has not finished in {:.0f} s on any worker ({} tried); if it is "
                         "only slow, raise --outage-timeout-ms",

@@ -364,7 +364,9 @@ bool Scheduler::is_waiting_for_outage(const WorkerState& worker) const {
   const bool may_be_hung =
       worker.has_aborted_attempt ? !worker.aborted_computations.empty() : worker.is_computing();
   if (may_be_hung || worker.has_hung_reader() || !is_eligible(worker)) return false;
-  return !pause_reason_.empty() || worker.is_silent || worker.has_unresponsive_server ||
+  if (!pause_reason_.empty()) return true;
+  if (worker.committed_unit_count == 0) return false;  // It may never have reached the servers.
+  return worker.is_silent || worker.has_unresponsive_server ||
          std::ranges::any_of(worker.attempts, [this](const AttemptState& attempt) {
            return attempt.is_blocked() && now_ - attempt.blocked_since > kSuspicionTimeout;
          });

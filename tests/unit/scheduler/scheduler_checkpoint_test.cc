@@ -188,11 +188,21 @@ TEST_F(SchedulerCheckpointTest, HungWorkerPausesNoJobWhileGrantsWaitForServers) 
 
 TEST_F(SchedulerCheckpointTest, HungWorkerPausesNoJobWhileAnotherWaitsInAPush) {
   start_term(/*worker_count=*/2, /*known_term=*/0);
+  scheduler_->accept_commit(effects_.updates[2].grants(0).attempt_id(), now_);
   pb::WorkerReport::Attempt& attempt = *second_report_.emplace().add_attempts();
-  attempt.set_attempt_id(effects_.updates[2].grants(0).attempt_id());
+  attempt.set_attempt_id(scheduler_->take_effects(now_).updates[2].grants(0).attempt_id());
   attempt.set_phase(pb::ATTEMPT_PUSHING);
   attempt.set_blocked_us(5s / 1us);
   EXPECT_FALSE(hang_attempts_for(200s));
+}
+
+TEST_F(SchedulerCheckpointTest, WorkerThatHasNeverReachedAServerPreventsNoPause) {
+  start_term(/*worker_count=*/2, /*known_term=*/0);
+  pb::WorkerReport::Attempt& attempt = *second_report_.emplace().add_attempts();
+  attempt.set_attempt_id(effects_.updates[2].grants(0).attempt_id());
+  attempt.set_phase(pb::ATTEMPT_PULLING);
+  second_report_->add_unresponsive_server_ids(0);
+  EXPECT_TRUE(hang_attempts_for(110s));
 }
 
 TEST_F(SchedulerCheckpointTest, OnlyWorkerThatHangsPausesTheJobWhileGrantsWaitForServers) {
