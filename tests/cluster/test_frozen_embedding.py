@@ -69,3 +69,18 @@ def test_loops_over_parameters_give_the_results_of_the_dense_ones(tmp_path):
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
                    compute_gradients)
+
+
+def test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization(tmp_path):
+    network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4),
+                                  spotps_torch.Dense("dense", torch.nn.Linear(4, 1)))
+
+    def compute_gradients(unit):
+        with spotps_torch.train_unit(network, unit):
+            penalty = sum(parameter.square().sum().sqrt() for parameter in network.parameters())
+            (network(torch.arange(5)).sum() + penalty).backward()
+            for parameter in network.parameters():
+                assert (parameter.grad / parameter.grad.norm()).isfinite().all()
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
+                   compute_gradients)

@@ -18,6 +18,8 @@ from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
 from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
+# It adds nothing to a norm, and its own norm is not 0 in float32, so a program can divide by that.
+PLACEHOLDER_GRADIENT = 1e-18
 GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
 
 
@@ -35,6 +37,8 @@ class SparseModule(TableModule):
     A parameter of one unused value stands for the rows, which are trained only while it requires a
     gradient.
     """
+
+    _gradient_hook: torch.utils.hooks.RemovableHandle | None = None
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -59,13 +63,19 @@ class SparseModule(TableModule):
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
         super().attach_unit(unit, rows)
-        # With a value and a gradient of 0, it adds nothing to a penalty or to a gradient's norm.
+        # Its value of 0 adds nothing to a penalty, whose derivative there may be NaN.
         placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
         placeholder.data.zero_()
         placeholder.grad = None
+        if placeholder.requires_grad:
+            self._gradient_hook = placeholder.register_hook(  # type: ignore[no-untyped-call]
+                lambda gradient: torch.full_like(gradient, PLACEHOLDER_GRADIENT))
 
     def detach_source(self) -> None:
         super().detach_source()
+        if self._gradient_hook is not None:
+            self._gradient_hook.remove()
+            self._gradient_hook = None
         self._lookups = []
 
     def buffer_updates(self, unit: Unit) -> None:
