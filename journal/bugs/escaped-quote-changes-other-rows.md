@@ -9,6 +9,6 @@
 A model was trained on Spark's CSV with `\\` and no sampled `\"`, so its keys had both backslashes. One scored row with `\"` moved the other rows'
 predictions from 0.999 to 0.475, because [the scored file's sample chose the escapes](escaped-backslash-has-two-keys.md). A warm start did the same. No release had this bug.
 
-**Fix:** only an input without a model enables Spark's escapes for all rows. Scoring and warm starts follow the model.
+**Fix:** that detection is undone, so a row's cells depend on the row alone, as in 0.3.0.
 
-**Cost:** a model whose input showed no `\"`, including one of Parquet, reads Spark's CSV row by row, as in 0.3.0, unless it gets `--quoting backslash`.
+**Cost:** [the original bug](escaped-backslash-has-two-keys.md) is open again.

@@ -9,6 +9,6 @@
 A CSV file in the style of R's `write.table` escapes quotes as `\"`, and no backslashes. [One such quote](escaped-backslash-has-two-keys.md) made `"\\srv\a"`
 lose a backslash in all rows, so `Predictor` gave 0.47 where `predict` gave 0.998. No release had this bug.
 
-**Fix:** Spark writes no quoted backslash that escapes nothing. A row with one, and a file whose sample has one, are tried as RFC 4180 first.
+**Fix:** that detection is undone, so a row's cells depend on the row alone, as in 0.3.0.
 
-**Cost:** a sample with `\"` whose quoted backslashes all come in pairs has two readings, and is taken for Spark's.
+**Cost:** [the original bug](escaped-backslash-has-two-keys.md) is open again.

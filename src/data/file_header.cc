@@ -41,7 +41,9 @@ Result<FileHeader> inspect_text_file(const pb::InputFile& file, ByteSource& sour
   ASSIGN_OR_RETURN(header.text, read_text_header(file, source, options.label_type, schema));
   if (header.text.is_empty) return header;
   header.format = schema.format();
-  RETURN_IF_ERROR(detect_quoting(file, source, schema, options.quote_sample_size, header.text));
+  ASSIGN_OR_RETURN(
+      header.text.has_multiline_rows,
+      detect_multiline_rows(file, source, header.text, schema, options.quote_sample_size));
   return header;
 }
 

@@ -369,9 +369,6 @@ Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& op
   for (const Candidate* candidate : select_distinct_layouts(candidates)) {
     const pb::TextLayout& layout = candidate->header.layout;
     if (layout.has_label_weights()) options.schema.set_weight_column(kLibsvmWeightColumn);
-    // A model's keys depend on how its own input was unescaped.
-    if (layout.sampled_quoting() == pb::QUOTING_BACKSLASH && !options.model_schema)
-      options.schema.set_has_backslash_escapes(true);
     headers.push_back({candidate->header.location, layout});
   }
   if (options.schema.format() == pb::FORMAT_LIBSVM) return {};

@@ -60,7 +60,7 @@ size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) 
 }
 
 Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
-  has_unpadded_separator_ = has_literal_backslash_ = false;
+  has_unpadded_separator_ = false;
   if (syntax == QuoteSyntax::kNone || row.find('"') == kNotFound) {
     split_literal_row(row);
     return {};
@@ -115,12 +115,8 @@ std::string_view CellSplitter::unescape_quotes(std::string_view text, QuoteSynta
   if (text.find(escape) == kNotFound) return text;
   const size_t begin = unescaped_text_.size();
   for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == escape) {
-      const bool is_escape =
-          index + 1 < text.size() && (text[index + 1] == '"' || text[index + 1] == escape);
-      has_literal_backslash_ |= !is_escape;
-      index += is_escape;
-    }
+    index += text[index] == escape && index + 1 < text.size() &&
+             (text[index + 1] == '"' || text[index + 1] == escape);
     unescaped_text_.push_back(text[index]);
   }
   return std::string_view(unescaped_text_).substr(begin);

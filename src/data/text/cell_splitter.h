@@ -45,9 +45,6 @@ class CellSplitter {
   // Of the last row, which must have a quote: whether text directly follows a separator of cells.
   bool has_unpadded_separator() const { return has_unpadded_separator_; }
 
-  // Of the last row: whether kBackslash has kept a quoted backslash that escapes nothing.
-  bool has_literal_backslash() const { return has_literal_backslash_; }
-
  private:
   void split_literal_row(std::string_view row);
   Status make_quote_error(bool is_closed) const;
@@ -57,7 +54,6 @@ class CellSplitter {
   std::vector<std::string_view> cells_;
   std::string unescaped_text_;
   bool has_unpadded_separator_ = false;
-  bool has_literal_backslash_ = false;
 };
 
 }  // namespace spotps::data

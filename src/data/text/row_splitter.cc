@@ -22,11 +22,6 @@ bool has_only_padded_separators(std::string_view line, char separator) {
          !has_unpadded_separator(line, separator);
 }
 
-bool prefers_backslash_escapes(const pb::InputSchema& schema, const pb::TextLayout& layout) {
-  return schema.reading_version() >= 3 && schema.has_backslash_escapes() &&
-         layout.sampled_quoting() != pb::QUOTING_DOUBLE;
-}
-
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -34,7 +29,6 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
       splitter_(separator_.front()),
       syntax_(get_quote_syntax(schema.quoting())),
       detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
-      prefers_backslash_(detects_syntax_ && prefers_backslash_escapes(schema, layout)),
       has_decimal_comma_(schema.decimal_separator() == ","),
       has_trailing_separator_(layout.has_trailing_separator()) {
   const std::vector<Column> columns = make_columns(schema, layout);
@@ -51,9 +45,6 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
 }
 
 Status RowSplitter::split_row(std::string_view row) {
-  if (prefers_backslash_ && row.find('\\') != kNotFound &&
-      try_syntax(row, QuoteSyntax::kBackslash) && !has_literal_backslash())
-    return {};
   Status status = splitter_.split_row(row, syntax_);
   if (fit_cells() && status.ok()) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {

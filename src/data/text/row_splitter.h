@@ -12,20 +12,13 @@ namespace spotps::data {
 // Splits the rows of a Criteo or CSV file into one cell for each column.
 //
 // Without --quoting, a row that is not valid RFC 4180 is tried with Spark's escapes and then with
-// literal quotes. Spark's escapes are tried first if the schema has them, unless the file's sample
-// has a row that Spark would not write.
+// literal quotes. The choice depends on the row alone, so a row has the same cells in every file.
 class RowSplitter {
  public:
   RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout);
 
   // Returns kFailedPrecondition if the row may continue on the next line.
   Status split_row(std::string_view row);
-
-  // Whether row is valid in syntax, and has every column.
-  bool try_syntax(std::string_view row, QuoteSyntax syntax);
-
-  // After try_syntax with kBackslash: whether the row's writer does not escape backslashes.
-  bool has_literal_backslash() const { return splitter_.has_literal_backslash(); }
 
   // After an error, the cells that were found.
   std::span<const std::string_view> get_cells() const { return cells_; }
@@ -51,6 +44,7 @@ class RowSplitter {
   bool accepts_unclosed_quotes() const { return accepts_unclosed_quotes_; }
 
  private:
+  bool try_syntax(std::string_view row, QuoteSyntax syntax);
   bool try_literal_quotes(std::string_view line);
   bool fit_cells();
 
@@ -58,7 +52,6 @@ class RowSplitter {
   CellSplitter splitter_;
   QuoteSyntax syntax_;
   bool detects_syntax_;
-  bool prefers_backslash_;
   bool has_decimal_comma_;
   bool accepts_unclosed_quotes_;
   bool has_trailing_separator_;

@@ -10,8 +10,6 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 constexpr uint64_t kMaxWindowCount = 8;
-// Of a file that need not be searched for quoted newlines.
-constexpr uint64_t kMaxEscapeSampleSize = 128 << 10;
 
 // Returns runs of whole lines.
 Result<std::vector<std::string>> read_windows(const pb::InputFile& file,
@@ -53,25 +51,31 @@ bool skip_to_quoted_line(std::string_view& text) {
   return true;
 }
 
-// Returns TextLayout::sampled_quoting.
-pb::Quoting detect_escapes(std::span<const std::string> windows, RowSplitter& splitter) {
-  pb::Quoting quoting = pb::QUOTING_DETECT;
-  for (std::string_view text : windows) {
-    while (skip_to_quoted_line(text)) {
-      const std::string_view line = take_line(text);
-      if (line.find('\\') == kNotFound && line.find("\"\"") == kNotFound) continue;
-      const bool is_escaped_row = splitter.try_syntax(line, QuoteSyntax::kBackslash);
-      if (is_escaped_row && splitter.has_literal_backslash()) return pb::QUOTING_DOUBLE;
-      if (is_escaped_row == splitter.try_syntax(line, QuoteSyntax::kDouble)) continue;
-      if (!is_escaped_row) return pb::QUOTING_DOUBLE;
-      quoting = pb::QUOTING_BACKSLASH;
-    }
-  }
-  return quoting;
+}  // namespace
+
+void TextReservoir::add_chunk(std::string_view text) {
+  constexpr size_t kCapacity = 32;
+  constexpr size_t kWindowSize = 16 << 10;
+  // The start of a file is sampled anyway.
+  const uint64_t chunk_index = chunk_count_++;
+  if (chunk_index == 0 || chunk_index % chunks_per_window_ != 0) return;
+  windows_.emplace_back(text.substr(0, text.find('\n', kWindowSize)));
+  if (windows_.size() < kCapacity) return;
+  for (size_t index = 0; index < kCapacity / 2; ++index)
+    windows_[index].swap(windows_[2 * index + 1]);
+  windows_.resize(kCapacity / 2);
+  chunks_per_window_ *= 2;
 }
 
-bool has_multiline_rows(std::span<const std::string> windows, const TextHeader& header,
-                        const pb::InputSchema& schema, RowSplitter& splitter) {
+Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
+                                   const TextHeader& header, const pb::InputSchema& schema,
+                                   uint64_t sample_size) {
+  if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return false;
+  if (schema.multiline_rows()) return true;
+  RowSplitter splitter(schema, header.layout);
+  if (header.is_compressed && !splitter.accepts_unclosed_quotes()) return true;
+  ASSIGN_OR_RETURN(const std::vector<std::string> windows,
+                   read_windows(file, source, header, sample_size));
   const char separator = header.layout.separator().front();
   bool has_stray_quote = false;
   for (std::string_view text : windows) {
@@ -89,40 +93,6 @@ bool has_multiline_rows(std::span<const std::string> windows, const TextHeader& 
     }
   }
   return header.is_compressed && !has_stray_quote;
-}
-
-}  // namespace
-
-void TextReservoir::add_chunk(std::string_view text) {
-  constexpr size_t kCapacity = 32;
-  constexpr size_t kWindowSize = 16 << 10;
-  // The start of a file is sampled anyway.
-  const uint64_t chunk_index = chunk_count_++;
-  if (chunk_index == 0 || chunk_index % chunks_per_window_ != 0) return;
-  windows_.emplace_back(text.substr(0, text.find('\n', kWindowSize)));
-  if (windows_.size() < kCapacity) return;
-  for (size_t index = 0; index < kCapacity / 2; ++index)
-    windows_[index].swap(windows_[2 * index + 1]);
-  windows_.resize(kCapacity / 2);
-  chunks_per_window_ *= 2;
-}
-
-Status detect_quoting(const pb::InputFile& file, object_store::ByteSource& source,
-                      const pb::InputSchema& schema, uint64_t sample_size, TextHeader& header) {
-  if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return {};
-  RowSplitter splitter(schema, header.layout);
-  header.has_multiline_rows =
-      schema.multiline_rows() || (header.is_compressed && !splitter.accepts_unclosed_quotes());
-  const bool detects_escapes =
-      schema.quoting() == pb::QUOTING_DETECT && schema.reading_version() >= 3;
-  if (header.has_multiline_rows && !detects_escapes) return {};
-  if (header.has_multiline_rows) sample_size = std::min(sample_size, kMaxEscapeSampleSize);
-  ASSIGN_OR_RETURN(const std::vector<std::string> windows,
-                   read_windows(file, source, header, sample_size));
-  if (detects_escapes) header.layout.set_sampled_quoting(detect_escapes(windows, splitter));
-  header.has_multiline_rows =
-      header.has_multiline_rows || has_multiline_rows(windows, header, schema, splitter);
-  return {};
 }
 
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,

@@ -25,11 +25,11 @@ class TextReservoir {
   uint64_t chunks_per_window_ = 1;
 };
 
-// Sets has_multiline_rows and layout.sampled_quoting in header. An uncompressed file must
-// show a multiline cell; a compressed file, which is read sequentially anyway, must only lack stray
-// quotes.
-Status detect_quoting(const pb::InputFile& file, object_store::ByteSource& source,
-                      const pb::InputSchema& schema, uint64_t sample_size, TextHeader& header);
+// Whether a quoted cell may continue on the next line. An uncompressed file must show such a cell;
+// a compressed file, which is read sequentially anyway, must only lack stray quotes.
+Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
+                                   const TextHeader& header, const pb::InputSchema& schema,
+                                   uint64_t sample_size);
 
 // Also samples the windows of reservoir.
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
