@@ -1,14 +1,18 @@
 # An embedding's placeholder gets a NaN gradient
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_frozen_embedding.py::test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization`
+- **Test:** `tests/cluster/test_frozen_embedding.py::test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization`, `tests/cluster/test_frozen_embedding.py::test_state_loads_into_a_module_without_the_embedding`
+- **Known issue:** Unlike in 0.3.0, `state_dict()` has an entry for each embedding, so loading it into a module without the embedding needs `strict=False`.
 
 [The placeholder](placeholder-breaks-parameter-loops.md) has the value 0, where a square root has no derivative, and had the gradient 0, which cannot be normalized.
 `clip_grad_norm_` spread the NaN to all parameters, and the unit's update was refused. No release had this bug.
 
 **Fix:** during a unit, a hook replaces its gradient with 1e-18.
+
+The report also showed that a strict `load_state_dict` into a module without the embedding fails. That stays: without the entry, programs that look up
+each parameter's name in `state_dict()` fail.
 
 **Cost:** a program that normalizes each gradient and then clips their total norm counts one more for each embedding.

@@ -84,3 +84,11 @@ def test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalizati
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
                    compute_gradients)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError,
+                   reason="journal/bugs/zero-placeholder-nan-gradient.md")
+def test_state_loads_into_a_module_without_the_embedding():
+    network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
+    plain_network = torch.nn.Sequential(torch.nn.Identity(), torch.nn.Linear(4, 1))
+    plain_network.load_state_dict(network.state_dict())

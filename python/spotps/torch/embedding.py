@@ -68,7 +68,7 @@ class SparseModule(TableModule):
         placeholder.data.zero_()
         placeholder.grad = None
         if placeholder.requires_grad:
-            self._gradient_hook = placeholder.register_hook(  # type: ignore[no-untyped-call]
+            self._gradient_hook = placeholder.register_hook(
                 lambda gradient: torch.full_like(gradient, PLACEHOLDER_GRADIENT))
 
     def detach_source(self) -> None:
