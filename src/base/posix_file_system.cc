@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/background_threads.h"
+#include "base/file_progress.h"
 #include "base/file_system.h"
 
 namespace spotps::base {
@@ -21,17 +22,19 @@ Status convert_error(std::error_code error, std::string_view action, const std::
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
-  ~PosixFile() override { ::close(descriptor_); }
+  ~PosixFile() override { count_file_call(::close(descriptor_)); }
 
   Result<uint64_t> get_size() override {
     struct stat attributes {};
-    if (::fstat(descriptor_, &attributes) != 0) return make_errno_error("stat", path_);
+    if (count_file_call(::fstat(descriptor_, &attributes)) != 0)
+      return make_errno_error("stat", path_);
     return static_cast<uint64_t>(attributes.st_size);
   }
 
   Status read_at(uint64_t offset, std::span<std::byte> bytes) override {
     while (!bytes.empty()) {
-      const ssize_t count = ::pread(descriptor_, bytes.data(), bytes.size(), offset);
+      const ssize_t count =
+          count_file_call(::pread(descriptor_, bytes.data(), bytes.size(), offset));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return make_errno_error("read", path_);
       if (count == 0) {
@@ -46,7 +49,8 @@ class PosixFile final : public File {
 
   Status write_at(uint64_t offset, std::span<const std::byte> bytes) override {
     while (!bytes.empty()) {
-      const ssize_t count = ::pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+      const ssize_t count =
+          count_file_call(::pwrite(descriptor_, bytes.data(), bytes.size(), offset));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return make_errno_error("write", path_);
       offset += count;
@@ -56,16 +60,19 @@ class PosixFile final : public File {
   }
 
   Status truncate(uint64_t size) override {
-    return ::ftruncate(descriptor_, static_cast<off_t>(size)) == 0
+    return count_file_call(::ftruncate(descriptor_, static_cast<off_t>(size))) == 0
                ? Status()
                : make_errno_error("truncate", path_);
   }
 
   Status sync() override {
-    return ::fdatasync(descriptor_) == 0 ? Status() : make_errno_error("fdatasync", path_);
+    return count_file_call(::fdatasync(descriptor_)) == 0 ? Status()
+                                                          : make_errno_error("fdatasync", path_);
   }
 
-  void start_writeback() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+  void start_writeback() override {
+    count_file_call(::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE));
+  }
 
   void bypass_page_cache() override { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }
 
@@ -97,14 +104,16 @@ void remove_files_in_parallel(const std::string& directory) {
        !error && entry != end; entry.increment(error)) {
     paths.push_back(entry->path());
   }
-  BackgroundThreads().run_in_parallel(paths.size(), kThreadCount,
-                                      [&paths](size_t index) { ::unlink(paths[index].c_str()); });
+  BackgroundThreads().run_in_parallel(paths.size(), kThreadCount, [&paths](size_t index) {
+    count_file_call(::unlink(paths[index].c_str()));
+  });
 }
 
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    const int descriptor = ::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, 0666);
+    const int descriptor =
+        count_file_call(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, 0666));
     if (descriptor < 0) return make_errno_error("open", path);
     return std::make_unique<PosixFile>(descriptor, path);
   }
@@ -121,7 +130,7 @@ class PosixFileSystem final : public FileSystem {
     std::string parent = std::filesystem::path(path).parent_path();
     if (parent.empty()) parent = ".";
     RETURN_IF_ERROR(create_directories(parent));
-    std::filesystem::create_directory(path, error);
+    count_file_call(std::filesystem::create_directory(path, error));
     RETURN_IF_ERROR(convert_error(error, "create directory", path));
     return sync_directory(parent);
   }
@@ -139,21 +148,23 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Status rename_path(const std::string& source, const std::string& target) override {
-    if (::rename(source.c_str(), target.c_str()) == 0) return {};
+    if (count_file_call(::rename(source.c_str(), target.c_str())) == 0) return {};
     return make_errno_error("rename", source + " to " + target);
   }
 
   Status remove_path(const std::string& path) override {
     remove_files_in_parallel(path);
     std::error_code error;
-    std::filesystem::remove_all(path, error);
+    count_file_call(std::filesystem::remove_all(path, error));
     return convert_error(error, "remove", path);
   }
 
   Status sync_directory(const std::string& path) override {
-    const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    const int descriptor =
+        count_file_call(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (descriptor < 0) return make_errno_error("open", path);
-    Status status = ::fsync(descriptor) == 0 ? Status() : make_errno_error("fsync", path);
+    Status status =
+        count_file_call(::fsync(descriptor)) == 0 ? Status() : make_errno_error("fsync", path);
     ::close(descriptor);
     return status;
   }

@@ -4,11 +4,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <array>
 #include <condition_variable>
+#include <filesystem>
 #include <future>
 #include <mutex>
+
+#include "base/file_progress.h"
 
 namespace spotps::submit {
 namespace {
@@ -23,10 +27,23 @@ enum class Probe {
   kWrite,  // It also blocks on a frozen file system, where the blocked process cannot exit.
 };
 
+// A call with the whole path would send several requests, and hide the answers to all but the last.
+void read_statistics(const std::filesystem::path& directory) {
+  int descriptor = ::open(directory.is_absolute() ? "/" : ".", O_PATH | O_CLOEXEC);
+  for (const std::filesystem::path& name : directory.relative_path()) {
+    const int child = base::count_file_call(::openat(descriptor, name.c_str(), O_PATH | O_CLOEXEC));
+    if (child < 0) break;
+    ::close(descriptor);
+    descriptor = child;
+  }
+  struct statvfs statistics {};
+  ::fstatvfs(descriptor, &statistics);
+  ::close(descriptor);
+}
+
 void run_probe(Probe probe, const std::string& directory) {
   if (probe == Probe::kRead) {
-    struct statvfs statistics {};
-    ::statvfs(directory.c_str(), &statistics);
+    read_statistics(directory);
   } else {
     const std::array<timespec, 2> times = {{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
     ::utimensat(AT_FDCWD, directory.c_str(), times.data(), 0);
@@ -47,10 +64,18 @@ void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOption
   std::condition_variable_any stop_condition;
   std::future<void> completion;
   base::Duration wait_time = 0s;  // Counted in intervals, so it excludes a pause of this process.
+  uint64_t progress_count = 0;
   while (!stop_condition.wait_for(lock, stop_token, kProbeInterval,
                                   [&] { return stop_token.stop_requested(); })) {
+    const uint64_t previous_progress_count = progress_count;
+    progress_count = base::file_progress_count;
     if (!completion.valid() || completion.wait_for(0s) == std::future_status::ready) {
       completion = start_probe(probe, options.output_directory);
+      wait_time = 0s;
+      continue;
+    }
+    // A slow file system queues the probe behind the export's own calls.
+    if (probe == Probe::kRead && progress_count != previous_progress_count) {
       wait_time = 0s;
       continue;
     }

@@ -9,6 +9,7 @@
 #include <set>
 #include <utility>
 
+#include "base/file_progress.h"
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "base/random.h"
@@ -132,6 +133,7 @@ class ShardExporter {
     while (true) {
       ASSIGN_OR_RETURN(const client::ServerReply reply,
                        holder.call_server(request, pb::Message::kUploadReply));
+      base::record_file_progress();  // The server ends an upload whose writes have stalled.
       if (reply.message.upload_reply().has_ended()) return reply.message.upload_reply();
     }
   }

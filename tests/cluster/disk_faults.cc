@@ -1,10 +1,11 @@
 // A library for LD_PRELOAD that gives one process a failing disk. While the directory
 // $DISK_FAULT_DIRECTORY has a file named "hang", fdatasync blocks; with one named "hang-mount",
-// statvfs does too; while it has one named "full", pwrite fails with ENOSPC. With $JOB_DISK_BYTES,
-// each job directory of a server behaves like a file system of that size, which is shared by the
-// data directories in one parent directory if $JOB_DISK_IS_SHARED is set. While a file
-// DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server with that data
-// directory can write.
+// fstatvfs does too; with one named "slow-mount", fstatvfs blocks and fdatasync in a directory
+// "out" takes 2 s, or 8 s for a part of a model; while it has one named "full", pwrite fails with
+// ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a file system of that
+// size, which is shared by the data directories in one parent directory if $JOB_DISK_IS_SHARED is
+// set. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
+// with that data directory can write.
 
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -28,6 +29,11 @@ bool is_fault_active(const char* name) {
 void block_during_fault(const char* name) {
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
   while (is_fault_active(name)) usleep(kPollIntervalMicroseconds);
+}
+
+std::filesystem::path read_descriptor_path(int descriptor) {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
 }
 
 uint64_t measure_files(const std::filesystem::path& directory) {
@@ -73,22 +79,31 @@ bool exceeds_free_space(const std::filesystem::path& path, uint64_t end_offset) 
 }  // namespace
 
 extern "C" int statvfs(const char* path, struct statvfs* result) noexcept {
-  block_during_fault("hang-mount");
   const uint64_t free_bytes = get_free_bytes(path);
   *result = {.f_frsize = 1, .f_blocks = INT64_MAX, .f_bfree = free_bytes, .f_bavail = free_bytes};
   return 0;
 }
 
+extern "C" int fstatvfs(int /*descriptor*/, struct statvfs* result) noexcept {
+  block_during_fault("hang-mount");
+  block_during_fault("slow-mount");
+  return statvfs("/", result);
+}
+
 extern "C" int fdatasync(int descriptor) {
+  if (is_fault_active("slow-mount")) {
+    const std::string path = read_descriptor_path(descriptor);
+    if (path.find("/out/") != std::string::npos) {
+      sleep(path.find("/model.partial/") == std::string::npos ? 2 : 8);
+    }
+  }
   block_during_fault("hang");
   block_during_fault("hang-mount");
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
-  std::error_code error;
-  const auto path =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  const auto path = read_descriptor_path(descriptor);
   delay_write(path, size);
   if (!is_fault_active("full") && !exceeds_free_space(path, offset + size)) {
     return syscall(SYS_pwrite64, descriptor, data, size, offset);

@@ -469,14 +469,18 @@ def test_train_that_is_killed_in_its_cleanup_blocks_no_later_command(
 
 
 @pytest.fixture
-def start_hung_export(cluster, make_arguments, tmp_path):
-    """start_hung_export(fault of disk_faults.cc) returns the submitter of a sealed job."""
-    def start(fault):
+def fault_environment(tmp_path):
+    return {"LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so"),
+            "DISK_FAULT_DIRECTORY": str(tmp_path)}
+
+
+@pytest.fixture
+def start_hung_export(fault_environment, make_arguments, tmp_path):
+    """start_hung_export(cluster, fault of disk_faults.cc) returns the submitter of a sealed job."""
+    def start(cluster, fault):
         submitter = cluster.start_submitter(
             *make_arguments(write_parts(tmp_path / "input", [10], encode=bytes)),
-            "--outage-timeout-seconds", 5,
-            environment={"LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so"),
-                         "DISK_FAULT_DIRECTORY": str(tmp_path)})
+            "--outage-timeout-seconds", 5, environment=fault_environment)
         cluster.wait_for_phase("running")
         (tmp_path / fault).touch()
         cluster.start_worker().wait_for_success()
@@ -485,7 +489,7 @@ def start_hung_export(cluster, make_arguments, tmp_path):
 
 
 def test_submitter_gives_up_on_a_hung_output(start_hung_export, cluster, make_arguments, tmp_path):
-    submitter = start_hung_export("hang-mount")
+    submitter = start_hung_export(cluster, "hang-mount")
     assert submitter.wait_for_exit() == 1
     for seconds in (3, 5):
         assert f"has not answered a read for {seconds} s" in submitter.read_log()
@@ -493,10 +497,17 @@ def test_submitter_gives_up_on_a_hung_output(start_hung_export, cluster, make_ar
     assert read_key_counts(tmp_path / "out") == {0: 10}
 
 
+def test_export_that_makes_progress_does_not_time_out(
+        start_hung_export, start_spotps, fault_environment, tmp_path):
+    cluster = JobCluster(start_spotps, tmp_path, server_environment=fault_environment)
+    start_hung_export(cluster, "slow-mount").wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10}
+
+
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
                    reason="only a blocked read of the output ends the command")
-def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export):
-    assert start_hung_export("hang").wait_for_exit(timeout_seconds=12) == 1
+def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export, cluster):
+    assert start_hung_export(cluster, "hang").wait_for_exit(timeout_seconds=12) == 1
 
 
 def seal_job_and_delete_its_input(cluster, directory):
