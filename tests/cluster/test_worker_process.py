@@ -118,6 +118,9 @@ def test_drained_worker_stays_open_while_a_thread_receives_a_unit(start_train, m
 def test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread(start_program, loop):
     program = start_program(f"""
 def ignore(unit):
+    timer = threading.Timer(5, os._exit, [0])  # Starts at the first unit, so it excludes startup.
+    timer.daemon = True
+    timer.start()
     return unit.clock
 
 def run_loop(units):
