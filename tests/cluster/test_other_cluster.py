@@ -2,6 +2,7 @@
 their own."""
 
 import json
+import shutil
 
 import pytest
 
@@ -94,3 +95,29 @@ def test_server_with_an_unused_address_follows_a_cluster_that_was_created_again(
         etcd_pid = int((directory / "etcd.pid").read_text())
         coordinator.kill()
         wait_until(lambda: not is_running(etcd_pid))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unused address never refuses")
+def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(start_spotps,
+                                                                                tmp_path):
+    address, unused_address = (f"{allocate_loopback_host()}:7001" for _ in range(2))
+    credentials = tmp_path / "credentials"
+    coordinator_arguments = [address, tmp_path / "data", "--credentials",
+                             credentials / "coordinator"]
+    run_spotps("init", "--output", credentials)
+    coordinator = start_single_coordinator(start_spotps, *coordinator_arguments)
+    server = start_spotps("server", "--coordinators", f"{address},{unused_address}", "--listen",
+                          f"{allocate_loopback_host()}:7001", "--data-directory",
+                          tmp_path / "server", "--credentials", credentials / "server")
+    wait_until(lambda: json.loads(
+        run_spotps("status", "--coordinators", address, "--credentials", credentials / "operator",
+                   "--json", check=False).stdout or "{}").get("servers"), "the server has joined")
+    etcd_pid = int((tmp_path / "data" / "etcd.pid").read_text())
+    coordinator.kill()
+    wait_until(lambda: not is_running(etcd_pid))
+    shutil.rmtree(credentials)
+    run_spotps("init", "--output", credentials)
+    start_single_coordinator(start_spotps, *coordinator_arguments)
+    wait_until(lambda: not server.is_running(), "the server exits", timeout_seconds=30)
+    assert server.wait_for_exit() == 1
+    assert "certificate" in server.read_log().splitlines()[-1]
