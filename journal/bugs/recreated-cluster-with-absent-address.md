@@ -13,4 +13,4 @@ the new cluster, and the unused address never answered as a foreign one.
 A process now also remembers the `--coordinators` of its last session's coordinator, and accepts a cluster that has those.
 
 **Cost:** 9 more bytes in each hello. A cluster that is created again with other `--coordinators` is still skipped while one of the
-process's addresses is unused; restart the process.
+old cluster's addresses is unused; restart the process.

@@ -146,7 +146,11 @@ pb::Message LeaderLink::make_hello(bool has_silent_session) const {
 void LeaderLink::record_foreign_address(const std::string& address, std::string_view reason) {
   if (cluster_id_ == 0) return;
   if (foreign_addresses_.insert(address).second) spdlog::warn("coordinator {} {}", address, reason);
-  if (std::ranges::all_of(addresses_, [this](const std::string& configured_address) {
+  // addresses_ may also have addresses that the last session's coordinator does not list.
+  const uint64_t foreign_address_hash =
+      protocol::hash_addresses({foreign_addresses_.begin(), foreign_addresses_.end()});
+  if (foreign_address_hash == session_address_hash_ ||
+      std::ranges::all_of(addresses_, [this](const std::string& configured_address) {
         return foreign_addresses_.contains(configured_address);
       })) {
     cluster_id_ = 0;

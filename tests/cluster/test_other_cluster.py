@@ -97,7 +97,6 @@ def test_server_with_an_unused_address_follows_a_cluster_that_was_created_again(
         wait_until(lambda: not is_running(etcd_pid))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unused address never refuses")
 def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(start_spotps,
                                                                                 tmp_path):
     address, unused_address = (f"{allocate_loopback_host()}:7001" for _ in range(2))
@@ -118,6 +117,5 @@ def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(
     shutil.rmtree(credentials)
     run_spotps("init", "--output", credentials)
     start_single_coordinator(start_spotps, *coordinator_arguments)
-    wait_until(lambda: not server.is_running(), "the server exits", timeout_seconds=30)
     assert server.wait_for_exit() == 1
     assert "certificate" in server.read_log().splitlines()[-1]
