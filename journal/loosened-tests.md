@@ -51,7 +51,7 @@ expected failure, or add cases.
 | `test_copy_that_differs_outside_the_samples_is_not_trained_on` | Requires exit status 4 and the message | Stricter |
 | `benchmarks/failover.py` | 10^8 units in all, not 10^9 clocks | The job still outlasts the run. The former one is now refused, since its history cannot fit etcd. |
 
-Testers who wrote none of them read the changes from c3973a5 to 79c42b7. These were not simply as strict or stricter:
+Testers who wrote none of them read the changes from c3973a5 to f13b4af. These were not simply as strict or stricter:
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -64,6 +64,9 @@ Testers who wrote none of them read the changes from c3973a5 to 79c42b7. These w
 | `test_pause_names_a_malformed_row_without_reading_earlier_rows` | Denies the first 50 MiB, not every read | **Weaker, and kept:** the command now reads the rows of the one commit. |
 | The quorum test | Waits for a checkpoint before its fault | The same assertions. The figures are promised only from a checkpoint on. |
 | Seed selection with one corrupt log; empty option values | The opposite expectation | The old ones asserted the bugs. |
+| The embedding's placeholder; the omitted `label_sum`; a server's exit after its credentials are replaced | No check of the state's keys; a tolerance of 0.01; no limit of 30 s | **Were weaker.** Restored, the first with the placeholder's key. |
+| `test_stopped_worker_gets_no_unit_blamed_for_a_hang` | A longer timeout and longer waits | As strict: it outlasts the deferral that follows a rejoin. |
+| `HungWorkerPausesNoJobWhileAnotherWaitsInAPush` | The waiting worker has committed before | Narrower, like the rule. The other case asserted a bug, and has its own test. |
 
 ## Mutations
 

@@ -57,7 +57,7 @@ def test_omitted_label_sum_is_that_of_the_validation_rows(tmp_path, click_weight
     report = validate_ratings(
         tmp_path, lambda unit: unit.set_metrics(len(unit.examples), 0.1 * len(unit.examples)),
         labels, np.where(labels, click_weight, 1))
-    assert report["validation_mean_label"] == pytest.approx(expected_mean_label, abs=0.01)
+    assert report["validation_mean_label"] == pytest.approx(expected_mean_label)
     assert (tmp_path / "out" / "model").exists()
 
 

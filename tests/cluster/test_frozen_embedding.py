@@ -30,6 +30,7 @@ def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_
 def test_placeholder_parameter_changes_no_layout_and_has_a_gradient(tmp_path):
     module = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
     network = spotps_torch.Dense("dense", module)
+    assert list(module.state_dict()) == ["0.table_rows_placeholder", "1.weight", "1.bias"]
     module.load_state_dict(module.state_dict())
     module.load_state_dict({"1.weight": module[1].weight, "1.bias": module[1].bias})
     torch.nn.init.xavier_uniform_(next(module.parameters()))

@@ -117,5 +117,5 @@ def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(
     shutil.rmtree(credentials)
     run_spotps("init", "--output", credentials)
     start_single_coordinator(start_spotps, *coordinator_arguments)
-    assert server.wait_for_exit() == 1
+    assert server.wait_for_exit(timeout_seconds=30) == 1
     assert "certificate" in server.read_log().splitlines()[-1]
