@@ -14,8 +14,10 @@ def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_
     embedding = spotps_torch.Embedding("embedding", 4)
     tower = torch.nn.Sequential(embedding)
     network = torch.nn.Sequential(tower, spotps_torch.Dense("dense", torch.nn.Linear(4, 1)))
+    initial_rows = []
 
     def compute_gradients(unit):
+        initial_rows.append(unit.pull("embedding", [unit.clock])[0])
         targets = {"embedding": [embedding], "parent": [tower], "parameters": tower.parameters()}
         for target in targets[frozen_object]:
             target.requires_grad_(unit.clock == 1)
@@ -24,7 +26,9 @@ def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
                    compute_gradients)
-    assert spotps.load_model(tmp_path / "out" / "model")["embedding"].keys.tolist() == [1]
+    table = spotps.load_model(tmp_path / "out" / "model")["embedding"]
+    assert table.keys.tolist() == [0, 1, 2]
+    assert (table.lookup(table.keys) != initial_rows).any(axis=1).tolist() == [False, True, False]
 
 
 def test_placeholder_parameter_changes_no_layout_and_has_a_gradient(tmp_path):

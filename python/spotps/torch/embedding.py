@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,20 +14,19 @@ from numpy.typing import NDArray
 from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.examples import Examples
+from spotps.job_info import TableInfo
+from spotps.torch.row_gradients import RowGradients
 from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
 from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
-# It adds nothing to a norm, and its own norm is not 0 in float32, so a program can divide by that.
-PLACEHOLDER_GRADIENT = 1e-18
 GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
 
 
 @dataclass(frozen=True)
 class Lookup:
     keys: NDArray[Any]  # Distinct.
-    leaf: torch.Tensor
-    map_gradient: GradientMap  # From the gradient of leaf to the rows of keys.
+    map_gradient: GradientMap  # From the gradient of the output to the rows of keys.
     count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
 
 
@@ -38,7 +37,7 @@ class SparseModule(TableModule):
     gradient.
     """
 
-    _gradient_hook: torch.utils.hooks.RemovableHandle | None = None
+    _gradients: RowGradients | None = None
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -68,22 +67,19 @@ class SparseModule(TableModule):
         placeholder.data.zero_()
         placeholder.grad = None
         if placeholder.requires_grad:
-            self._gradient_hook = placeholder.register_hook(
-                lambda gradient: torch.full_like(gradient, PLACEHOLDER_GRADIENT))
+            self._gradients = RowGradients(placeholder)
 
     def detach_source(self) -> None:
         super().detach_source()
-        if self._gradient_hook is not None:
-            self._gradient_hook.remove()
-            self._gradient_hook = None
+        if self._gradients is not None:
+            self._gradients.remove_hooks()
+            self._gradients = None
         self._lookups = []
 
     def buffer_updates(self, unit: Unit) -> None:
         table = unit.job.tables[self.table]
-        for lookup in self._lookups:
-            if lookup.leaf.grad is None:
-                continue
-            keys, gradients = lookup.keys, lookup.map_gradient(lookup.leaf.grad.cpu().numpy())
+        for lookup, gradients in self._iterate_gradients(table):
+            keys = lookup.keys
             if table.update_dimension > table.dimension:
                 # For admission, the unit itself counts the keys of its examples.
                 example_keys = unit.examples.distinct_keys if unit.job.field_count > 0 else keys[:0]
@@ -93,21 +89,35 @@ class SparseModule(TableModule):
                 keys, gradients = keys[is_counted], gradients[is_counted]
             unit.update(self.table, keys, gradients)
 
+    def _iterate_gradients(self, table: TableInfo) -> Iterator[tuple[Lookup, NDArray[Any]]]:
+        if self._gradients is not None and self._gradients.has_assigned_gradient():
+            raise ValueError(f"the embedding of table {self.table!r} would stay untrained, because "
+                             "torch.autograd.grad() returns no gradient of its rows; call "
+                             "backward(), or set its requires_grad to False")
+        sums = {} if self._gradients is None else self._gradients.get_sums()
+        for lookup in self._lookups:
+            if id(lookup) in sums:
+                yield lookup, lookup.map_gradient(sums[id(lookup)].cpu().numpy())
+            elif not sums:
+                # The module is frozen. Only an update stores initial values and defers expiry.
+                yield lookup, np.zeros((len(lookup.keys), table.dimension), table.dtype)
+
     def _read_rows(self, keys: NDArray[Any]) -> NDArray[Any]:
         source = self._get_source()
         if isinstance(source, Unit):
             return source.pull(self.table, keys)
         return source[self.table].lookup(keys)
 
-    def _record_lookup(self, lookup: Lookup) -> torch.Tensor:
-        """Returns the values of lookup.leaf, for the forward pass."""
-        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
-        is_trained = torch.is_grad_enabled() and placeholder.requires_grad
-        if not isinstance(self._source, Unit) or not is_trained:
-            return lookup.leaf
+    def _record_lookup(self, output: torch.Tensor, lookup: Lookup) -> torch.Tensor:
+        """Returns the values of output, for the forward pass."""
+        if not isinstance(self._source, Unit):
+            return output
         self._lookups.append(lookup)
-        # Adds 0. A loop over a network's parameters may expect each to have a gradient.
-        return lookup.leaf.requires_grad_() + placeholder[:0].sum().to(lookup.leaf)
+        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
+        if not torch.is_grad_enabled() or not placeholder.requires_grad:
+            return output
+        self._gradients = self._gradients or RowGradients(placeholder)
+        return self._gradients.track_rows(id(lookup), output)
 
     def _add_placeholder(self) -> None:
         # Initializers such as xavier_uniform_ require two dimensions, and max and mean one value.
@@ -138,8 +148,9 @@ class Embedding(SparseModule):
             is_stored = keys != self.padding_idx
             values[~is_stored] = 0
         rows = torch.from_numpy(values).to(ids.device)
-        rows = self._record_lookup(Lookup(keys[is_stored], rows, operator.itemgetter(is_stored),
-                                          lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
+        rows = self._record_lookup(
+            rows, Lookup(keys[is_stored], operator.itemgetter(is_stored),
+                         lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
         indexes = torch.from_numpy(row_indexes).to(ids.device)
         return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
 
@@ -166,6 +177,6 @@ class FieldEmbedding(SparseModule):
                      and examples is source.examples)
         rows = self._unit_rows if is_pulled else self._read_rows(examples.distinct_keys)
         sums = torch.from_numpy(examples.sum_rows_by_field(rows))
-        return self._record_lookup(Lookup(examples.distinct_keys, sums,
-                                          examples.sum_gradients_by_key,
-                                          lambda: np.bincount(examples.key_indexes)))
+        return self._record_lookup(
+            sums, Lookup(examples.distinct_keys, examples.sum_gradients_by_key,
+                         lambda: np.bincount(examples.key_indexes)))

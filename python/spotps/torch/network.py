@@ -32,6 +32,18 @@ def check_parameters_are_stored(network: torch.nn.Module, modules: list[TableMod
             raise ValueError(f"table {module.table!r} is shared; a Dense module needs its own")
 
 
+def list_unstored_statistics(network: torch.nn.Module, modules: list[TableModule]) -> list[str]:
+    """Returns the names of the running means outside Dense that have their initial value.
+
+    Other buffers may be constant, pretrained or local to a worker, and then need no table.
+    """
+    stored_ids = {id(buffer) for module in modules if isinstance(module, Dense)
+                  for buffer in module.buffers()}
+    return [name for name, buffer in network.named_buffers()
+            if name.rpartition(".")[2] == "running_mean" and id(buffer) not in stored_ids
+            and (isinstance(buffer, torch.nn.UninitializedBuffer) or not buffer.any())]
+
+
 def make_tables(network: torch.nn.Module) -> list[Table]:
     """Returns the tables of network's modules, for a Job."""
     tables: dict[str, Table] = {}
@@ -50,6 +62,7 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     """
     modules = list_table_modules(network)
     check_parameters_are_stored(network, modules)
+    unstored_names = list_unstored_statistics(network, modules)
     rows = unit.pull_tables({module.table: keys for module in modules
                              if (keys := module.list_known_keys(unit)) is not None})
     with contextlib.ExitStack() as cleanup:
@@ -62,6 +75,10 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
             module.attach_unit(unit, rows)
         yield
         if not unit.is_validation:
+            for name in unstored_names:
+                if network.get_buffer(name).any():
+                    raise ValueError(f"buffer {name!r} is in no table, and training changes it; "
+                                     "wrap its module in spotps.torch.Dense")
             for module in modules:
                 module.buffer_updates(unit)
 

@@ -1,0 +1,160 @@
+"""A published model has what its PyTorch network was trained with."""
+
+import numpy as np
+import pytest
+
+import spotps
+from custom_jobs import run_custom_job
+
+torch = pytest.importorskip("torch")
+spotps_torch = pytest.importorskip("spotps.torch")
+
+IDS = torch.arange(4)
+
+
+def train_network(network, output_directory, run_step, init_model=None):
+    """Returns the model of a job with one unit."""
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            run_step()
+
+    job = spotps.Job(spotps_torch.make_tables(network), 1, 1, init_model=init_model)
+    return run_custom_job(job, output_directory, process_unit)[0]
+
+
+def test_frozen_embedding_keeps_the_rows_that_it_reads(tmp_path):
+    optimizers = ["add", "sgd", "adagrad", "damped-adagrad", "ftrl", "adam", "muon"]
+    network = torch.nn.ModuleList(
+        spotps_torch.Embedding(f"rows{index}", 4, optimizer=optimizer, expiry_runs=1,
+                               initial_stddev=0 if optimizer == "ftrl" else 0.1)
+        for index, optimizer in enumerate(optimizers))
+    model = train_network(network, tmp_path / "first",
+                          lambda: sum(module(IDS).sum() for module in network).backward())
+    network[2:].requires_grad_(False)
+
+    def read_rows():
+        with torch.no_grad():
+            network[0](IDS[:3])
+        for module in network[1:]:
+            module(IDS[:3]).detach()
+
+    next_model = train_network(network, tmp_path / "second", read_rows, model.directory)
+    for module in network:
+        assert next_model[module.table].keys.tolist() == [0, 1, 2]
+        np.testing.assert_array_equal(next_model[module.table].lookup([0, 1, 2]),
+                                      model[module.table].lookup([0, 1, 2]))
+
+
+def test_frozen_embedding_stores_the_initial_values_of_admitted_keys(tmp_path):
+    network = torch.nn.ModuleList([spotps_torch.Embedding("rows", 4),
+                                   spotps_torch.Embedding("frequent", 4, admission_count=2)])
+    outputs = []
+    model = train_network(
+        network.requires_grad_(False), tmp_path / "out",
+        lambda: outputs.extend(module(torch.tensor([1, 1, 2])) for module in network))
+    assert outputs[0].all()
+    np.testing.assert_array_equal(model["rows"].lookup([1, 1, 2]), outputs[0])
+    assert model["frequent"].keys.tolist() == [1]
+
+
+def discard_first_gradient(module):
+    module(IDS).sum().backward()
+    module.zero_grad(set_to_none=False)
+    (2 * module(IDS)).sum().backward()
+
+
+def delete_first_gradient(module):
+    loss = module(IDS).sum()
+    loss.backward(retain_graph=True)
+    module.zero_grad(set_to_none=True)
+    (2 * loss).backward()
+
+
+def discard_last_gradient(module):
+    module(IDS).sum().backward()
+    module.zero_grad(set_to_none=False)
+
+
+def delete_last_gradient(module):
+    module(IDS).sum().backward()
+    module.zero_grad(set_to_none=True)
+
+
+def select_inputs(module):
+    module(IDS).sum().backward(inputs=list(module.parameters()))
+
+
+def inspect_gradient(module):
+    torch.autograd.grad(module(IDS).sum(), list(module.parameters()))
+    (2 * module(IDS)).sum().backward()
+
+
+def accumulate_gradients(module):
+    loss = module(IDS).mul_(3).sum() + module(IDS[:2]).sum()
+    loss.backward(retain_graph=True)
+    loss.backward()
+
+
+def penalize_gradient(module):
+    rows = module(IDS)
+    (gradient,) = torch.autograd.grad((rows + 1).square().sum(), rows, create_graph=True)
+    gradient.square().sum().backward()
+
+
+def test_embedding_has_the_gradient_of_a_local_one(tmp_path):
+    steps = [discard_first_gradient, delete_first_gradient, discard_last_gradient,
+             delete_last_gradient, select_inputs, inspect_gradient, accumulate_gradients,
+             penalize_gradient]
+    network = torch.nn.ModuleList(spotps_torch.Embedding(step.__name__, 1, optimizer="add")
+                                  for step in steps)
+    model = train_network(network, tmp_path / "out",
+                          lambda: [step(module) for step, module in zip(steps, network)])
+    for step in steps:
+        module = torch.nn.Embedding.from_pretrained(torch.zeros(4, 1), freeze=False)
+        step(module)
+        expected_rows = torch.zeros(4, 1) if module.weight.grad is None else module.weight.grad
+        assert model[step.__name__].lookup(IDS.numpy()).tolist() == expected_rows.tolist(), step
+
+
+def test_centering_all_gradients_leaves_an_embedding_trained(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def center_gradients():
+        network(IDS).sum().backward()
+        for parameter in network.parameters():
+            parameter.grad -= parameter.grad.mean()
+
+    assert train_network(network, tmp_path / "out", center_gradients)["rows"].lookup([0]) == 1
+
+
+def test_assigned_gradient_of_an_embedding_is_refused(tmp_path):
+    network = spotps_torch.Embedding("rows", 1)
+    (parameter,) = network.parameters()
+
+    def process_unit(unit):
+        with pytest.raises(ValueError, match="'rows'.*backward"):
+            with spotps_torch.train_unit(network, unit):
+                (parameter.grad,) = torch.autograd.grad(network(IDS).sum(), parameter)
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1), tmp_path / "out",
+                   process_unit)
+
+
+def test_new_running_statistics_outside_dense_are_refused(tmp_path):
+    new_norm, stored_norm, pretrained_norm = (torch.nn.BatchNorm1d(1, affine=False)
+                                              for _ in range(3))
+    pretrained_norm.running_mean += 1
+    network = torch.nn.ModuleList([new_norm, spotps_torch.Dense("dense", stored_norm),
+                                   pretrained_norm])
+    inputs = IDS.float()[:, None]
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            for module in network[1:]:
+                module(inputs)
+        with pytest.raises(ValueError, match="'0.running_mean' is in no table"):
+            with spotps_torch.train_unit(network, unit):
+                new_norm(inputs)
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1), tmp_path / "out",
+                   process_unit)
