@@ -22,6 +22,15 @@ bool has_only_padded_separators(std::string_view line, char separator) {
          !has_unpadded_separator(line, separator);
 }
 
+// Whether an unquoted cell of row has a quote, which no writer of quoted cells leaves. The text of
+// a quoted cell with a quote is unescaped, and so lies outside row.
+bool has_literal_quote(std::string_view row, std::span<const std::string_view> cells) {
+  return std::ranges::any_of(cells, [&](std::string_view cell) {
+    return cell.find('"') != kNotFound && std::less_equal()(row.data(), cell.data()) &&
+           std::less()(cell.data(), row.data() + row.size());
+  });
+}
+
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -73,8 +82,12 @@ std::optional<std::string_view> RowSplitter::get_label_cell() const {
   return label_index_ ? std::optional(cells_[*label_index_]) : std::nullopt;
 }
 
-bool RowSplitter::is_complete_row(std::string_view line, std::string_view known_label) {
-  if (!try_literal_quotes(trim_line(line))) return false;
+bool RowSplitter::is_complete_row(std::string_view line, std::string_view known_label,
+                                  bool has_stray_quotes) {
+  line = trim_line(line);
+  if (!try_literal_quotes(line) && !(has_stray_quotes && try_syntax(line, QuoteSyntax::kNone))) {
+    return false;
+  }
   const std::string_view label = get_label_cell().value_or("");
   return label == known_label || is_missing_label(label) ||
          parse_cell_number(label, has_decimal_comma_) || parse_label(label, pb::LABEL_REAL).ok();
@@ -83,9 +96,10 @@ bool RowSplitter::is_complete_row(std::string_view line, std::string_view known_
 Status RowSplitter::check_joined_lines(std::string_view row) {
   if (row.find('\n') == kNotFound || !split_row(row).ok()) return {};
   const std::string label(get_label_cell().value_or(""));
+  const bool has_stray_quotes = has_literal_quote(row, cells_);
   const auto take_complete_row = [&](std::string_view& text) {
     const std::string_view line = take_line(text);
-    return !trim_blanks(line).empty() && is_complete_row(line, label);
+    return !trim_blanks(line).empty() && is_complete_row(line, label, has_stray_quotes);
   };
   // Without a label, only the spacing tells punctuation from this file's separators.
   const char separator = separator_.front();
@@ -103,7 +117,8 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
     complete_inner_count +=
         is_previous_complete && !is_prose && (label.empty() || get_label_cell() != "");
   }
-  const bool is_last_complete = !trim_blanks(text).empty() && is_complete_row(text, label);
+  const bool is_last_complete =
+      !trim_blanks(text).empty() && is_complete_row(text, label, has_stray_quotes);
   // An unquoted separator makes the last line malformed, but leaves the other lines rows.
   const bool has_rows_before_long_line = is_first_complete && inner_count > 0 &&
                                          complete_inner_count == inner_count &&

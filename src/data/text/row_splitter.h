@@ -27,8 +27,9 @@ class RowSplitter {
   std::optional<std::string_view> get_label_cell() const;
 
   // Whether line has every column, if its stray quotes are literal text, and a label that is valid,
-  // missing or equal to known_label.
-  bool is_complete_row(std::string_view line, std::string_view known_label = "");
+  // missing or equal to known_label. With has_stray_quotes, even paired quotes may be literal.
+  bool is_complete_row(std::string_view line, std::string_view known_label = "",
+                       bool has_stray_quotes = false);
 
   // Two stray quotes make one cell of all the rows between them. Returns kFailedPrecondition if the
   // lines of row look like such rows.
