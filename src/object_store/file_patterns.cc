@@ -3,10 +3,13 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <dirent.h>
 #include <fnmatch.h>
 #include <glob.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <set>
@@ -37,50 +40,86 @@ std::vector<std::string> split_components(const std::string& pattern) {
   return components;
 }
 
+// The paths that glob could not examine, with errno. Its callbacks have no context argument.
+thread_local std::vector<std::pair<std::string, int>> glob_errors;
+
+void record_glob_error(const char* path) {
+  const int error_number = errno;
+  if (!absl::c_linear_search(std::array{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG}, error_number)) {
+    glob_errors.emplace_back(path, error_number);
+  }
+  errno = error_number;
+}
+
+template <auto stat_function>
+int read_attributes(const char* path, struct stat* attributes) {
+  const int result = stat_function(path, attributes);
+  if (result != 0) record_glob_error(path);
+  return result;
+}
+
+// By default, glob takes any failure of stat for an absent path.
+glob_t make_recording_glob() {
+  glob_t state{};
+  state.gl_opendir = [](const char* path) -> void* {
+    DIR* const directory = ::opendir(path);
+    if (directory == nullptr) record_glob_error(path);
+    return directory;
+  };
+  state.gl_readdir = [](void* directory) { return ::readdir(static_cast<DIR*>(directory)); };
+  state.gl_closedir = [](void* directory) { ::closedir(static_cast<DIR*>(directory)); };
+  state.gl_stat = read_attributes<::stat>;
+  state.gl_lstat = read_attributes<::lstat>;
+  return state;
+}
+
 // parent is empty or ends with a slash.
-void append_matches(const std::string& parent, const std::string& component,
-                    std::vector<std::string>& paths) {
+Status append_matches(const std::string& parent, const std::string& component,
+                      std::vector<std::string>& paths) {
   std::error_code error;
   if (std::filesystem::exists(parent + component, error)) {
     paths.push_back(parent + component);
-    return;
+    return {};
   }
   const std::string escaped_parent = absl::StrReplaceAll(
       parent,
       {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}, {"{", "\\{"}, {"~", "\\~"}});
   const bool is_home_directory = parent.empty() && component.starts_with('~');
   const bool matches_hidden_names = is_home_directory || contains_hidden_name(component);
-  const auto is_skipped = [&](const std::filesystem::path& name) {
-    return !matches_hidden_names && is_hidden_name(name.native());
-  };
-  glob_t matches{};
-  const auto is_fatal_error = [](const char* /*path*/, int error_number) {
-    return static_cast<int>(error_number != ENOENT && error_number != ENOTDIR);
-  };
-  if (::glob((escaped_parent + component).c_str(), GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT,
-             is_fatal_error, &matches) == GLOB_ABORTED) {
-    paths.push_back(parent + component);
-  }
-  for (const std::string_view path : std::span(matches.gl_pathv, matches.gl_pathc)) {
+  const auto is_skipped = [&](std::string_view path) {
     const std::filesystem::path names(path.substr(std::min(parent.size(), path.size())));
-    if (absl::c_none_of(names, is_skipped)) paths.emplace_back(path);
+    return !matches_hidden_names &&
+           absl::c_any_of(names, [](const auto& name) { return is_hidden_name(name.native()); });
+  };
+  glob_t matches = make_recording_glob();
+  ::glob((escaped_parent + component).c_str(),
+         GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT | GLOB_ALTDIRFUNC, nullptr, &matches);
+  for (const std::string_view path : std::span(matches.gl_pathv, matches.gl_pathc)) {
+    if (!is_skipped(path)) paths.emplace_back(path);
   }
   ::globfree(&matches);
+  for (const auto& [path, error_number] : std::exchange(glob_errors, {})) {
+    if (is_skipped(path)) continue;
+    errno = error_number;
+    return make_errno_error("open", path);
+  }
+  return {};
 }
 
 // Appends directory and those below it. As in a shell, it does not descend through symbolic links.
-void append_directory_tree(const std::string& directory, std::vector<std::string>& paths) {
+Status append_directory_tree(const std::string& directory, std::vector<std::string>& paths) {
   paths.push_back(directory);
   std::vector<std::string> children;
-  append_matches(directory, "*/", children);
+  RETURN_IF_ERROR(append_matches(directory, "*/", children));
   for (const std::string& child : children) {
     std::error_code error;
     if (is_directory(std::filesystem::symlink_status(child.substr(0, child.size() - 1), error))) {
-      append_directory_tree(child, paths);
+      RETURN_IF_ERROR(append_directory_tree(child, paths));
     } else {
       paths.push_back(child);
     }
   }
+  return {};
 }
 
 // An object, with the offset in its location of the first component that is not yet matched.
@@ -159,19 +198,16 @@ void add_matching_objects(const std::string& pattern, std::span<FileInfo> object
 bool is_hidden_name(std::string_view name) {
   return name.starts_with('.') ||
          (name.starts_with('_') && name.find('=') == std::string_view::npos) ||
-         name.ends_with(".metadata");
+         name.ends_with(".metadata") || name == "lost+found";
 }
 
-std::vector<std::string> expand_local_pattern(const std::string& pattern) {
-  if (pattern.find_first_of("*?[{~\\") == std::string::npos) return {pattern};
+Result<std::vector<std::string>> expand_local_pattern(const std::string& pattern) {
+  if (pattern.find_first_of("*?[{~\\") == std::string::npos) return std::vector{pattern};
   std::vector<std::string> paths = {""};
   for (const std::string& component : split_components(pattern)) {
     for (const std::string& parent : std::exchange(paths, {})) {
-      if (component == "**/") {
-        append_directory_tree(parent, paths);
-      } else {
-        append_matches(parent, component, paths);
-      }
+      RETURN_IF_ERROR(component == "**/" ? append_directory_tree(parent, paths)
+                                         : append_matches(parent, component, paths));
     }
   }
   std::ranges::sort(paths, precedes_in_name_order);

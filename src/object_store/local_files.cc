@@ -168,7 +168,8 @@ Result<std::vector<FileInfo>> list_local_files(const std::string& pattern) {
   std::vector<FileInfo> files;
   std::vector<std::filesystem::path> discovered_paths;  // Of the files that pattern does not name.
   const bool has_wildcard = pattern.find_first_of("*?[") != std::string::npos;
-  for (const std::string& path : expand_local_pattern(pattern)) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, expand_local_pattern(pattern));
+  for (const std::string& path : paths) {
     std::error_code error;
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
     const std::string root = error ? path : absolute_path.string();

@@ -233,12 +233,11 @@ bool is_expired_url(const std::string& location, const Status& error) {
 Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& location) {
   if (location.starts_with(data::kSyntheticPrefix)) return std::vector<pb::InputFile>();
   Result<std::vector<pb::InputFile>> files = data::list_input_files(location);
+  if (files.status().code() != ErrorCode::kNotFound) return files;
+  if (object_store::is_url(location)) return std::vector<pb::InputFile>();
   // A broken link in a directory also gives kNotFound, and hides the directory's other files.
-  const bool is_deleted =
-      files.status().code() == ErrorCode::kNotFound &&
-      (object_store::is_url(location) ||
-       std::ranges::all_of(object_store::expand_local_pattern(location), is_absent));
-  if (is_deleted) return std::vector<pb::InputFile>();
+  ASSIGN_OR_RETURN(const auto paths, object_store::expand_local_pattern(location));
+  if (std::ranges::all_of(paths, is_absent)) return std::vector<pb::InputFile>();
   return files;
 }
 
