@@ -17,7 +17,7 @@ class ReportGradient(torch.autograd.Function):
     """Returns a copy of rows that depends on placeholder, and passes its gradient to callback."""
 
     @staticmethod
-    def forward(context: Any, placeholder: torch.Tensor,  # type: ignore[override]
+    def forward(context: Any, placeholder: torch.Tensor,
                 rows: torch.Tensor, callback: Callable[[torch.Tensor], None]) -> torch.Tensor:
         context.placeholder, context.callback = placeholder, callback
         return rows.clone()
