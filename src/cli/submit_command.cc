@@ -61,7 +61,6 @@ Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
   ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
   if (has_model) return submit::confirm_published_model(run).status();
-  submit::add_url_samples(run.command_identity);
   const std::string scratch_directory = run.output_directory + "/converted-input";
   ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;

@@ -34,6 +34,13 @@ inline bool is_text_file(const pb::InputFile& file) {
   return file.format() != pb::FORMAT_BINARY && file.format() != pb::FORMAT_PARQUET;
 }
 
+// Returns whether file is an HTTP URL whose server sends no version, or an ETag without a value.
+inline bool lacks_version(const pb::InputFile& file) {
+  const std::string& version = file.version();
+  return file.location().starts_with("http") &&
+         (version.empty() || version == R"("")" || version == R"(W/"")");
+}
+
 // Returns the file that the user has named: file itself, unless that is a converted copy.
 inline const pb::InputFile& get_source_file(const pb::InputFile& file) {
   return file.has_source() ? file.source() : file;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <set>
 #include <tuple>
 
@@ -38,6 +39,13 @@ std::vector<const pb::InputFile*> list_stored_files(const pb::Workload& workload
 // Bypasses the read buffer, which may hold the bytes that the planning has fetched.
 Status check_file_is_unchanged(const pb::InputFile& file, const std::stop_token& stop_token) {
   if (file.byte_count() == 0) return {};
+  if (data::lacks_version(file) && file.url_content_hash() != 0) {
+    ASSIGN_OR_RETURN(const uint64_t hash, hash_url_contents(file, stop_token));
+    if (hash == file.url_content_hash()) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} changed during the job: it has other bytes",
+                      object_store::redact_location(file.location()));
+  }
   std::array<char, 1> bytes{};
   if (object_store::is_url(file.location())) {
     return object_store::open_remote_file({file.location(), file.byte_count(), file.version()},
@@ -78,17 +86,23 @@ Result<std::set<FileVersion>> list_object_versions(const std::vector<std::string
   return versions;
 }
 
+bool has_same_size_and_version(const pb::InputFile& left, const pb::InputFile& right) {
+  return left.byte_count() == right.byte_count() && left.version() == right.version();
+}
+
 // Compares two HTTP files on all that the job has recorded, or that its own URL still answers.
-bool has_same_contents(const pb::InputFile& stored_file, const pb::InputFile& file) {
-  if (stored_file.byte_count() != file.byte_count() || stored_file.version() != file.version()) {
-    return false;
-  }
-  const Result<uint64_t> stored_hash = stored_file.url_sample_hash() != 0
-                                           ? Result<uint64_t>(stored_file.url_sample_hash())
-                                           : hash_url_sample(stored_file);
-  if (!stored_hash.ok()) return !file.version().empty();
-  const Result<uint64_t> hash = hash_url_sample(file);
-  return hash.ok() && *hash == *stored_hash;
+// Requires file.url_content_hash.
+Result<bool> has_same_contents(const pb::InputFile& stored_file, const pb::InputFile& file,
+                               const std::stop_token& stop_token) {
+  if (!has_same_size_and_version(stored_file, file)) return false;
+  const Result<uint64_t> stored_hash = stored_file.url_content_hash() != 0
+                                           ? Result<uint64_t>(stored_file.url_content_hash())
+                                           : hash_url_contents(stored_file, stop_token);
+  if (stored_hash.ok()) return *stored_hash == file.url_content_hash();
+  const ErrorCode code = stored_hash.status().code();
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kAborted) return stored_hash.status();
+  // Only an earlier release has stored such a query without a hash. Its token must stay renewable.
+  return !get_selecting_query(stored_file.location()).empty() && !data::lacks_version(file);
 }
 
 }  // namespace
@@ -121,16 +135,22 @@ void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) 
 uint64_t hash_file_lists(const pb::Workload& workload) {
   uint64_t hash = workload.manifest().files_size();
   for (const pb::Manifest* manifest : {&workload.manifest(), &workload.validation_manifest()}) {
-    for (const pb::InputFile& file : manifest->files()) {
-      const auto [identity, byte_count, version] = identify_version(data::get_source_file(file));
+    for (const pb::InputFile& stored_file : manifest->files()) {
+      const pb::InputFile& file = data::get_source_file(stored_file);
+      auto [identity, byte_count, version] = identify_version(file);
+      if (file.url_content_hash() != 0) {
+        identity = fmt::format("{} {}", object_store::redact_location(file.location()),
+                               file.url_content_hash());
+      }
       hash = base::hash_bytes(fmt::format("{} {} {}", identity, byte_count, version), hash);
     }
   }
   return hash;
 }
 
-void adopt_equivalent_urls(const std::vector<std::string>& locations,
-                           const std::vector<pb::InputFile*>& files) {
+Status adopt_equivalent_urls(const std::vector<std::string>& locations,
+                             const std::vector<pb::InputFile*>& files,
+                             const std::stop_token& stop_token) {
   std::set<std::string> named_identities;
   for (const std::string& location : locations)
     named_identities.insert(identify_location(location));
@@ -143,17 +163,33 @@ void adopt_equivalent_urls(const std::vector<std::string>& locations,
       unnamed_files.emplace(object_store::redact_location(file->location()), file);
     }
   }
+  std::deque<pb::InputFile> candidates;
+  std::vector<pb::InputFile*> entries;
   for (const std::string& location : locations) {
     const auto [begin, end] = unnamed_files.equal_range(object_store::redact_location(location));
     if (begin == end || stored_identities.contains(identify_location(location))) continue;
     const Result<std::vector<pb::InputFile>> listing = data::list_input_files(location);
     if (!listing.ok() || listing->size() != 1)
       continue;  // The comparison of the commands reports it.
-    const auto match = std::find_if(begin, end, [&](const auto& entry) {
-      return has_same_contents(*entry.second, listing->front());
-    });
-    if (match != end) unnamed_files.extract(match).mapped()->set_location(location);
+    if (std::any_of(begin, end, [&](const auto& entry) {
+          return has_same_size_and_version(*entry.second, listing->front());
+        })) {
+      entries.push_back(&candidates.emplace_back(listing->front()));
+    }
   }
+  RETURN_IF_ERROR(add_url_content_hashes(entries, stop_token));
+  for (const pb::InputFile& file : candidates) {
+    auto [entry, end] = unnamed_files.equal_range(object_store::redact_location(file.location()));
+    for (; entry != end; ++entry) {
+      ASSIGN_OR_RETURN(const bool is_equal, has_same_contents(*entry->second, file, stop_token));
+      if (!is_equal) continue;
+      entry->second->set_location(file.location());
+      entry->second->set_url_content_hash(file.url_content_hash());
+      unnamed_files.erase(entry);
+      break;
+    }
+  }
+  return {};
 }
 
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest) {

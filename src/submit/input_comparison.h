@@ -13,9 +13,10 @@ void add_rowless_files(const data::InputOptions& input, pb::Workload& workload);
 uint64_t hash_file_lists(const pb::Workload& workload);
 
 // Gives each of files the URL among locations that differs from its own in the query, and answers
-// with its size, version and sample. That is a signature of an unknown scheme.
-void adopt_equivalent_urls(const std::vector<std::string>& locations,
-                           const std::vector<pb::InputFile*>& files);
+// with its size, version and contents. That is a signature of an unknown scheme.
+Status adopt_equivalent_urls(const std::vector<std::string>& locations,
+                             const std::vector<pb::InputFile*>& files,
+                             const std::stop_token& stop_token);
 
 // Returns false only if file is known to have no rows.
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest);

@@ -25,6 +25,7 @@ namespace {
 constexpr const char* kOptionsSetting = "options-fingerprint";
 constexpr const char* kInputSetting = "input-fingerprint";
 constexpr const char* kDetailsSetting = "details-fingerprint";
+constexpr const char* kUnversionedUrlsSetting = "unversioned-url-fingerprint";
 
 // In lowercase: those of S3, Cloud Storage, their CDNs, Alibaba OSS and OAuth.
 constexpr std::string_view kSigningPrefixes[] = {"x-amz-", "x-goog-", "x-oss-"};
@@ -36,6 +37,11 @@ constexpr std::string_view kSigningParameters[] = {
 constexpr std::string_view kAzureSigningParameters[] = {
     "saoid", "scid", "sdd", "se",  "ses", "si",  "sip", "ske", "skoid", "sks", "skt",
     "sktid", "skv",  "sp",  "spr", "sr",  "srt", "ss",  "st",  "suoid", "sv"};
+// The SDKs of S3 and Cloud Storage add these, which name the operation or set response headers.
+constexpr std::string_view kPresignerParameters[] = {
+    "response-cache-control",    "response-content-disposition",
+    "response-content-language", "response-content-type",
+    "response-expires",          "x-id"};
 
 std::string get_parameter_name(const std::string& parameter) {
   return absl::AsciiStrToLower(parameter.substr(0, parameter.find('=')));
@@ -118,14 +124,14 @@ std::vector<std::string> select_urls_with_queries(std::vector<std::string> locat
   return locations;
 }
 
-// Hashes the sample of each location that has one in sample_hashes, and otherwise its query.
+// Hashes each location's entry in content_hashes if it has one, and otherwise its query.
 std::string compute_url_fingerprint(const std::vector<std::string>& locations,
-                                    const std::map<std::string, uint64_t>& sample_hashes) {
+                                    const UrlHashes& content_hashes) {
   uint64_t hash = 0;
   for (const std::string& location : locations) {
-    const auto entry = sample_hashes.find(location);
-    hash = base::hash_bytes(entry == sample_hashes.end() ? "?" + get_selecting_query(location)
-                                                         : fmt::to_string(entry->second),
+    const auto entry = content_hashes.find(location);
+    hash = base::hash_bytes(entry == content_hashes.end() ? "?" + get_selecting_query(location)
+                                                          : fmt::to_string(entry->second),
                             hash);
   }
   return fmt::format("{:016x}", hash);
@@ -137,15 +143,16 @@ auto list_url_settings(const CommandIdentity& identity) {
                     std::pair("validation-url-fingerprints", &identity.validation_locations)};
 }
 
-// Other queries that answer with the same samples are signatures of an unknown scheme.
-bool has_recorded_urls(const CommandIdentity& identity, const pb::ModelMetadata& metadata) {
-  return std::ranges::all_of(list_url_settings(identity), [&](const auto& url_setting) {
+// Other queries that answer with the same contents are signatures of an unknown scheme.
+bool has_recorded_urls(const RunOptions& run, const pb::ModelMetadata& metadata) {
+  return std::ranges::all_of(list_url_settings(run.command_identity), [&](const auto& url_setting) {
     const auto& [name, locations] = url_setting;
     const std::vector<std::string> urls = select_urls_with_queries(*locations);
     const auto entry = metadata.job_settings().find(name);
     if (entry == metadata.job_settings().end()) return urls.empty();
     return entry->second.starts_with(compute_url_fingerprint(*locations, {})) ||
-           entry->second.ends_with(compute_url_fingerprint(*locations, hash_url_samples(urls)));
+           entry->second.ends_with(
+               compute_url_fingerprint(*locations, hash_readable_urls(urls, run.stop_token)));
   });
 }
 
@@ -164,7 +171,8 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
                           hash);
 }
 
-Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, const RunOptions& run) {
+Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, const RunOptions& run,
+                                           std::vector<std::string>& unversioned_urls) {
   uint64_t hash = 0;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = input.locations[index];
@@ -178,6 +186,7 @@ Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, cons
         hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
                                             file.byte_count(), file.version()),
                                 hash);
+        if (data::lacks_version(file)) unversioned_urls.push_back(file.location());
       }
       if (input.listings && has_files) (*input.listings)[location] = std::move(files);
       return Status();
@@ -207,11 +216,16 @@ std::string get_selecting_query(const std::string& location) {
   }
   std::vector<std::string> parameters =
       absl::StrSplit(location.substr(query_index + 1), '&', absl::SkipEmpty());
-  const bool has_azure_signature = std::ranges::count(parameters, "sig", get_parameter_name) > 0;
+  const auto has_parameter = [&](const char* name) {
+    return std::ranges::count(parameters, name, get_parameter_name) > 0;
+  };
+  const bool has_azure_signature = has_parameter("sig");
+  const bool is_presigned = has_parameter("x-amz-signature") || has_parameter("x-goog-signature");
   std::erase_if(parameters, [&](const std::string& parameter) {
     const std::string name = get_parameter_name(parameter);
     return absl::c_linear_search(kSigningParameters, name) ||
            (has_azure_signature && absl::c_linear_search(kAzureSigningParameters, name)) ||
+           (is_presigned && absl::c_linear_search(kPresignerParameters, name)) ||
            absl::c_any_of(kSigningPrefixes,
                           [&](std::string_view prefix) { return name.starts_with(prefix); });
   });
@@ -264,19 +278,41 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
-  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input, run));
+  std::vector<std::string> unversioned_urls;
+  ASSIGN_OR_RETURN(const uint64_t input_hash,
+                   compute_input_fingerprint(job.input, run, unversioned_urls));
   return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
                          fmt::format("{:016x}", input_hash),
                          fmt::format("{:016x}", base::hash_bytes(worker_command)),
                          compute_command_fingerprint(job, run),
                          job.input.locations,
-                         run.validation_paths};
+                         run.validation_paths,
+                         unversioned_urls};
 }
 
-void add_url_samples(CommandIdentity& identity) {
-  for (const auto& [name, locations] : list_url_settings(identity)) {
-    identity.url_sample_hashes.merge(hash_url_samples(select_urls_with_queries(*locations)));
+UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& workload) {
+  UrlHashes stored_hashes;
+  for (const auto* files : {&workload.manifest().files(), &workload.validation_manifest().files(),
+                            &workload.rowless_files()}) {
+    for (const pb::InputFile& stored_file : *files) {
+      const pb::InputFile& file = data::get_source_file(stored_file);
+      if (file.url_content_hash() == 0) continue;
+      stored_hashes[identify_location(file.location())] = file.url_content_hash();
+    }
   }
+  const CommandIdentity& identity = run.command_identity;
+  UrlHashes hashes;
+  for (std::vector<std::string> urls :
+       {identity.unversioned_urls, select_urls_with_queries(identity.input_locations),
+        select_urls_with_queries(identity.validation_locations)}) {
+    for (const std::string& url : urls) {
+      const auto entry = stored_hashes.find(identify_location(url));
+      if (entry != stored_hashes.end()) hashes[url] = entry->second;
+    }
+    std::erase_if(urls, [&](const std::string& url) { return hashes.contains(url); });
+    hashes.merge(hash_readable_urls(urls, run.stop_token));
+  }
+  return hashes;
 }
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
@@ -287,12 +323,16 @@ void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& 
     if (select_urls_with_queries(*locations).empty()) continue;
     (*metadata.mutable_job_settings())[name] =
         fmt::format("{} {}", compute_url_fingerprint(*locations, {}),
-                    compute_url_fingerprint(*locations, identity.url_sample_hashes));
+                    compute_url_fingerprint(*locations, identity.url_content_hashes));
   }
+  if (identity.unversioned_urls.empty()) return;
+  (*metadata.mutable_job_settings())[kUnversionedUrlsSetting] =
+      compute_url_fingerprint(identity.unversioned_urls, identity.url_content_hashes);
 }
 
-Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
+Status check_command_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
                               const std::string& model_location) {
+  const CommandIdentity& identity = run.command_identity;
   const auto& settings = metadata.job_settings();
   const auto make_refusal = [&](std::string_view reason) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -306,10 +346,14 @@ Status check_command_identity(const CommandIdentity& identity, const pb::ModelMe
   }
   if (settings.contains(kDetailsSetting) &&
       (settings.at(kDetailsSetting) != identity.details_fingerprint ||
-       !has_recorded_urls(identity, metadata))) {
+       !has_recorded_urls(run, metadata))) {
     return make_refusal("its command had another --worker-command or a URL with another query");
   }
-  if (settings.at(kInputSetting) != identity.input_fingerprint) {
+  const std::vector<std::string>& urls = identity.unversioned_urls;
+  if (settings.at(kInputSetting) != identity.input_fingerprint ||
+      (settings.contains(kUnversionedUrlsSetting) &&
+       settings.at(kUnversionedUrlsSetting) !=
+           compute_url_fingerprint(urls, hash_readable_urls(urls, run.stop_token)))) {
     return make_refusal("files of --data have been added, changed or removed since");
   }
   return {};

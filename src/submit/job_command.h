@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "models/store/model.pb.h"
+#include "models/workload.pb.h"
 #include "submit/planning/plan_job.h"
 #include "submit/run_job.h"
 
@@ -44,14 +45,15 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command);
 
-// Samples the URLs that have a selecting query, while they answer. Precedes a plan or a resume.
-void add_url_samples(CommandIdentity& identity);
+// Returns the value of CommandIdentity.url_content_hashes. Downloads the URLs whose hashes the job
+// lacks: a built-in model's --validation, and those of an earlier release's job.
+UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& workload);
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
 
-// Returns kFailedPrecondition unless a command of this identity has published the model.
-// Samples URLs whose queries are not the recorded ones.
-Status check_command_identity(const CommandIdentity& identity, const pb::ModelMetadata& metadata,
+// Returns kFailedPrecondition unless a command with run.command_identity has published the model.
+// Downloads URLs that have no version, or whose queries are not the recorded ones.
+Status check_command_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
                               const std::string& model_location);
 
 }  // namespace spotps::submit

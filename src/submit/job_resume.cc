@@ -102,32 +102,40 @@ std::vector<pb::InputFile*> list_source_files(pb::Manifest& manifest) {
   return files;
 }
 
-void store_url_samples(const CommandIdentity& identity, pb::Workload& workload) {
-  const auto store_samples = [&](pb::Manifest& manifest) {
-    for (pb::InputFile* file : list_source_files(manifest)) {
-      const auto entry = identity.url_sample_hashes.find(file->location());
-      if (entry != identity.url_sample_hashes.end()) file->set_url_sample_hash(entry->second);
-    }
-  };
-  if (workload.has_manifest()) store_samples(*workload.mutable_manifest());
-  if (workload.has_validation_manifest()) store_samples(*workload.mutable_validation_manifest());
-}
-
-void renew_unknown_signatures(const JobCommand& command, pb::Workload& workload) {
-  if (workload.has_validation_manifest()) {
-    adopt_equivalent_urls(command.run.validation_paths,
-                          list_source_files(*workload.mutable_validation_manifest()));
-  }
-  if (!workload.has_manifest()) return;
+std::vector<pb::InputFile*> list_data_files(pb::Workload& workload) {
+  if (!workload.has_manifest()) return {};
   std::vector<pb::InputFile*> files = list_source_files(*workload.mutable_manifest());
   for (pb::InputFile& file : *workload.mutable_rowless_files()) files.push_back(&file);
-  adopt_equivalent_urls(command.job.input.locations, files);
+  return files;
+}
+
+std::vector<pb::InputFile*> list_validation_files(pb::Workload& workload) {
+  if (!workload.has_validation_manifest()) return {};
+  return list_source_files(*workload.mutable_validation_manifest());
+}
+
+// Hashes the URLs that only their contents can identify, since they may not answer later.
+Status store_url_content_hashes(const RunOptions& run, pb::Workload& workload) {
+  std::vector<pb::InputFile*> files = list_data_files(workload);
+  std::ranges::copy(list_validation_files(workload), std::back_inserter(files));
+  std::erase_if(files, [](const pb::InputFile* file) {
+    return !data::lacks_version(*file) && get_selecting_query(file->location()).empty();
+  });
+  return add_url_content_hashes(files, run.stop_token);
+}
+
+Status renew_unknown_signatures(const JobCommand& command, pb::Workload& workload) {
+  const RunOptions& run = command.run;
+  RETURN_IF_ERROR(
+      adopt_equivalent_urls(run.validation_paths, list_validation_files(workload), run.stop_token));
+  return adopt_equivalent_urls(command.job.input.locations, list_data_files(workload),
+                               run.stop_token);
 }
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                 bool is_sealed) {
   ASSIGN_OR_RETURN(pb::Workload workload, recover_workload(command, stored_spec, is_sealed));
-  renew_unknown_signatures(command, workload);
+  RETURN_IF_ERROR(renew_unknown_signatures(command, workload));
   ASSIGN_OR_RETURN(const bool is_own_command, match_own_command(command, stored_spec, workload));
   if (is_own_command) RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec, workload));
   pb::JobSpec requested_spec;
@@ -172,7 +180,7 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   ASSIGN_OR_RETURN(spec, prepare_job(command.run, std::move(spec)));
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   add_rowless_files(command.job.input, workload);
-  store_url_samples(command.run.command_identity, workload);
+  RETURN_IF_ERROR(store_url_content_hashes(command.run, workload));
   workload.set_file_list_hash(hash_file_lists(workload));
   spec.set_workload(workload.SerializeAsString());
   return spec;

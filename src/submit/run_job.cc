@@ -46,7 +46,7 @@ bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
                       const pb::ModelMetadata& metadata) {
   const auto& settings = metadata.job_settings();
   return spec.command_fingerprint() == options.command_identity.command_fingerprint &&
-         check_command_identity(options.command_identity, metadata, "").ok() &&
+         check_command_identity(options, metadata, "").ok() &&
          std::ranges::all_of(spec.settings(), [&](const auto& entry) {
            return settings.contains(entry.first) && settings.at(entry.first) == entry.second;
          });
@@ -104,13 +104,18 @@ class JobRunner {
     RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(latest_job, requested_spec));
     ValidationPrefetch validation(options_, spec, workload_);
+    BackgroundTask<UrlHashes> hash_task(options_, [this](const RunOptions& options) {
+      return collect_url_content_hashes(options, workload_);
+    });
     RETURN_IF_ERROR(wait_until_sealed(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
     job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
+    RunOptions export_options = options_;
+    export_options.command_identity.url_content_hashes = hash_task.take_value();
     RETURN_IF_ERROR(
-        write_job_results(options_, client_, job, workload_, validation, measurements_));
+        write_job_results(export_options, client_, job, workload_, validation, measurements_));
     // These differ after a conversion.
     for (const std::string& packed_workload :
          std::set{spec.workload(), requested_spec.workload()}) {
@@ -403,7 +408,7 @@ Result<uint64_t> confirm_published_model(const RunOptions& options) {
   if (!options.cluster.coordinators.empty()) {
     warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
   }
-  RETURN_IF_ERROR(check_command_identity(options.command_identity, model->metadata, location));
+  RETURN_IF_ERROR(check_command_identity(options, model->metadata, location));
   fmt::print(stderr, "This command has already published its model.\nModel: {}\n", location);
   return model->metadata.job_id();
 }

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <functional>
-#include <map>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "client/operator_client.h"
 #include "protocol/job.pb.h"
 #include "submit/quality_limits.h"
+#include "submit/url_contents.h"
 
 namespace spotps::submit {
 
@@ -19,10 +19,11 @@ struct CommandIdentity {
   std::string input_fingerprint;    // Of the names, sizes and versions of the files of --data.
   std::string details_fingerprint;  // Of --worker-command. Models of releases before 0.4.0 lack it.
   uint64_t command_fingerprint = 0;  // As in JobSpec. Not recorded in the model.
-  // --data and --validation. The model records hashes of their URLs' queries and samples.
+  // --data and --validation. The model records hashes of their URLs' queries and contents.
   std::vector<std::string> input_locations;
   std::vector<std::string> validation_locations;
-  std::map<std::string, uint64_t> url_sample_hashes = {};  // See add_url_samples.
+  std::vector<std::string> unversioned_urls;  // Of --data. See data::lacks_version.
+  UrlHashes url_content_hashes = {};          // Set for the export.
 };
 
 struct RunOptions {

@@ -1,51 +1,79 @@
 #include "submit/url_contents.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
-#include "data/input_files.h"
 #include "object_store/remote_files.h"
 
 namespace spotps::submit {
 namespace {
 
-constexpr uint64_t kSampleBytes = 16 << 10;  // Stored jobs and models depend on it.
+constexpr uint64_t kSegmentBytes = 4 << 20;  // Stored jobs and models depend on it.
 
-Result<uint64_t> list_and_hash_url(const std::string& url) {
-  ASSIGN_OR_RETURN(const std::vector<pb::InputFile> files, data::list_input_files(url));
-  if (files.size() != 1) return Status(ErrorCode::kNotFound, "the URL is not that of a file");
-  return hash_url_sample(files.front());
-}
+struct Segment {
+  pb::InputFile* file;
+  uint64_t offset;
+};
 
 }  // namespace
 
-Result<uint64_t> hash_url_sample(const pb::InputFile& file) {
-  const uint64_t byte_count = file.byte_count();
-  const auto source = object_store::open_remote_file({file.location(), byte_count, file.version()});
-  uint64_t hash = base::hash_bytes(file.version(), byte_count);
-  const uint64_t head_end = std::min(byte_count, kSampleBytes);
-  const uint64_t tail_begin = std::max(head_end, byte_count - head_end);
-  for (const auto [begin, end] : {object_store::ByteRange{0, head_end}, {tail_begin, byte_count}}) {
-    if (begin == end) continue;
-    std::string bytes(end - begin, '\0');
-    RETURN_IF_ERROR(source->read_at(begin, bytes));
-    hash = base::hash_bytes(bytes, hash);
+Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
+                              const std::stop_token& stop_token) {
+  std::vector<Segment> segments;
+  uint64_t byte_count = 0;
+  for (pb::InputFile* file : files) {
+    file->set_url_content_hash(base::hash_bytes(file->version(), file->byte_count()) | 1);
+    byte_count += file->byte_count();
+    for (uint64_t offset = 0; offset < file->byte_count(); offset += kSegmentBytes) {
+      segments.push_back({file, offset});
+    }
   }
-  return hash | 1;
-}
-
-std::map<std::string, uint64_t> hash_url_samples(const std::vector<std::string>& urls) {
-  std::map<std::string, uint64_t> hashes;
-  if (urls.empty()) return hashes;
-  const auto hash_url = [&](uint64_t index, int) -> Result<base::Completion> {
-    return base::Completion([&, index, hash = list_and_hash_url(urls[index])] {
-      if (hash.ok()) hashes[urls[index]] = *hash;
+  if (segments.empty()) return {};
+  spdlog::info("hashing {} bytes of {} URLs that have a query or no version", byte_count,
+               files.size());
+  const auto hash_segment = [&](uint64_t index, int) -> Result<base::Completion> {
+    pb::InputFile* file = segments[index].file;
+    const uint64_t offset = segments[index].offset;
+    std::string bytes(std::min(kSegmentBytes, file->byte_count() - offset), '\0');
+    const auto source = object_store::open_remote_file(
+        {file->location(), file->byte_count(), file->version()}, {.stop_token = stop_token});
+    RETURN_IF_ERROR(source->read_at(offset, bytes));
+    return base::Completion([file, hash = base::hash_bytes(bytes)] {
+      file->set_url_content_hash(base::mix64(file->url_content_hash() ^ hash) | 1);
       return Status();
     });
   };
-  const int thread_count = std::min<size_t>(urls.size(), data::count_listing_threads(urls));
-  SPOTPS_CHECK(base::run_ordered_tasks(urls.size(), thread_count, hash_url).ok());
+  return base::run_ordered_tasks(segments.size(), base::kIoThreadCount, hash_segment);
+}
+
+Result<uint64_t> hash_url_contents(pb::InputFile file, const std::stop_token& stop_token) {
+  RETURN_IF_ERROR(add_url_content_hashes({&file}, stop_token));
+  return file.url_content_hash();
+}
+
+UrlHashes hash_readable_urls(const std::vector<std::string>& urls,
+                             const std::stop_token& stop_token) {
+  if (urls.empty()) return {};
+  std::vector<pb::InputFile> files(urls.size());
+  std::vector<pb::InputFile*> entries(urls.size());
+  const auto describe_url = [&](uint64_t index) -> Status {
+    ASSIGN_OR_RETURN(const object_store::FileInfo file,
+                     object_store::describe_remote_file(urls[index], {.stop_token = stop_token}));
+    files[index].set_location(file.location);
+    files[index].set_byte_count(file.byte_count);
+    files[index].set_version(file.version);
+    entries[index] = &files[index];
+    return {};
+  };
+  if (!base::run_parallel_tasks(urls.size(), base::kIoThreadCount, describe_url).ok() ||
+      !add_url_content_hashes(entries, stop_token).ok()) {
+    return {};
+  }
+  UrlHashes hashes;
+  for (const pb::InputFile& file : files) hashes[file.location()] = file.url_content_hash();
   return hashes;
 }
 

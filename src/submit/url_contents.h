@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -11,10 +12,18 @@
 // the ETag cannot tell, because an ETag is unique only among the versions of one URL.
 namespace spotps::submit {
 
-// Returns a nonzero hash of the size, the version, and the first and last bytes of an HTTP file.
-Result<uint64_t> hash_url_sample(const pb::InputFile& file);
+using UrlHashes = std::map<std::string, uint64_t>;
 
-// Returns hash_url_sample by URL, for each of urls that answers.
-std::map<std::string, uint64_t> hash_url_samples(const std::vector<std::string>& urls);
+// Downloads the HTTP files, and sets each one's url_content_hash to a nonzero hash of its version
+// and all its bytes.
+Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
+                              const std::stop_token& stop_token);
+
+// Returns the url_content_hash of what file's URL answers now.
+Result<uint64_t> hash_url_contents(pb::InputFile file, const std::stop_token& stop_token);
+
+// Returns the url_content_hash of each of urls, or of none if one of them cannot be read.
+UrlHashes hash_readable_urls(const std::vector<std::string>& urls,
+                             const std::stop_token& stop_token);
 
 }  // namespace spotps::submit

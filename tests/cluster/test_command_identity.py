@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import re
 import shutil
 import signal
 import stat
@@ -345,9 +346,7 @@ def run_training(*arguments):
 
 
 @pytest.mark.parametrize("preceding_row_count, following_row_count", [
-    (0, 0), (0, 10_000), (10_000, 0),
-    pytest.param(10_000, 10_000, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the first and last bytes are compared"))])
+    (0, 0), (0, 10_000), (10_000, 0), (10_000, 10_000), (800_000, 800_000)])
 def test_other_query_with_the_same_etag_is_another_command(storage, tmp_path, preceding_row_count,
                                                            following_row_count):
     for day in (1, 2):
@@ -371,6 +370,49 @@ def test_other_query_with_the_same_etag_is_not_given_the_sealed_job(
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
+def make_padded_rows(key):
+    return make_rows(7, 10_000) + make_rows(key) + make_rows(7, 10_000)
+
+
+@pytest.mark.parametrize("location", ["export?day=1", "export?Signature=1"])
+def test_sealed_job_with_a_deleted_url_is_not_given_to_another_query(
+        storage, cluster, make_arguments, tmp_path, location):
+    storage.objects = dict.fromkeys(["/export", "/day-1"], (make_padded_rows(1), '"v1"'))
+    cluster.seal_job(*make_arguments(f"{storage.url}/{location}"))
+    storage.objects = {"/day-2": (make_padded_rows(2), '"v1"')}
+    next_night = cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=2"))
+    assert next_night.wait_for_exit() == 6
+    cluster.run_submitter(*make_arguments(f"{storage.url}/{location}")).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 10, 7: 20_000}
+
+
+@pytest.mark.parametrize("tag", ["", '""', 'W/""'])
+def test_url_without_a_version_is_compared_by_its_contents(storage, cluster, make_arguments, tag):
+    arguments = make_arguments(f"{storage.url}/latest")
+
+    def run_with_key(key):
+        storage.objects["/latest"] = (make_padded_rows(key), tag)
+        return cluster.run_submitter(*arguments).wait_for_exit()
+
+    storage.objects["/latest"] = (make_padded_rows(1), tag)
+    cluster.seal_job(*arguments)
+    assert [run_with_key(key) for key in (2, 1, 1, 2)] == [6, 0, 0, 1]
+
+
+@pytest.mark.parametrize("query, expected_download_count", [
+    ("token=1", 1), ("X-Amz-Signature=1&x-id=GetObject&response-content-disposition=inline", 0)])
+def test_url_is_hashed_at_most_once(storage, cluster, make_arguments, query,
+                                    expected_download_count):
+    storage.put_object("/day", make_rows(1))
+    arguments = make_arguments(f"{storage.url}/day?{query}")
+    submitter = cluster.start_submitter(*arguments)
+    cluster.wait_for_phase("running")
+    submitter.kill()
+    commands = [submitter, cluster.run_job(*arguments), cluster.run_submitter(*arguments)]
+    log = "".join(command.read_log() for command in commands)
+    assert "already published" in log and log.count("hashing") == expected_download_count
+
+
 def test_token_of_a_url_without_an_etag_can_be_renewed(storage, cluster, make_arguments, tmp_path):
     def run_with_query(query):
         arguments = make_arguments(f"{storage.url}/export?{query}")
@@ -384,13 +426,40 @@ def test_token_of_a_url_without_an_etag_can_be_renewed(storage, cluster, make_ar
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has recorded only a size")
 def test_job_without_a_sample_or_a_version_accepts_a_new_token(storage, cluster, make_arguments):
-    """A URL with only a known signature has no sample, like every URL of an earlier release."""
     storage.objects["/day"] = (make_rows(1), "")
     cluster.seal_job(*make_arguments(f"{storage.url}/day?Signature=1"))
     storage.select_request_fault = lambda request: None if "token" in request.path else "deny"
     cluster.run_submitter(*make_arguments(f"{storage.url}/day?token=2")).wait_for_success()
+
+
+lacks_content_hash = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                       reason="the job has recorded only a size and a version")
+
+
+@pytest.mark.parametrize("tag, query, expected_status", [
+    ('"v1"', "day=1&token=2", 0),
+    pytest.param("", "day=1&token=2", 0, marks=lacks_content_hash),
+    pytest.param('"v1"', "day=2&token=2", 6, marks=lacks_content_hash)])
+def test_expired_url_of_an_earlier_release_is_renewed(storage, start_train, tag, query,
+                                                      expected_status):
+    for day in (1, 2):
+        storage.objects[f"/day-{day}"] = (make_rows(day), tag)
+    arguments = ["--model", "integer", "--coordinator-count", 1, "--data"]
+    train = start_train(*arguments, f"{storage.url}/export?day=1&token=1", "--workers", 0)
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    train.kill()
+    spec_path = train.output_directory / "cluster" / "job.pb"
+    hash_tag = b"\x81\x02"  # Of InputFile.url_content_hash, which no earlier release has.
+    spec, hash_count = re.subn(b"(token=1.*?" + hash_tag + b").{8}",
+                               lambda match: match[1] + bytes(8), spec_path.read_bytes(), 1, re.S)
+    assert hash_count == 1
+    spec_path.write_bytes(spec)
+    select_day = storage.select_request_fault
+    storage.select_request_fault = \
+        lambda request: "deny" if "token=1" in request.path else select_day(request)
+    repetition = start_train(*arguments, f"{storage.url}/export?{query}", "--workers", 1)
+    assert repetition.wait_for_exit() == expected_status
 
 
 def test_renewed_token_of_the_data_needs_no_validation_url(storage, tmp_path):

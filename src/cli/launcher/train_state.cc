@@ -208,7 +208,6 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   RETURN_IF_ERROR(lock_directory(directory, rpc::kRecoveryTimeout, base::LockScope::kMachine,
                                  state.state_lock));
   if (state.is_published) return remove_train_state(run_options.output_directory);
-  submit::add_url_samples(run_options.command_identity);
   // The nodes' files hold the model and the input.
   if (launch.uses_tls && ::chmod(directory.c_str(), 0700) != 0) {
     return make_errno_error("restrict access to", directory);
