@@ -153,7 +153,10 @@ void WorkerSessions::tick() {
     scheduler_->tick(now);
   }
   flush_effects();
-  if (context_.get_time_since(counter_time_) >= context_.options.counter_interval) log_counters();
+  if (context_.get_time_since(counter_time_) >= context_.options.counter_interval ||
+      (scheduler_ && scheduler_->has_unlogged_assignments())) {
+    log_counters();
+  }
   if (context_.get_time_since(heartbeat_time_) >= rpc::kHeartbeatInterval) {
     send_heartbeats(rpc::kWorkerHeartbeatInterval - rpc::kHeartbeatInterval);
   }

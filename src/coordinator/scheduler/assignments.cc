@@ -291,6 +291,7 @@ void Scheduler::assign_split(WorkerState& next_worker, UnitRange units) {
   if (is_retried_singly) run_length = 1;
   if (!split_end) units = numbering_.get_first_run(units, run_length);
 
+  has_unlogged_assignments_ |= split_end && !first_retry.is_retry;
   set_assignee(worker, units, run_length);
   read_limit_.record_request(fetch_count_, now_);
   const RetryState& retry = open_units_.get_ranges(worker.id).find(units.begin)->value;

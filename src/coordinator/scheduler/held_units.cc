@@ -6,6 +6,8 @@ namespace spotps::coordinator {
 namespace {
 
 constexpr uint32_t kMaxReadDepth = 1024;
+// Bounds a checkpoint's size. The next coordinator assigns the earlier ranges first in any case.
+constexpr size_t kMaxLoggedRangeCount = 64;
 
 // Ignores units if they overlap ranges or exceed valid_units.
 void add_range(protocol::UnitRange units, protocol::UnitRange valid_units,
@@ -157,6 +159,36 @@ void Scheduler::adopt_units(WorkerState& worker, UnitRange units) {
     RetryState retry = open_units_.erase_units(part);
     retry.interrupted_at.reset();
     open_units_.insert_units(part, worker.id, std::move(retry));
+  }
+}
+
+void Scheduler::add_assigned_bounds(pb::SchedulerCheckpoint& checkpoint) const {
+  if (split_ends_.empty()) return;
+  protocol::RangeSet unread_units;
+  for (const auto& [end, entry] : open_units_.get_ranges(kNoWorker)) {
+    if (!entry.value.is_retry) unread_units.insert(entry.units);
+  }
+  for (const auto& [end, entry] : inherited_assignments_) unread_units.erase(entry.units);
+  const std::vector<UnitRange> ranges = unread_units.list_gaps({0, split_ends_.back()});
+  for (const UnitRange units :
+       std::span(ranges).last(std::min(ranges.size(), kMaxLoggedRangeCount))) {
+    checkpoint.add_assigned_bounds(units.begin);
+    checkpoint.add_assigned_bounds(units.end);
+  }
+}
+
+void Scheduler::inherit_assignments(const pb::SchedulerCheckpoint& checkpoint) {
+  if (split_ends_.empty() || fixed_assignment_) return;
+  add_ranges(checkpoint.assigned_bounds(), {0, split_ends_.back()}, inherited_assignments_);
+}
+
+// A worker that was lost with the previous coordinator has no session whose end would do this. A
+// fleet of only new workers has no backlog, and reads in the input's order.
+void Scheduler::retry_lost_assignments() {
+  if (!rejoin_deadline_ || now_ < *rejoin_deadline_) return;
+  for (const auto& [end, entry] : std::exchange(inherited_assignments_, {})) {
+    open_units_.move_units(entry.units, kNoWorker, kNoWorker,
+                           {.is_retry = true, .has_interrupted_read = true});
   }
 }
 

@@ -95,6 +95,7 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
   // A new worker that joins first would otherwise be assigned what the others hold.
   if (missing_worker_count_ > 0 && !split_ends_.empty())
     assignments_start_at_ = now + rpc::kWorkerHeartbeatInterval;
+  inherit_assignments(checkpoint);
   earlier_failover_seconds_ = checkpoint.failover_seconds();
   first_oldest_index_ = get_oldest_index();
   for (const auto& unit : checkpoint.failing_units()) {
@@ -251,6 +252,7 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
   advance_time(now);
   count_missing_workers();
   *counters_.mutable_scheduler_checkpoint() = make_checkpoint();
+  has_unlogged_assignments_ = false;
   return std::exchange(counters_, {});
 }
 
@@ -258,6 +260,7 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
 void Scheduler::record_rejoin(const pb::WorkerHello& hello) {
   if (missing_worker_count_ > 0) --missing_worker_count_;
   outage_seen_at_ = now_;
+  rejoin_deadline_ = std::min(now_, started_at_ + kMaxFailoverDuration) + kSuspicionTimeout;
   const base::Duration outage_time =
       convert_milliseconds(hello.coordinator_silence_ms()) - (now_ - started_at_);
   if (outage_time > base::Duration{0})
@@ -296,6 +299,7 @@ pb::SchedulerCheckpoint Scheduler::make_checkpoint() const {
   checkpoint.set_busy_worker_count(busy_count +
                                    std::min(missing_worker_count_, previous_busy_worker_count_));
   checkpoint.set_failover_seconds(get_failover_seconds());
+  add_assigned_bounds(checkpoint);
   failure_policy_.fill_checkpoint(checkpoint);
   return checkpoint;
 }

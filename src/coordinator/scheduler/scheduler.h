@@ -102,6 +102,9 @@ class Scheduler {
   // rejected_push_count.
   pb::JobCounters take_counters(base::TimePoint now);
 
+  // Returns whether units of a split have had their first assignment since take_counters.
+  bool has_unlogged_assignments() const { return has_unlogged_assignments_; }
+
   // Sets worker_count, useful_worker_count, the excluded workers and wait_reason, and if detailed
   // also workers, partition_owners, open_clocks and blocking_units.
   void fill_status(bool detailed, pb::JobStatus& status) const;
@@ -227,6 +230,9 @@ class Scheduler {
   void add_read(WorkerState& worker, const ReadState& read);
   void finish_fetch(const WorkerState& worker, ReadState& read);
   void adopt_units(WorkerState& worker, UnitRange units);
+  void add_assigned_bounds(pb::SchedulerCheckpoint& checkpoint) const;
+  void inherit_assignments(const pb::SchedulerCheckpoint& checkpoint);
+  void retry_lost_assignments();
 
   // standby_readers.cc: second workers that hold the seek hints of splits.
   void adopt_standby_hints(const WorkerState& worker, const pb::HeldUnits& input);
@@ -336,6 +342,10 @@ class Scheduler {
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
   uint32_t rejoined_count_ = 0;  // trainer_count_ when that was last postponed.
+  // Assigned by earlier coordinators. Those that no worker has reported by rejoin_deadline_ are lost.
+  protocol::RangeSet inherited_assignments_;
+  std::optional<base::TimePoint> rejoin_deadline_;  // Unset until a worker rejoins.
+  bool has_unlogged_assignments_ = false;
   // The previous coordinator's workers that have neither rejoined nor been counted as lost.
   uint32_t missing_worker_count_ = 0;
   uint32_t previous_busy_worker_count_ = 0;

@@ -30,6 +30,7 @@ void Scheduler::tick(base::TimePoint now) {
   backup_budget_.update_probe_interval(timing_.get_typical_server_wait(), computing_backup_count);
   release_held_suspects();
   update_preferred_workers();
+  retry_lost_assignments();
   update_overdue_units();
   utilization_.add_interval(find_current_constraint(), options_.tick_interval);
   if (now_ - hang_checked_at_ >= rpc::kWorkerHeartbeatInterval) {

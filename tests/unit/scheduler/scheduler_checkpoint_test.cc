@@ -143,6 +143,37 @@ TEST_F(SchedulerCheckpointTest, NewWorkerIsAssignedNothingBeforeTheOthersCanRejo
   EXPECT_EQ(effects_.updates[1].assignments_size(), 1);
 }
 
+TEST_F(SchedulerCheckpointTest, ReadAheadThatIsLostWithTheCoordinatorIsAssignedAgain) {
+  pb::JobSpec spec = state_.get_spec();
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->mutable_split_unit_counts()->Resize(10, 8);
+  const auto make_report = [](protocol::UnitRange units) {
+    pb::WorkerReport report;
+    report.mutable_input()->set_read_depth(1);
+    pb::HeldUnits::UnpreparedRange& range = *report.mutable_input()->add_unprepared_ranges();
+    range.set_begin(units.begin);
+    range.set_end(units.end);
+    return report;
+  };
+  for (const int failover_count : {1, 2}) {
+    SCOPED_TRACE(failover_count);
+    state_ = make_running_job(spec);
+    start_term(/*worker_count=*/2);
+    second_report_ = make_report({48, 56});
+    send_report_after(100ms, make_report({0, 8}));
+    second_report_.reset();
+    for (int index = 0; index < failover_count; ++index) {
+      log_counters_after(100ms);
+      start_term(/*worker_count=*/1);
+    }
+    for (int step = 0; step < 20 && effects_.updates[1].assignments().empty(); ++step)
+      send_report_after(100ms, make_report({0, 8}));
+    ASSERT_EQ(effects_.updates[1].assignments_size(), 1);
+    EXPECT_EQ(effects_.updates[1].assignments(0).begin(), 48);
+    EXPECT_EQ(effects_.updates[1].assignments(0).end(), 56);
+  }
+}
+
 TEST_F(SchedulerCheckpointTest, OutageTimeoutContinuesAfterAFailover) {
   start_term(/*worker_count=*/1);
   ASSERT_FALSE(fail_attempts_for(15s));
