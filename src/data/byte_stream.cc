@@ -228,6 +228,10 @@ pb::ByteStreamState ByteStream::save_state() const {
   return state;
 }
 
+bool ByteStream::is_zstd() const {
+  return dynamic_cast<const ZstdDecompressor*>(decompressor_.get()) != nullptr;
+}
+
 bool ByteStream::precedes(const pb::ByteStreamState& state) const {
   const pb::ByteStreamState own_state = save_state();
   return own_state.compression() == pb::ByteStreamState::ZSTD &&

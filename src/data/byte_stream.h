@@ -34,6 +34,7 @@ class ByteStream {
   bool precedes(const pb::ByteStreamState& state) const;
 
   bool is_compressed() const { return decompressor_ != nullptr; }
+  bool is_zstd() const;
 
   // Returns the number of stored bytes that have been consumed.
   uint64_t get_stored_offset() const { return next_offset_ - input_.size(); }

@@ -20,7 +20,8 @@ uint64_t hash_file(const pb::InputFile& file) {
       fmt::format("{} {} {}", file.location(), file.byte_count(), file.end_position()));
 }
 
-SeekIndex::SeekIndex(const SeekHint& hint) {
+SeekIndex::SeekIndex(const SeekHint& hint, bool allows_standby_decoder)
+    : allows_standby_decoder_(allows_standby_decoder) {
   if (hint.size() <= kHeaderWordCount) return;
   const std::string_view bytes(reinterpret_cast<const char*>(&hint[kHeaderWordCount]),
                                std::min(hint[1], (hint.size() - kHeaderWordCount) * kWordSize));

@@ -22,7 +22,10 @@ class SeekIndex {
   using Point = std::shared_ptr<const pb::SeekPoint>;
 
   // Ignores a hint of another format, and points that this process cannot resume from.
-  explicit SeekIndex(const SeekHint& hint = {});
+  explicit SeekIndex(const SeekHint& hint = {}, bool allows_standby_decoder = false);
+
+  // Returns whether another worker decodes up to the points that are slow to resume from.
+  bool allows_standby_decoder() const { return allows_standby_decoder_; }
 
   // Returns the file's last point at or before row_index, or null.
   Point find_point(uint64_t file_hash, uint64_t row_index) const;
@@ -37,6 +40,7 @@ class SeekIndex {
  private:
   using Points = std::map<std::pair<uint64_t, uint64_t>, Point>;  // By file hash and row index.
 
+  const bool allows_standby_decoder_;
   mutable std::mutex mutex_;
   Points points_;
   Points used_points_;

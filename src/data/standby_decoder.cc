@@ -1,12 +1,15 @@
 #include "data/standby_decoder.h"
 
+#include "data/paced_source.h"
 #include "data/seek_index.h"
 
 namespace spotps::data {
 namespace {
 
 constexpr uint64_t kStepSize = 4 << 20;  // Of text. take_stream waits for at most one step.
-constexpr uint64_t kRequestSize = 2 << 20;
+// More than the reader's, so that a standby that lags gets the larger share of a common link.
+constexpr uint64_t kRequestCount = 2 * PacedSource::kMaxFollowedRequestCount;
+constexpr uint64_t kMinRequestSize = 64 << 10;
 
 }  // namespace
 
@@ -25,8 +28,10 @@ Status StandbyDecoder::advance_to(const pb::ByteStreamState& state) {
     const uint64_t text_offset = stream_ ? stream_->save_state().skipped_byte_count() : 0;
     if (text_offset == state.skipped_byte_count()) break;
     const uint64_t offset = stream_ ? stream_->get_stored_offset() : state.stored_offset();
-    const uint64_t end = offset + buffer_->get_prefetch_capacity();
-    source_->prefetch_ranges({{offset, end - end % kRequestSize}});
+    const uint64_t size =
+        std::max(buffer_->get_prefetch_capacity() / kRequestCount, kMinRequestSize);
+    for (uint64_t index = offset / size; index < offset / size + kRequestCount; ++index)
+      source_->prefetch_ranges({{std::max(index * size, offset), (index + 1) * size}});
     pb::ByteStreamState step = state;
     step.set_skipped_byte_count(std::min(text_offset + kStepSize, state.skipped_byte_count()));
     ASSIGN_OR_RETURN(stream_, ByteStream::resume(file_, *source_, step, std::move(stream_)));

@@ -154,10 +154,9 @@ def limit_total_rate(storage_server, bytes_per_second):
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a standby gets less of a shared link than the reader, and lags")
+@pytest.mark.parametrize("worker_options", [[], ["--input-memory-mib", 32]])
 def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
-        server, start_job):  # noqa: F811
+        server, start_job, worker_options):  # noqa: F811
     generator = random.Random(1)
     server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
         f"{row % 2} {row}:1 # {generator.randbytes(200).hex()}{'x' * 1600}\n".encode()
@@ -165,7 +164,7 @@ def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
     train = start_job("--order", "time", "--unit-size", 1000)
     limit_total_rate(server, 4e6)
     workers = {f"worker-{index}": train.start_workers(
-        1, "--name", f"worker-{index}", "--input-memory-mib", 32)[0] for index in range(3)}
+        1, "--name", f"worker-{index}", *worker_options)[0] for index in range(3)}
     status = train.wait_for_status(lambda status: status["progress_fraction"] > 0.75)
     reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
     workers[reader["name"]].kill()

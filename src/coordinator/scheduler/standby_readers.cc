@@ -75,7 +75,14 @@ void Scheduler::send_standby_hint(UnitIndex split_end, const pb::HeldUnits::Seek
   const auto is_other_standby = [&](const auto& reader) {
     return reader.first != holder_id && !workers_.at(reader.first).is_draining;
   };
-  if (readers.size() < kMaxStandbyCount && std::ranges::none_of(readers, is_other_standby)) {
+  // A new decoder starts at the frame's first byte, which would delay a takeover on a shared link.
+  const ReadState* read = workers_.at(holder_id).find_read({index, index + 1});
+  const bool is_taking_over = hint.standby_need() == pb::HeldUnits::STANDBY_DECODER &&
+                              readers.contains(holder_id) && read != nullptr &&
+                              read->units.begin == index &&
+                              now_ - read->assigned_at < rpc::kReassignmentDeadline;
+  if (readers.size() < kMaxStandbyCount && !is_taking_over &&
+      std::ranges::none_of(readers, is_other_standby)) {
     if (const WorkerState* worker = choose_standby_reader(holder_id)) readers[worker->id] = -1;
   }
   const bool holds_whole_split = open_units_.get_ranges(holder_id).find(split_end - 1) != nullptr;

@@ -46,6 +46,7 @@ class ChunkStream {
   Result<TextChunk> read_chunk();
 
   uint64_t get_stored_offset() const { return stream_->get_stored_offset(); }
+  bool is_zstd() const { return stream_->is_zstd(); }
 
  private:
   ChunkStream(const pb::InputFile& file, std::unique_ptr<ByteStream> stream, RowDelimiter delimiter)

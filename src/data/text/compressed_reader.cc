@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "data/paced_source.h"
 #include "data/seek_index.h"
 #include "data/standby_decoder.h"
 #include "data/stored_batch.h"
@@ -17,6 +18,7 @@ constexpr uint64_t kEndOfFile = UINT64_MAX;  // As a row index.
 constexpr uint64_t kTailDivisor = 20;
 // A pass from a seek point requests this much at a time, once it has used the estimated bytes.
 constexpr uint64_t kReadAheadSize = 2 << 20;
+constexpr uint64_t kMinPacedFileSize = 32 << 20;
 
 RowDelimiter make_file_delimiter(const OpenFile& file) {
   return make_row_delimiter(
@@ -81,7 +83,7 @@ class CompressedReader final : public FileReader {
       ASSIGN_OR_RETURN(const uint64_t row, find_row(ranges[0].begin));
       first_point = find_point(row);
     }
-    prefetch_bytes(claim_start_offset(first_point));
+    start_prefetch(first_point);
     return {};
   }
 
@@ -173,6 +175,7 @@ class CompressedReader final : public FileReader {
     point->set_file_hash(file_hash_);
     point->set_row_index(pass_.row_count);
     point->set_bad_row_count(pass_.bad_row_count);
+    if (paced_source_) paced_source_->set_has_standby(point->stream().is_slow_to_resume());
     pass_.point = std::move(point);
     pass_.is_point_used = false;
     pass_.text_size = 0;
@@ -189,6 +192,22 @@ class CompressedReader final : public FileReader {
     return standby_stream_ ? standby_stream_->get_stored_offset() : point->stream().stored_offset();
   }
 
+  // Paces a pass from point, which may be null, if a standby may have to follow it.
+  void start_prefetch(const SeekIndex::Point& point) {
+    const uint64_t offset = claim_start_offset(point);
+    is_paced_ = has_seek_points() && file_.options.seek_index->allows_standby_decoder() &&
+                file_.entry.byte_count() >= kMinPacedFileSize && byte_ranges_.size() == 1 &&
+                (!point || standby_stream_);
+    if (!is_paced_) return prefetch_bytes(offset);
+    pass_ = {};
+    paced_source_.emplace(*file_.source, object_store::ByteRange{offset, byte_ranges_[0].end});
+    paced_source_->prefetch_from(offset);
+  }
+
+  object_store::ByteSource& get_source() {
+    return is_paced_ && paced_source_ ? *paced_source_ : *file_.source;
+  }
+
   void prefetch_bytes(uint64_t min_offset) {
     for (const auto [begin, end] : byte_ranges_)
       file_.source->prefetch_ranges({{std::max(begin, min_offset), end}});
@@ -200,7 +219,7 @@ class CompressedReader final : public FileReader {
              .is_resumed = true,
              .point = point};
     prefetch_next_bytes(claim_start_offset(point));
-    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::resume(file_.entry, *file_.source, *point,
+    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::resume(file_.entry, get_source(), *point,
                                                        delimiter_, std::move(standby_stream_)));
     return {};
   }
@@ -212,11 +231,13 @@ class CompressedReader final : public FileReader {
   // Starts at the last seek point before row, or else at the file's start.
   Status start_pass(uint64_t row) {
     const SeekIndex::Point point = find_point(row);
-    prefetch_bytes(claim_start_offset(point));
+    start_prefetch(point);
     if (point) return resume_pass(point);
     pass_ = {};
-    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
+    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, get_source(),
                                                      file_.entry.data_offset(), delimiter_));
+    // Only the first bytes show that the file needs no standby decoder.
+    if (is_paced_ && !pass_.stream->is_zstd()) prefetch_bytes(0);
     return {};
   }
 
@@ -250,6 +271,8 @@ class CompressedReader final : public FileReader {
   TextDecoder decoder_;
   std::vector<object_store::ByteRange> byte_ranges_ = {{0, UINT64_MAX}};  // To be prefetched.
   std::unique_ptr<ByteStream> standby_stream_;  // Until the next pass starts.
+  std::optional<PacedSource> paced_source_;
+  bool is_paced_ = false;  // Of the next pass.
   Pass pass_;
   std::optional<uint64_t> row_count_;
   std::vector<uint32_t> row_offsets_;
