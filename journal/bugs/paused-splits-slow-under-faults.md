@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the independent check of histories (K27, K37)
-- **Test:** `tests/cluster/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_history.py::test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time` (likewise), `tests/cluster/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
-- **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a slow or repeatedly lost read can take over 10 s to replace. So can a read beyond the window that is lost together with the active coordinator.
+- **Test:** `tests/cluster/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_history.py::test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time` (likewise), `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReadAheadThatIsLostWithTheCoordinatorIsAssignedAgain`, `tests/cluster/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
+- **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a slow or repeatedly lost read can take over 10 s to replace.
 
 `tools/check-history --scenarios paused_splits` had reassignments of 10.4 s and 76 s. With
 [urgent units](aborted-run-prepared-last.md), its shuffled run, with the bound 1, still did not end in 400 s.
@@ -27,12 +27,12 @@ The bound 3 passed once.
 The bound 0, in time order, failed two of three runs: five and three requests on a slow link were not repeated in 13 s, while
 the oldest unit never waited over 5 s. Only the second run was examined. Its requests show that the slow link was not the
 cause. They read ahead for clock 2 before clock 0 had begun. Their worker was killed within 0.2 s, and the active coordinator
-was paused 0.07 s after that. Assignments are not logged, so the next coordinator cannot tell such units from ones that were
-never assigned. They are not urgent, and it assigns them in input order: after 13.1 s, which was 13 s before their clock
-began. No unit waited for them.
+was paused 0.07 s after that. Assignments were not logged, so the next coordinator could not tell such units from ones that were
+never assigned. It assigned them in input order: after 13.1 s, which was 13 s before their clock began.
 
-That is still open, and the checker is unchanged. It would take logged assignments: gaps between the units that workers hold do
-not show the loss, because these were the last assigned ones.
+The scheduler's checkpoint now lists the assigned ranges, and is logged at the tick after each new assignment. One second after the
+last rejoin, the next coordinator treats those that no worker has reported as interrupted reads. An assignment does not wait for that
+record, so one that is lost with its worker before the record is durable is still read in input order.
 
 **Cost:** up to two more reads of an aborted run's assignment, 20 ms before a scan that takes other rows along, and no
-assignment in the first 0.5 s after a failover.
+assignment in the first 0.5 s after a failover. A job with splits logs up to 50 counter records a second instead of one.

@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (expected to fail; with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
-- **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby lags, as when the workers share a link that limits the job.
+- **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
+- **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby has a slower link than the reader.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
 of 7.8 GB. A reader now records a point every 64 MiB of text: the row, bad row and line counts, and the decompressor's
@@ -20,17 +20,23 @@ zstd cannot export its state, and its window of megabytes would not fit a hint. 
 decompress, or 256 MiB, the standby decompresses it up to each hint, without parsing. It gets the split's lost units
 and backups, whose reader continues that decompressor.
 
-**Still open:** without a second worker the frame is read from its start, and a standby that lags must first read the rest.
 A tester of this fix let three workers share 4 MB/s for a frame of 80 MiB, and lost the reader at 75%. Commits stopped for
-22 to 29 s (30 s in 0.3.0), and for 5 to 10 s with 4 MB/s for each worker. The standby starts later than the reader and gets
-less of the link, so its lag grows: it has one request in flight, and the reader three. After a takeover, the next standby
-starts at byte 0 and takes half of the link.
+22 to 29 s (30 s in 0.3.0), and for 5 to 10 s with 4 MB/s for each worker. The standby's lag grew, because it had one request in
+flight, and the reader three. After a takeover, the next standby started at byte 0 and took half of the link.
 
 With 4 MiB more of prefetch, the standby kept pace, and the tester's script stopped for 10.2 s (one run). But the job without a
-fault took 43 s instead of 29 s, and a reader with more input memory has a deeper prefetch again, so that change was not kept. A
-bound needs a reader that waits for its standby, and a next standby that waits for the takeover.
+fault took 43 s instead of 29 s, and a reader with more input memory has a deeper prefetch again, so that change was not kept.
+
+Now the reader of a zstd file of 32 MiB or more prefetches only what arrives in 1.5 s, and at most 8 requests once its frame has a standby.
+The standby has 16, so it gets the larger share while it lags. The next standby starts after the takeover's first commit, or after 10 s.
+In the test, ten commits followed the loss within 3.9 s with the default memory, and 4.6 s with 32 MiB (one run each). The reader does not
+wait for its standby, since one worker with a slow link would then delay a job without any fault.
+
+**Still open:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
 
 The gzip test's first object had 21 MB of text, less than one interval; it now has 200 MB and the same limit.
 
 **Cost:** such a zstd frame is downloaded and decompressed twice, or three times if its split is cut into parts, with 32 MiB and a
-decoder on the standby. A gzip hint of some tens of KB passes twice through the coordinator for each 64 MiB of text.
+decoder on the standby. A job that a shared link limits takes longer by that factor. A compressed file of 32 MiB or more starts with a
+prefetch of 4 MiB, which costs gzip one round trip, and zstd several.
+A gzip hint of some tens of KB passes twice through the coordinator for each 64 MiB of text.

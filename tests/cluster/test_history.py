@@ -28,8 +28,6 @@ def check_paused_splits(staleness_bound, directory):
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to 400 s")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a new coordinator does not know a lost worker's assignments")
 def test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time(tmp_path):
     check_paused_splits(0, tmp_path)
 

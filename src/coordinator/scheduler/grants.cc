@@ -224,6 +224,7 @@ void Scheduler::grant_attempt(WorkerState& worker, UnitRange units, bool is_rese
   if (worker.attempts.empty()) worker.progressed_at = now_;
   worker.attempts.push_back({.id = attempt_id,
                              .units = units,
+                             .had_prior_attempt = !run.attempt_ids.empty(),
                              .prior_attempt_count = run.attempt_ids.size(),
                              .is_retry = run.retry.is_retry,
                              .is_reserved = is_reserved,

@@ -258,11 +258,13 @@ pb::JobCounters Scheduler::take_counters(base::TimePoint now) {
 
 // Coordinators share no clock, so the workers tell when the previous one was last heard.
 void Scheduler::record_rejoin(const pb::WorkerHello& hello) {
+  const base::Duration silence = convert_milliseconds(hello.coordinator_silence_ms());
+  // After a short failover, no other worker follows the only one.
+  if (trainer_count_ > 1 || missing_worker_count_ != 1 || silence > rpc::kReassignmentDeadline)
+    outage_seen_at_ = now_;
   if (missing_worker_count_ > 0) --missing_worker_count_;
-  outage_seen_at_ = now_;
   rejoin_deadline_ = std::min(now_, started_at_ + kMaxFailoverDuration) + kSuspicionTimeout;
-  const base::Duration outage_time =
-      convert_milliseconds(hello.coordinator_silence_ms()) - (now_ - started_at_);
+  const base::Duration outage_time = silence - (now_ - started_at_);
   if (outage_time > base::Duration{0})
     outage_time_ = std::min(outage_time, outage_time_.value_or(outage_time));
 }
@@ -388,7 +390,7 @@ void Scheduler::erase_worker(WorkerState& worker) {
 
 void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& report) {
   worker.has_aborted_attempt = false;
-  worker.aborted_computations.clear();
+  const bool had_aborted_computation = !std::exchange(worker.aborted_computations, {}).empty();
   for (const auto& reported_attempt : report.attempts()) {
     if (AttemptState* attempt = worker.find_attempt(reported_attempt.attempt_id())) {
       update_attempt(worker, *attempt, reported_attempt);
@@ -404,6 +406,7 @@ void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& rep
            .inactive_time = std::chrono::microseconds(reported_attempt.inactive_us())});
     }
   }
+  if (had_aborted_computation && !worker.has_aborted_attempt) worker.progressed_at = now_;
   // The grant was lost, or the report of its release was.
   for (size_t index = worker.attempts.size(); index-- > 0;) {
     const AttemptState& attempt = worker.attempts[index];

@@ -260,6 +260,7 @@ class Scheduler {
   base::TimePoint get_next_check_time(const WorkerState& worker) const;
   void request_server_probes();
   void record_silence(WorkerState& worker);
+  size_t count_prior_attempts(const AttemptState& attempt);
   void check_worker(WorkerState& worker);
   void update_stall(WorkerState& worker, bool has_missed_deadline);
   void check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
@@ -342,7 +343,8 @@ class Scheduler {
   // After a failover, workers have until then to report the units that they hold.
   base::TimePoint assignments_start_at_;
   uint32_t rejoined_count_ = 0;  // trainer_count_ when that was last postponed.
-  // Assigned by earlier coordinators. Those that no worker has reported by rejoin_deadline_ are lost.
+  // Assigned by earlier coordinators. Those that no worker has reported by rejoin_deadline_ are
+  // lost.
   protocol::RangeSet inherited_assignments_;
   std::optional<base::TimePoint> rejoin_deadline_;  // Unset until a worker rejoins.
   bool has_unlogged_assignments_ = false;

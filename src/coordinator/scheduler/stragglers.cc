@@ -94,6 +94,17 @@ base::TimePoint Scheduler::get_next_check_time(const WorkerState& worker) const 
   return check_time;
 }
 
+// Counts the earlier live attempts whose delay suggests that the units are slow on every worker.
+// That of a silent worker does not, nor does a wait for a server that attempt does not share.
+size_t Scheduler::count_prior_attempts(const AttemptState& attempt) {
+  return std::ranges::count_if(runs_.at(attempt.units.begin).attempt_ids, [&](const auto prior_id) {
+    WorkerState& worker = workers_.at(leases_.at(prior_id).worker_id);
+    const bool is_cut_off = worker.has_unresponsive_server && !attempt.is_blocked() &&
+                            worker.find_attempt(prior_id)->is_blocked();
+    return prior_id < attempt.id && !worker.is_silent && !is_cut_off;
+  });
+}
+
 void Scheduler::check_worker(WorkerState& worker) {
   bool has_missed_deadline = false;
   for (size_t index = 0; index < worker.attempts.size();) {
@@ -111,6 +122,7 @@ void Scheduler::check_worker(WorkerState& worker) {
     } else if (!attempt.isolated_since || *attempt.isolated_since < attempt.blocked_since) {
       attempt.isolated_since = now_;
     }
+    if (attempt.is_backup()) attempt.prior_attempt_count = count_prior_attempts(attempt);
     const Prediction prediction = timing_.predict_finish(worker, attempt, now_);
     has_missed_deadline |= prediction.misses_deadline && !prediction.is_uncertain;
     // An attempt that has not started is moved, which repeats no work.
@@ -175,7 +187,7 @@ void Scheduler::check_running_attempt(const WorkerState& worker, AttemptState& a
   const auto get_time_to_block = [&] {
     // A unit whose backup is late too is probably slow everywhere.
     const bool is_cut_off = worker.has_unresponsive_server && !preferred_worker_ids_.empty();
-    if (attempt.is_backup() && !is_cut_off) return Prediction::kInfinite;
+    if (attempt.prior_attempt_count > 0 && !is_cut_off) return Prediction::kInfinite;
     // A load unit that is pushing waits for servers, to whose load a backup only adds.
     if (is_loading()) {
       return attempt.phase == pb::ATTEMPT_COMPUTING && has_idle_worker() ? base::Duration{0}
@@ -384,7 +396,10 @@ void Scheduler::check_for_hung_attempts() {
     for (const AttemptState& attempt : worker.attempts) {
       const bool is_behind_aborted =
           attempt.phase == pb::ATTEMPT_QUEUED && !worker.aborted_computations.empty();
-      if (attempt.is_reserved || is_behind_aborted) continue;
+      // It shows nothing about the unit. is_waiting_for_outage decides whether to wait for it.
+      const bool is_cut_off =
+          attempt.is_blocked() && now_ - attempt.blocked_since > options_.outage_timeout;
+      if (attempt.is_reserved || is_behind_aborted || is_cut_off) continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(
           {.units = attempt.units,

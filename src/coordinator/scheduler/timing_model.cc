@@ -41,6 +41,15 @@ base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_at
          (1 << std::min(prior_attempt_count, kMaxDoublingCount));
 }
 
+// Returns whether queued attempts wait for no other, so that no unit's length explains their delay.
+bool is_stalled_between_units(const WorkerState& worker, base::TimePoint now) {
+  return now - worker.progressed_at > rpc::kReassignmentDeadline / 2 &&
+         !worker.has_aborted_attempt &&
+         std::ranges::all_of(worker.attempts, [](const AttemptState& attempt) {
+           return attempt.phase == pb::ATTEMPT_QUEUED;
+         });
+}
+
 double get_ratio(base::Duration duration, base::Duration typical_duration) {
   return std::min<double>(
       base::to_seconds(duration + 1ms) / base::to_seconds(typical_duration + 1ms),
@@ -214,9 +223,11 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
     prediction.is_uncertain = compute_times_.is_empty();
     overrun = now - prediction.delayed_since - expected_time;
     prediction.misses_deadline =
-        overrun > get_max_overrun(compute_times_, attempt.prior_attempt_count);
-    prediction.is_overdue = attempt.phase == pb::ATTEMPT_COMPUTING && !attempt.is_backup() &&
-                            !prediction.is_uncertain && overdue_fraction_ <= kMaxOverdueFraction &&
+        overrun > get_max_overrun(compute_times_, attempt.prior_attempt_count) ||
+        is_stalled_between_units(worker, now);
+    prediction.is_overdue = attempt.phase == pb::ATTEMPT_COMPUTING &&
+                            attempt.prior_attempt_count == 0 && !prediction.is_uncertain &&
+                            overdue_fraction_ <= kMaxOverdueFraction &&
                             is_overdue(compute_time, expected_time);
     // Without an expected time, only the deadline can be missed.
     if (prediction.is_uncertain && !prediction.misses_deadline) overrun = kZero;

@@ -33,7 +33,8 @@ struct WorkerFailures;
 struct AttemptState {
   protocol::AttemptId id = 0;
   protocol::UnitRange units;
-  size_t prior_attempt_count = 0;  // The unit's other live attempts at the grant.
+  bool had_prior_attempt = false;  // The unit had another live attempt at the grant.
+  size_t prior_attempt_count = 0;  // See Scheduler::count_prior_attempts.
   bool is_retry = false;           // The unit has had another attempt.
   bool is_late = false;            // needs_backup was true at the last tick.
   // It is queued behind a long computation, and moves to any worker that is free sooner.
@@ -51,7 +52,7 @@ struct AttemptState {
   std::optional<base::TimePoint> isolated_since;
   std::optional<base::TimePoint> recalled_at;
 
-  bool is_backup() const { return prior_attempt_count > 0; }
+  bool is_backup() const { return had_prior_attempt; }
   bool is_blocked() const { return phase == pb::ATTEMPT_PULLING || phase == pb::ATTEMPT_PUSHING; }
 
   base::Duration get_compute_time(base::TimePoint now) const {

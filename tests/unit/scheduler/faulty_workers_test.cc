@@ -84,6 +84,74 @@ TEST(FaultyWorkersTest, RetryGoesToAnIdleNewWorkerWhileProvenOnesAreBusy) {
   EXPECT_EQ(start_seconds.size(), 2);
 }
 
+TEST(FaultyWorkersTest, HungBackupOfASilentWorkersUnitIsReplacedInTime) {
+  FleetSimulation fleet({.worker_count = 7,
+                         .partition_count = 8,
+                         .get_unit_time = [](protocol::UnitId) { return 2s; }});
+  fleet.get_worker(6).speed = 0.3;
+  fleet.run_for(30s);
+  std::optional<protocol::UnitId> lost_unit;
+  std::vector<double> start_seconds;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (!lost_unit) lost_unit = unit;
+    if (unit != lost_unit) return;
+    start_seconds.push_back(fleet.get_elapsed_seconds());
+    if (start_seconds.size() == 1) fleet.schedule(500ms, [&] { worker.is_silent = true; });
+    if (start_seconds.size() == 2) worker.speed = 0;
+  };
+  fleet.run_for(60s);
+  ASSERT_GE(start_seconds.size(), 3);
+  EXPECT_LT(start_seconds[2] - start_seconds[1], 10);
+}
+
+TEST(FaultyWorkersTest, UnitsOfAWorkerThatStallsBetweenUnitsMoveInTime) {
+  for (const base::Duration unit_time : {1s, 4s}) {
+    for (const bool prepares_runs : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s units, prepares_runs {}", unit_time / 1s, prepares_runs));
+      FleetOptions options{.worker_count = kHealthyWorkerCount,
+                           .partition_count = 8,
+                           .get_unit_time = [&](protocol::UnitId) { return unit_time; },
+                           .uses_cpu = false};
+      options.scheduling.set_prepares_runs(prepares_runs);
+      FleetSimulation fleet(options);
+      fleet.get_worker(7).speed = 0.3;
+      fleet.run_for(10 * unit_time);
+      fleet.take_measurements();
+      fleet.get_worker(0).starts_attempts = false;
+      std::map<protocol::UnitId, double> grant_seconds;  // Of its units that have not started.
+      fleet.on_computation = [&](Worker&, protocol::UnitId unit) { grant_seconds.erase(unit); };
+      double max_wait_seconds = 0;
+      for (int step = 0; step < 1000; ++step) {
+        for (const Worker::Attempt& attempt : fleet.get_worker(0).attempts) {
+          if (attempt.phase == pb::ATTEMPT_QUEUED)
+            grant_seconds.try_emplace(attempt.unit, fleet.get_elapsed_seconds());
+        }
+        fleet.run_for(100ms);
+        for (const auto& [unit, seconds] : grant_seconds)
+          max_wait_seconds = std::max(max_wait_seconds, fleet.get_elapsed_seconds() - seconds);
+      }
+      EXPECT_GT(max_wait_seconds, 0);
+      EXPECT_LT(max_wait_seconds, 9.8);
+      EXPECT_EQ(fleet.take_measurements().counters.reassignment_count(), 1);
+
+      const uint64_t unit_count = fleet.get_worker(0).committed_unit_count;
+      fleet.get_worker(0).starts_attempts = true;
+      fleet.run_for(100s);
+      EXPECT_GT(fleet.get_worker(0).committed_unit_count, unit_count);
+    }
+  }
+}
+
+TEST(FaultyWorkersTest, BackupThatReachesNoServerPreventsNoPauseForAHungUnit) {
+  FleetSimulation fleet(
+      {.worker_count = 2, .partition_count = 4, .reports_unresponsive_servers = true});
+  for (const size_t index : {0, 1}) fleet.get_worker(index).hung_unit = {5, 0};
+  fleet.run_for(30s);
+  fleet.add_worker().reaches_servers = false;
+  fleet.run_for(700s);
+  EXPECT_THAT(fleet.get_failure_reason().value_or(""), HasSubstr("hangs"));
+}
+
 FleetOptions make_options_with_pulls(uint32_t staleness_bound, base::Duration unit_time) {
   return {.worker_count = 6,
           .partition_count = 6,

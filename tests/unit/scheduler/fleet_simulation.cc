@@ -325,6 +325,7 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
 }
 
 void FleetSimulation::start_next_attempt(Worker& worker) {
+  if (!worker.starts_attempts) return;
   Worker::Attempt* next_attempt = nullptr;
   uint32_t busy_count = 0;
   for (Worker::Attempt& attempt : worker.attempts) {

@@ -66,6 +66,7 @@ class FleetSimulation {
   struct Worker {
     double speed = 1;                           // 0 hangs the compute thread.
     std::optional<protocol::UnitId> hung_unit;  // Hangs only the thread that computes it.
+    bool starts_attempts = true;                // false stalls it between two units.
     bool is_silent = false;
     bool reaches_servers = true;
     base::Duration pull_delay{0};

@@ -236,6 +236,14 @@ TEST_F(SchedulerCheckpointTest, WorkerThatHasNeverReachedAServerPreventsNoPause)
   EXPECT_TRUE(hang_attempts_for(110s));
 }
 
+TEST_F(SchedulerCheckpointTest, RepeatedFailoversDoNotPostponeThePauseForTheOnlyWorker) {
+  start_term(/*worker_count=*/1, /*known_term=*/0);
+  for (base::Duration elapsed_time = 80s; elapsed_time < 101s; elapsed_time += 7s) {
+    EXPECT_EQ(continue_hang(elapsed_time, elapsed_time + 7s), elapsed_time == 94s);
+    start_term(/*worker_count=*/1, /*known_term=*/1, /*coordinator_silence=*/1s);
+  }
+}
+
 TEST_F(SchedulerCheckpointTest, OnlyWorkerThatHangsPausesTheJobWhileGrantsWaitForServers) {
   start_term(/*worker_count=*/1);
   scheduler_->set_pause_reason("waiting for servers");
