@@ -204,3 +204,18 @@ def test_first_push_of_a_large_adam_module_fits_the_request_limit(start_train):
     train.kill()  # The size is checked at the call, so no server has to store the rows.
     unit.start_push()
     assert unit.has_ended()
+
+
+def test_promoted_buffer_is_rounded_to_its_stored_type(tmp_path):
+    values = torch.tensor([0.1, 1e-60, -torch.inf, torch.nan], dtype=torch.float64)
+    model = train_module(make_module(mean=torch.ones(4)), tmp_path / "out",
+                         lambda module: setattr(module, "mean", values.clone()))
+    assert_equal(load_module(model, make_module(mean=torch.ones(4))).mean, values.float())
+
+
+@pytest.mark.parametrize("initial_value, value", [(0.0, 1e300), (0, 0.5)])
+def test_buffer_value_outside_its_stored_type_is_refused(tmp_path, initial_value, value):
+    tensor = torch.tensor(value, dtype=torch.float64)
+    with pytest.raises(ValueError, match="buffer 'mean' has float64 values that do not fit"):
+        train_module(make_module(mean=torch.tensor(initial_value)), tmp_path / "out",
+                     lambda module: setattr(module, "mean", tensor))

@@ -91,6 +91,21 @@ def test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalizati
                    compute_gradients)
 
 
+def test_placeholder_adds_nothing_to_a_penalty_of_standard_deviations(tmp_path):
+    embedding = spotps_torch.Embedding("embedding", 4)
+
+    def compute_gradients(unit):
+        with spotps_torch.train_unit(embedding, unit):
+            (parameter,) = embedding.parameters()
+            penalty = parameter.std() + parameter.std(0).sum() + parameter.std(1).sum()
+            assert penalty == 0
+            (embedding(torch.arange(5)).sum() + penalty).backward()
+            assert parameter.grad.isfinite().all()
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(embedding), 1, 3), tmp_path / "out",
+                   compute_gradients)
+
+
 @pytest.mark.xfail(strict=True, raises=RuntimeError,
                    reason="journal/bugs/zero-placeholder-nan-gradient.md")
 def test_state_loads_into_a_module_without_the_embedding():

@@ -34,6 +34,15 @@ class Dense(TableModule):
 
     _layout: DenseLayout
     _pulled_buffers: dict[str, bytes]
+    # The defaults also apply to an instance that an earlier release pickled without them.
+    _optimizer = "muon"
+    _options: dict[str, float | str] = {}
+    _job: JobInfo | None = None
+    _has_read_header = False
+    _initial_buffer_rows: Values | None = None
+    _has_loaded_model = False
+    # Set while the unit has to initialize the table. Takes the indexes of the buffer rows.
+    _initialize_table: Callable[[NDArray[Any]], None] | None = None
 
     def __init__(self, table: str, module: torch.nn.Module, *, optimizer: str = "muon",
                  **options: float | str) -> None:
@@ -41,12 +50,6 @@ class Dense(TableModule):
         self.module = module
         self._optimizer = optimizer
         self._options = options
-        self._job: JobInfo | None = None
-        self._has_read_header = False
-        self._initial_buffer_rows: Values | None = None
-        self._has_loaded_model = False
-        # Set while the unit has to initialize the table. Takes the indexes of the buffer rows.
-        self._initialize_table: Callable[[NDArray[Any]], None] | None = None
 
     def forward(self, *arguments: Any, **keyword_arguments: Any) -> Any:
         self._get_source()

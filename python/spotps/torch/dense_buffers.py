@@ -129,7 +129,7 @@ class BufferLayout:
         rows = np.full((len(self.keys), self._dimension), fill_value, np.float32)
         for name, tensor in buffers.items():
             positions = self._positions[name]
-            rows.reshape(-1)[positions] = encode_groups(self._convert_exactly(name, tensor),
+            rows.reshape(-1)[positions] = encode_groups(self._convert_to_stored_type(name, tensor),
                                                         positions.shape[1])
         return rows
 
@@ -139,13 +139,21 @@ class BufferLayout:
             array = decode_groups(rows.take(self._positions[name]), self.dtypes[name])
             tensor.detach().copy_(torch.from_numpy(array[:self._sizes[name]]).view(tensor.shape))
 
-    def _convert_exactly(self, name: str, tensor: torch.Tensor) -> NDArray[Any]:
+    def _convert_to_stored_type(self, name: str, tensor: torch.Tensor) -> NDArray[Any]:
         array = convert_buffer(name, tensor)
         if len(array) != self._sizes[name]:
             raise ValueError(f"buffer {name!r} has {len(array)} values; expected the "
                              f"{self._sizes[name]} that its table stores")
-        stored_array = array.astype(self.dtypes[name], copy=False)
-        if stored_array is not array and not np.array_equal(stored_array, array, equal_nan=True):
+        if array.dtype == self.dtypes[name]:
+            return array
+        with np.errstate(all="ignore"):
+            stored_array = array.astype(self.dtypes[name])
+        if array.dtype.kind == stored_array.dtype.kind and array.dtype.kind in "fc":
+            # Arithmetic has promoted the buffer. Rounding is allowed, but not overflow.
+            is_preserved = np.array_equal(np.isfinite(stored_array), np.isfinite(array))
+        else:
+            is_preserved = np.array_equal(stored_array, array, equal_nan=True)
+        if not is_preserved:
             raise ValueError(f"buffer {name!r} has {array.dtype} values that do not fit "
                              f"{stored_array.dtype}, which its table stores")
         return stored_array

@@ -33,10 +33,14 @@ class Lookup:
 class SparseModule(TableModule):
     """dimension, optimizer and options define the table for make_tables, as in spotps.Table.
 
-    A parameter of one unused value stands for the rows, which are trained only while it requires a
+    A parameter of unused values stands for the rows, which are trained only while it requires a
     gradient.
     """
 
+    # The defaults also apply to an instance that an earlier release pickled without them.
+    _dimension: int | None = None
+    _optimizer = "damped-adagrad"
+    _options: dict[str, Any] = {}
     _gradients: RowGradients | None = None
 
     def __init__(self, table: str, dimension: int | None = None, *,
@@ -49,7 +53,7 @@ class SparseModule(TableModule):
         self._add_placeholder()
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        super().__setstate__(state)
+        super().__setstate__({"_lookups": [], **state})
         if PLACEHOLDER_NAME not in self._parameters:  # Pickled by an earlier release.
             self._add_placeholder()
 
@@ -120,8 +124,8 @@ class SparseModule(TableModule):
         return self._gradients.track_rows(id(lookup), output)
 
     def _add_placeholder(self) -> None:
-        # Initializers such as xavier_uniform_ require two dimensions, and max and mean one value.
-        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.zeros(1, 1)))
+        # Initializers such as xavier_uniform_ require two dimensions, and std two values in each.
+        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.zeros(2, 2)))
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *arguments: Any) -> None:
         # The state of an earlier release has no placeholder.
@@ -134,6 +138,8 @@ class Embedding(SparseModule):
 
     The ID padding_idx gives zeros, and has no row in the table.
     """
+
+    padding_idx: int | None = None  # For an instance that 0.1.0 pickled.
 
     def __init__(self, table: str, dimension: int | None = None, *, padding_idx: int | None = None,
                  **options: Any) -> None:
