@@ -73,6 +73,7 @@ Status check_output_is_not_input(const ConvertOptions& options) {
 Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
                                         const std::string& scratch_directory) {
   data::InputOptions input = options.input;
+  input.listings = std::make_shared<data::Listings>();
   if (!options.model_directory.empty()) {
     ASSIGN_OR_RETURN(const auto metadata, models::read_model_metadata(options.model_directory));
     input.model_schema = metadata.input_schema();

@@ -10,8 +10,10 @@
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
+#include "submit/init_model.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
+#include "submit/mount_watchdog.h"
 
 namespace spotps::cli {
 namespace {
@@ -25,27 +27,36 @@ struct SubmitOptions {
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
+Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::JobReply& job) {
+  return submit::make_resumed_spec(command, job.spec(), job.phase() == pb::PHASE_SEALED);
+}
+
 // A new job is planned while no coordinator answers. Its errors count only once it is known that
 // the cluster has no job to resume.
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   submit::RunOptions first_contact = command.run;
   first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
   Result<pb::JobReply> job = submit::fetch_latest_job(first_contact);
-  std::optional<Result<pb::JobSpec>> new_spec;
-  if (!job.ok()) {
-    new_spec = submit::make_new_spec(command);
-    if (!new_spec->ok()) {
+  if (job.ok() && protocol::is_unfinished(job->phase())) return resume_spec(command, *job);
+  while (true) {
+    submit::RunOptions run = command.run;
+    const Status selection_status = submit::select_last_init_model(run);
+    Result<pb::JobSpec> spec =
+        selection_status.ok() ? submit::plan_command({command.job, run, command.scratch_directory})
+                              : selection_status;
+    if (job.ok() && (!spec.ok() || run.init_model_pattern.empty())) return spec;
+    if (!spec.ok()) {
       spdlog::warn("{}; waiting for a coordinator, which may have a job to resume",
-                   new_spec->status().message());
+                   spec.status().message());
     }
     job = submit::fetch_latest_job(command.run);
     RETURN_IF_ERROR(job.status());
+    if (protocol::is_unfinished(job->phase())) return resume_spec(command, *job);
+    if (!spec.ok()) return spec;
+    // Another job may have published its model during the planning.
+    ASSIGN_OR_RETURN(const bool is_current, submit::has_last_init_model(run));
+    if (is_current) return spec;
   }
-  if (protocol::is_unfinished(job->phase())) {
-    return submit::make_resumed_spec(command, job->spec(), job->phase() == pb::PHASE_SEALED);
-  }
-  if (new_spec) return *std::move(new_spec);
-  return submit::make_new_spec(command);
 }
 
 Status submit_job(const SubmitOptions& options) {
@@ -55,6 +66,9 @@ Status submit_job(const SubmitOptions& options) {
   object_store::set_outage_timeout(
       std::chrono::duration_cast<std::chrono::milliseconds>(run.outage_timeout));
   RETURN_IF_ERROR(submit::resolve_output(run));
+  // The blocked thread cannot return. The job is kept, as after a kill.
+  run.on_hung_output = [](const Status& error) { std::_Exit(report_error("submit", error)); };
+  std::optional<submit::MountWatchdog> watchdog(std::in_place, run);
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
@@ -65,10 +79,9 @@ Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;
   run.on_status = [&](const pb::JobStatus& status) {
+    watchdog.reset();  // The training needs no output, and the export has its own watchdog.
     has_ended = !protocol::is_unfinished(status.phase());
   };
-  // The blocked thread cannot return. The job stays sealed, as after a kill.
-  run.on_hung_output = [](const Status& error) { std::_Exit(report_error("submit", error)); };
   Status status = submit::run_job(run, spec);
   if (status.ok() || has_ended) {
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(scratch_directory));

@@ -70,6 +70,7 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
                  object_store::redact_location(*actual), object_store::redact_location(*given));
   }
   std::vector<pb::InputFile> files;
+  Listings new_listings;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = locations[index];
     if (location.starts_with(kSyntheticPrefix)) {
@@ -81,13 +82,15 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
                      is_listed ? options.listings->at(location) : list_input_files(location));
     if (options.listing_filter) options.listing_filter(location, matches);
     if (matches.empty()) return make_error(ErrorCode::kNotFound, "no file matches {}", location);
-    return base::Completion([&, matches = std::move(matches)]() mutable {
+    return base::Completion([&, is_listed, matches = std::move(matches)]() mutable {
+      if (options.listings && !is_listed) new_listings[location] = matches;
       std::ranges::move(matches, std::back_inserter(files));
       return Status();
     });
   };
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
                                           count_listing_threads(options.locations), list_location));
+  if (!new_listings.empty()) options.listings->merge(new_listings);
   remove_duplicate_files(files);
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());

@@ -33,7 +33,7 @@ struct InputOptions {
   bool uses_field_indexes = false;
   // Applies with is_scoring and LABEL_IGNORED.
   pb::WeightDetection weight_detection = {};
-  // If not null, it may hold the files of locations that have just been listed.
+  // If not null, it caches the files of each location, so that every pass reads the same ones.
   std::shared_ptr<Listings> listings = nullptr;
   // Otherwise locations in text order, as a shell expands a pattern, are read in name order.
   bool keeps_location_order = false;

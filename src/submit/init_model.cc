@@ -98,6 +98,12 @@ Status select_last_init_model(RunOptions& options) {
   return {};
 }
 
+Result<bool> has_last_init_model(const RunOptions& options) {
+  if (options.init_model_pattern.empty()) return true;
+  ASSIGN_OR_RETURN(const std::vector<std::string> models, list_published_models(options));
+  return options.init_model_directory == (models.empty() ? "" : models.front());
+}
+
 Result<std::string> locate_planned_init_model(const RunOptions& options, const pb::JobSpec& spec) {
   std::vector<std::string> models = {options.init_model_directory};
   if (!options.init_model_pattern.empty()) {

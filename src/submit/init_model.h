@@ -20,6 +20,9 @@ bool has_warm_start(const pb::JobSpec& spec);
 // the first of a series and has no warm start.
 Status select_last_init_model(RunOptions& options);
 
+// Returns whether select_last_init_model would still select options.init_model_directory.
+Result<bool> has_last_init_model(const RunOptions& options);
+
 // Returns the model that spec was planned with, although a later one may have been published since.
 // Requires has_warm_start(spec).
 Result<std::string> locate_planned_init_model(const RunOptions& options, const pb::JobSpec& spec);

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <deque>
+#include <filesystem>
 #include <set>
 #include <tuple>
 
@@ -105,6 +106,28 @@ Result<bool> has_same_contents(const pb::InputFile& stored_file, const pb::Input
   return !get_selecting_query(stored_file.location()).empty() && !data::lacks_version(file);
 }
 
+Result<std::vector<pb::InputFile>> list_location_files(const data::InputOptions& input,
+                                                       const std::string& location) {
+  if (input.listings && input.listings->contains(location)) return input.listings->at(location);
+  return list_remaining_files(location);
+}
+
+// Returns what a move preserves. A NAME=VALUE directory is a column of the file's rows.
+std::string get_move_key(const pb::InputFile& file) {
+  const std::filesystem::path path = file.location();
+  std::string key = fmt::format("{}/{}", file.byte_count(), path.filename().string());
+  for (const std::filesystem::path& name : path.parent_path()) {
+    if (name.native().find('=') != std::string::npos) key += "/" + name.native();
+  }
+  return key;
+}
+
+bool has_bytes_at(pb::InputFile file, const std::string& path) {
+  file.set_location(path);
+  file.clear_version();  // Equal times of two files must not replace the comparison of the hashes.
+  return data::check_local_file(file).ok();
+}
+
 }  // namespace
 
 void add_rowless_files(const data::InputOptions& input, pb::Workload& workload) {
@@ -192,6 +215,43 @@ Status adopt_equivalent_urls(const std::vector<std::string>& locations,
   return {};
 }
 
+void adopt_moved_files(const data::InputOptions& input, const std::vector<pb::InputFile*>& files) {
+  std::map<std::string, pb::InputFile*> unnamed_files;
+  std::set<std::string> stored_identities;
+  for (pb::InputFile* file : files) {
+    const std::string& identity =
+        *stored_identities.insert(identify_location(file->location())).first;
+    const bool has_hash = file->content_hash() != 0 || !file->segment_hashes().empty();
+    if (has_hash && file->sample_time_ms() == 0) unnamed_files[identity] = file;
+  }
+  if (unnamed_files.empty()) return;
+  std::multimap<std::string, pb::InputFile> new_files;
+  for (const std::string& location : input.locations) {
+    if (object_store::is_url(location)) continue;
+    const auto listing = list_location_files(input, location);
+    if (!listing.ok()) return;  // The comparison of the commands reports it.
+    for (const pb::InputFile& file : *listing) {
+      const std::string identity = identify_location(file.location());
+      unnamed_files.erase(identity);
+      if (stored_identities.insert(identity).second) new_files.emplace(get_move_key(file), file);
+    }
+  }
+  std::vector<std::pair<pb::InputFile*, pb::InputFile>> moves;
+  for (const auto& unnamed_file : unnamed_files) {
+    pb::InputFile* file = unnamed_file.second;
+    const auto [begin, end] = new_files.equal_range(get_move_key(*file));
+    const auto match = std::find_if(begin, end, [&](const auto& entry) {
+      return has_bytes_at(*file, entry.second.location());
+    });
+    if (match == end) return;
+    moves.emplace_back(file, new_files.extract(match).mapped());
+  }
+  for (const auto& [file, moved_file] : moves) {
+    file->set_location(moved_file.location());
+    file->set_version(moved_file.version());
+  }
+}
+
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest) {
   if (file.byte_count() == 0) return false;
   const auto source = data::open_input_file(file);
@@ -211,10 +271,7 @@ Result<std::vector<pb::InputFile>> list_command_files(const JobCommand& command,
   }
   std::vector<pb::InputFile> listed_files;
   for (const std::string& location : command.job.input.locations) {
-    const auto& listings = command.job.input.listings;
-    const Result<std::vector<pb::InputFile>> files = listings && listings->contains(location)
-                                                         ? listings->at(location)
-                                                         : list_remaining_files(location);
+    const auto files = list_location_files(command.job.input, location);
     // The job's own signature shows that the command is not a later night's.
     if (is_expired_url(location, files.status()) && stored_locations.contains(location)) continue;
     if (!files.ok()) return make_unverified_input_error(spec, files.status());
@@ -242,10 +299,11 @@ bool names_stored_urls(const JobCommand& command, const pb::Workload& workload) 
 
 bool has_same_files(const pb::Manifest& left, const pb::Manifest& right) {
   const auto collect_versions = [](const pb::Manifest& manifest) {
+    std::vector<pb::InputFile> files;
+    for (const pb::InputFile& file : manifest.files()) files.push_back(data::get_source_file(file));
+    data::remove_duplicate_files(files);  // Releases before 0.4.0 kept each path of a file.
     std::multiset<FileVersion> versions;
-    for (const pb::InputFile& file : manifest.files()) {
-      versions.insert(identify_version(data::get_source_file(file)));
-    }
+    for (const pb::InputFile& file : files) versions.insert(identify_version(file));
     return versions;
   };
   return !left.files().empty() && collect_versions(left) == collect_versions(right);

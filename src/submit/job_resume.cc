@@ -62,6 +62,9 @@ Result<Settings> describe_requested_settings(const JobCommand& command, bool is_
     ASSIGN_OR_RETURN(const pb::JobSpec new_spec, make_new_spec(command));
     ASSIGN_OR_RETURN(const pb::Workload new_workload, models::parse_workload(new_spec.workload()));
     settings = new_spec.settings();
+    // Releases differ in what they inherit from the same model.
+    remove_inherited_settings(settings);
+    add_inherited_settings(stored_spec, settings);
     if (workload.manifest().has_synthetic() ||
         has_same_format(command.job, workload, new_workload)) {
       keep_setting("format");
@@ -124,18 +127,21 @@ Status store_url_content_hashes(const RunOptions& run, pb::Workload& workload) {
   return add_url_content_hashes(files, run.stop_token);
 }
 
-Status renew_unknown_signatures(const JobCommand& command, pb::Workload& workload) {
-  const RunOptions& run = command.run;
-  RETURN_IF_ERROR(
-      adopt_equivalent_urls(run.validation_paths, list_validation_files(workload), run.stop_token));
-  return adopt_equivalent_urls(command.job.input.locations, list_data_files(workload),
-                               run.stop_token);
+Status adopt_equivalent_locations(const JobCommand& command, pb::Workload& workload) {
+  const auto adopt_locations = [&](const data::InputOptions& input,
+                                   const std::vector<pb::InputFile*>& files) {
+    adopt_moved_files(input, files);
+    return adopt_equivalent_urls(input.locations, files, command.run.stop_token);
+  };
+  RETURN_IF_ERROR(adopt_locations({.locations = command.run.validation_paths},
+                                  list_validation_files(workload)));
+  return adopt_locations(command.job.input, list_data_files(workload));
 }
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                 bool is_sealed) {
   ASSIGN_OR_RETURN(pb::Workload workload, recover_workload(command, stored_spec, is_sealed));
-  RETURN_IF_ERROR(renew_unknown_signatures(command, workload));
+  RETURN_IF_ERROR(adopt_equivalent_locations(command, workload));
   ASSIGN_OR_RETURN(const bool is_own_command, match_own_command(command, stored_spec, workload));
   if (is_own_command) RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec, workload));
   pb::JobSpec requested_spec;

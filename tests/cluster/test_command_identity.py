@@ -129,6 +129,81 @@ def test_urls_of_which_one_has_no_rows_are_resumed(storage, cluster, make_argume
     assert read_key_counts(tmp_path / "out") == {0: 10, 2: 20}
 
 
+def test_night_continues_the_model_that_is_published_during_its_planning(storage, cluster,
+                                                                         tmp_path):
+    def make_night(day):
+        storage.put_object(f"/day-{day}", make_rows(day))
+        return ["--model", "integer", "--data", f"{storage.url}/day-{day}", "--init-model",
+                tmp_path / "models/*/model", "--output", tmp_path / f"models/{day}"]
+
+    cluster.run_job(*make_night(1)).wait_for_success()
+    # The listing, which reads one byte, precedes the selection of the model.
+    storage.select_request_fault = barrier = RequestBarrier(
+        lambda request: request.path == "/day-3" and request.headers["Range"] != "bytes=0-0")
+    last_night = cluster.start_submitter(*make_night(3))
+    barrier.wait_for_request()
+    cluster.run_job(*make_night(2)).wait_for_success()
+    barrier.release_requests()
+    cluster.start_worker()
+    last_night.wait_for_success()
+    assert read_key_counts(tmp_path / "models/3") == {1: 10, 2: 10, 3: 10}
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
+@pytest.mark.parametrize("is_moved_back", [False, True])
+def test_moved_input_resumes_the_job(cluster, make_arguments, tmp_path, encode, is_moved_back):
+    directory = write_parts(tmp_path / "input", [10, 20], encode)
+    cluster.abandon_job(*make_arguments(directory))
+    for name in ["moved", "input"][:1 + is_moved_back]:
+        directory = directory.rename(tmp_path / name)
+        submitter = cluster.start_submitter(*make_arguments(directory))
+        wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
+        assert submitter.is_running()
+        submitter.kill()
+    cluster.run_job(*make_arguments(directory)).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10, 1: 20}
+
+
+@pytest.mark.parametrize("directory_name, key", [("moved/day=1", 2), ("day=2", 1)])
+def test_file_with_other_rows_or_partitions_has_not_been_moved(cluster, make_arguments, tmp_path,
+                                                               directory_name, key):
+    for name, row_key in [("day=1", 1), (directory_name, key)]:
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "part").write_bytes(make_rows(row_key))
+    cluster.seal_job(*make_arguments(tmp_path / "day=1"))
+    assert cluster.run_submitter(*make_arguments(tmp_path / directory_name)).wait_for_exit() == 6
+
+
+def test_job_with_two_paths_of_a_file_finishes_with_another_output(cluster, tmp_path):
+    """Release 0.3.0 has planned such jobs."""
+    directory = write_parts(tmp_path / "input", [10], encode=bytes)
+    shutil.copy2(directory / "part-0", directory / "link")
+    arguments = ["--model", "integer", "--data", directory, "--output"]
+    cluster.seal_job(*arguments, tmp_path / "out")
+    (directory / "link").unlink()
+    (directory / "link").symlink_to("part-0")
+    cluster.run_submitter(*arguments, tmp_path / "other").wait_for_success()
+
+
+def test_job_that_has_inherited_less_finishes_with_another_output(cluster, tmp_path):
+    """Release 0.2.0 has not recorded what a warm start inherits."""
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--data", tmp_path / "input", "--epochs", 1]
+    cluster.run_job(*arguments, "--admission-count", 2, "--output",
+                    tmp_path / "initial").wait_for_success()
+    manifest_path = tmp_path / "initial" / "model" / "model.json"
+    manifest_text = manifest_path.read_text()
+    manifest = json.loads(manifest_text)
+    del manifest["checksum"], manifest["job_settings"]["admission-count"]
+    manifest_path.write_text(json.dumps(manifest))
+    arguments += ["--init-model", manifest_path.parent, "--output"]
+    cluster.seal_job(*arguments, tmp_path / "out")
+    manifest_path.write_text(manifest_text)
+    arguments.append(tmp_path / "other")
+    assert cluster.run_submitter(*arguments, "--admission-count", 3).wait_for_exit() == 6
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
 def test_file_without_rows_is_not_a_new_file(cluster, make_arguments, tmp_path):
     arguments = make_arguments(write_parts(tmp_path / "input", [10, 0, 20]))
     cluster.seal_job(*arguments)
@@ -564,6 +639,16 @@ def test_submitter_gives_up_on_a_hung_output(start_hung_export, cluster, make_ar
         assert f"has not answered a read for {seconds} s" in submitter.read_log()
     cluster.run_submitter(*make_arguments(tmp_path / "input")).wait_for_success()
     assert read_key_counts(tmp_path / "out") == {0: 10}
+
+
+def test_submitter_gives_up_on_an_output_that_hangs_during_the_planning(
+        cluster, fault_environment, make_arguments, tmp_path):
+    (tmp_path / "hang-mount").touch()
+    submitter = cluster.start_submitter(*make_arguments(write_parts(tmp_path / "input", [10])),
+                                        "--outage-timeout-seconds", 3,
+                                        environment=fault_environment)
+    assert submitter.wait_for_exit(timeout_seconds=60) == 1
+    assert "has not answered a read for 3 s" in submitter.read_log()
 
 
 def test_export_that_makes_progress_does_not_time_out(
