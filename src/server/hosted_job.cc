@@ -82,6 +82,7 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   storage_.run_maintenance(disk_server_count);
   pulls_.check_all_pulls();
   retained_pulls_.drop_decided_attempts(log_);
+  stages_.drop_decided_attempts();
   snapshots_.release_idle_sessions();
   exports_.run_maintenance();
 

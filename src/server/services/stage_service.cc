@@ -61,6 +61,10 @@ Status StageService::handle_request(const Request& request) {
     return {};
   }
   const StageKey key(header.attempt_id(), header.map_version());
+  if (durable_stages_.contains(key)) {
+    send_outcome(requester, pb::StageReply::DURABLE);
+    return {};
+  }
   const auto entry = pending_stages_.find(key);
   const bool is_repeat = entry != pending_stages_.end();
   const bool omits_keys = !header.keyless_shards().empty();
@@ -90,6 +94,11 @@ Status StageService::handle_request(const Request& request) {
   return {};
 }
 
+void StageService::drop_decided_attempts() {
+  const RetainedLog& log = replicas_.get_log();
+  absl::erase_if(durable_stages_, [&](StageKey key) { return log.is_decided(key.first); });
+}
+
 void StageService::start_validation(StageKey key, base::Buffer payload,
                                     std::vector<protocol::Slice> pulled_slices) {
   context_.get_compute_pool().submit_task(
@@ -109,6 +118,7 @@ void StageService::write_stage(StageKey key, base::Buffer payload,
   wal_.append_entry({key.first, std::move(payload), log.get_entry(log.get_last_index()).position},
                     [this, &log, key, stage = std::move(stage)](SegmentNumber segment) {
                       replicas_.add_stage(key.first, {stage, segment});
+                      durable_stages_.insert(key);
                       finish_stage(key, log.is_decided(key.first) ? pb::StageReply::DECIDED
                                                                   : pb::StageReply::DURABLE);
                     });

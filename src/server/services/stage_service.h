@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -21,6 +22,9 @@ class StageService {
   // Returns an error, without replying, if the request contradicts a pending one. Invalid contents
   // are refused later. Requires that the server's map is at least as new as the request's.
   Status handle_request(const Request& request);
+
+  // Call it periodically.
+  void drop_decided_attempts();
 
  private:
   struct Requester {
@@ -50,6 +54,9 @@ class StageService {
   WriteAheadLog& wal_;
   // Stages that are being validated or written. A repeated request waits for the same write.
   absl::flat_hash_map<StageKey, PendingStage> pending_stages_;
+  // Stages that were acknowledged. A repeat follows a timeout, so writing one again would add load
+  // to a saturated disk, and put its push behind later ones.
+  absl::flat_hash_set<StageKey> durable_stages_;
 };
 
 }  // namespace spotps::server

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/slice.h"
+#include "server/storage/wal_directory.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps::server {
@@ -74,6 +75,21 @@ TEST_F(RetainedPullsTest, RepeatWithKeysDuringTheWriteIsAppliedOnce) {
   commit_attempt(attempt_id_);
   start_server();
   EXPECT_EQ(pull_latest_value(), 7);
+}
+
+TEST_F(RetainedPullsTest, RepeatsDuringAndAfterTheWriteAreNotWrittenAgain) {
+  start_server();
+  ASSERT_TRUE(pull_key(attempt_id_, kKey));
+  is_disk_paused_ = true;
+  send_keyless_stage(attempt_id_, 7);
+  const uint64_t request_id = send_stage(attempt_id_, 7);
+  is_disk_paused_ = false;
+  run_for({});
+  EXPECT_EQ(find_stage_outcome(request_id), pb::StageReply::DURABLE);
+  EXPECT_EQ(find_stage_outcome(send_stage(attempt_id_, 7)), pb::StageReply::DURABLE);
+  const WalDirectory wal(base::get_posix_file_system(), get_job_directory(),
+                         state_.get_spec().job_id());
+  EXPECT_EQ(wal.read_segment(1)->size(), 1);
 }
 
 TEST_F(RetainedPullsTest, RetainsUpToTheLimitAndDropsDecidedAttempts) {
