@@ -20,8 +20,9 @@ constexpr size_t kPlainServerIndex = 4;  // Its machine has no coordinator.
 // Pulls and updates kKeysPerUnit rows in each unit.
 class LoadWorker {
  public:
-  LoadWorker(SimulatedCluster& cluster, const std::string& name)
+  LoadWorker(SimulatedCluster& cluster, const std::string& name, uint64_t key_count)
       : simulator_(cluster.simulator),
+        key_count_(key_count),
         process_(simulator_, name),
         session_({.coordinators = {cluster.coordinators[0].name, cluster.coordinators[1].name,
                                    cluster.coordinators[2].name},
@@ -36,7 +37,7 @@ class LoadWorker {
     const std::optional<client::Grant> grant =
         keys_.empty() ? session_.start_next_attempt() : std::nullopt;
     if (!grant) return;
-    const uint64_t first_key = simulator_.draw_integer(0, kKeyCount);
+    const uint64_t first_key = simulator_.draw_integer(0, key_count_);
     while (keys_.size() < kKeysPerUnit) keys_.push_back(base::mix64(first_key + keys_.size()));
     session_.pull(grant->attempt_id,
                   client::PullPlan::create(layout_, kWeightTable, keys_)->encode_reads(),
@@ -57,6 +58,7 @@ class LoadWorker {
   }
 
   Simulator& simulator_;
+  const uint64_t key_count_;
   SimulatedProcess process_;
   client::WorkerSession session_;
   const client::JobLayout layout_;
@@ -84,7 +86,9 @@ struct Throughput {
 
 class LoadedClusterTest : public testing::Test {
  protected:
-  LoadedClusterTest() {
+  explicit LoadedClusterTest(const ClusterShape& shape = make_shape(),
+                             uint64_t key_count = kKeyCount)
+      : cluster(simulator, shape) {
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("", std::make_shared<TimedLogSink>(simulator)));
     spdlog::set_level(std::getenv("SPOTPS_TRACE_SIMULATION") ? spdlog::level::info
@@ -92,7 +96,7 @@ class LoadedClusterTest : public testing::Test {
     EXPECT_TRUE(cluster.start_job());
     simulator.run_for(1s);
     while (workers.size() < kWorkerCount)
-      workers.emplace_back(cluster, fmt::format("load{}", workers.size()));
+      workers.emplace_back(cluster, fmt::format("load{}", workers.size()), key_count);
     simulator.run_for(10s);
     const Host& server = cluster.servers.front();
     const Link& link = cluster.network.links[server.name];
@@ -190,7 +194,7 @@ class LoadedClusterTest : public testing::Test {
   Simulator simulator{GTEST_FLAG_GET(shuffle)
                           ? static_cast<uint64_t>(testing::UnitTest::GetInstance()->random_seed())
                           : 1};
-  SimulatedCluster cluster{simulator, make_shape()};
+  SimulatedCluster cluster;
   std::deque<LoadWorker> workers;
   double normal_rate = 1;
   double link_bytes_per_second = 0;
@@ -373,6 +377,42 @@ TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailov
   EXPECT_GE(measure_throughput(20s).relative_rate, 0.9);
   EXPECT_EQ(count_replicas(slow_server), 4);
   EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version);
+  expect_no_running_server_lost();
+}
+
+// Each server's periodic checkpoints take about 10 s.
+class LargeCheckpointTest : public LoadedClusterTest {
+ protected:
+  LargeCheckpointTest() : LoadedClusterTest(make_large_shape(), /*key_count=*/2'000'000) {
+    set_link_utilization(0.1);
+  }
+
+  static ClusterShape make_large_shape() {
+    ClusterShape shape = make_shape();
+    shape.server_options.checkpoint_wal_bytes = 512 << 20;
+    shape.server_options.wal_segment_bytes = shape.server_options.snapshot_chunk_bytes = 1 << 20;
+    return shape;
+  }
+
+  // Each disk is speed_ratio times as fast as the previous one.
+  void limit_disks(double speed_ratio) {
+    double bytes_per_second = disk_bytes_per_second;
+    for (Host& server : cluster.servers) {
+      server.disk->write_bytes_per_second = bytes_per_second;
+      bytes_per_second *= speed_ratio;
+    }
+  }
+};
+
+TEST_F(LargeCheckpointTest, EvictsNoServerOfEqualDisks) {
+  limit_disks(/*speed_ratio=*/1);
+  measure_throughput(60s);
+  expect_no_running_server_lost();
+}
+
+TEST_F(LargeCheckpointTest, EvictsNoServerOfSimilarDisks) {
+  limit_disks(/*speed_ratio=*/1.05);
+  measure_throughput(60s);
   expect_no_running_server_lost();
 }
 

@@ -330,9 +330,8 @@ void ReplicaManager::update_shares() {
   std::vector<ServerObservation> observations;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = observations.size();
-    const base::Duration delay =
-        std::max<base::Duration>({server.silence_duration, server.log_delay,
-                                  std::chrono::milliseconds(server.report.sync_stall_ms())});
+    const base::Duration disk_stall = std::chrono::milliseconds(server.report.sync_stall_ms());
+    const base::Duration delay = std::max({server.silence_duration, server.log_delay, disk_stall});
     const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
     const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
     const bool is_delaying = 5 * waiting_worker_count > reports.busy_worker_count;
@@ -347,7 +346,8 @@ void ReplicaManager::update_shares() {
                             .is_punctual = delay < rpc::kLateHeartbeatDelay,
                             .is_blocking = is_serving && (is_late || is_overloaded),
                             .is_delaying = is_serving && is_delaying,
-                            .cannot_copy = has_unreachable_source(server_id)});
+                            .cannot_copy = has_unreachable_source(server_id),
+                            .disk_stall = disk_stall});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),

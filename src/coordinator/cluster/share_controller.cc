@@ -21,6 +21,11 @@ constexpr double kToleratedRateWhileCopying = 0.25;
 constexpr double kMinTrialGain = 1 + kFirstShare / 2;
 // Of the time for which a server delays workers.
 constexpr double kToleratedStallFraction = 0.01;
+// The checkpoints of healthy servers stall their WALs for times that differ by up to this factor.
+constexpr int kMaxCommonStallRatio = 2;
+// A disk whose stall is common may be hung all the same, so it only gets a longer timeout.
+constexpr double kCommonStallWeight =
+    1.0 * rpc::kNodeTimeout / (rpc::kNodeTimeout + rpc::kMaxTimeoutExtension);
 
 // 1, 4, 16 and 64 times the node timeout.
 base::Duration get_probation(int fault_count) {
@@ -53,6 +58,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     uint64_t committed_unit_count, base::TimePoint now) {
   const Interval interval = make_interval(map, observations, committed_unit_count, now);
   const bool is_first_update = servers_.empty();
+  record_disk_stalls(observations);
   std::vector<Reduction> reductions;
   for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
     const ServerObservation& observation = observations[server_id];
@@ -81,7 +87,9 @@ std::vector<ShareController::Reduction> ShareController::update(
     } else if (observation.cannot_copy && interval.has_spare_machine) {
       add_fault(server, kMaxFaultCount);
       reductions.push_back({server_id, "is evicted: it cannot copy replicas from other servers"});
-    } else if (auto description = reduce_share(server, observation, interval)) {
+    } else if (auto description =
+                   reduce_share(server, observation, interval,
+                                compute_blame_weight(map, observations, server_id))) {
       reductions.push_back({server_id, *std::move(description)});
     }
     if (server.is_lost || observation.is_blocking || !observation.is_punctual)
@@ -134,6 +142,43 @@ ShareController::Interval ShareController::make_interval(
   return interval;
 }
 
+void ShareController::record_disk_stalls(std::span<const ServerObservation> observations) {
+  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+    Server& server = servers_[server_id];
+    if (observations[server_id].disk_stall >= rpc::kLateHeartbeatDelay) {
+      server.disk_stall_time = update_time_;
+      server.max_disk_stall = std::max(server.max_disk_stall, observations[server_id].disk_stall);
+    } else if (update_time_ - server.disk_stall_time >= rpc::kReassignmentDeadline) {
+      server.max_disk_stall = kZero;
+    }
+  }
+}
+
+// Returns the fraction of the job's lost time that the server is charged with. All servers start
+// their periodic checkpoints together, and the job waits for the last to finish.
+double ShareController::compute_blame_weight(const pb::ShardMap& map,
+                                             std::span<const ServerObservation> observations,
+                                             protocol::ServerId server_id) const {
+  const Server& server = servers_[server_id];
+  // Workers' reports lag behind the end of a stall.
+  if (server.max_disk_stall == kZero || update_time_ - server.disk_stall_time >= rpc::kNodeTimeout)
+    return 1;
+  const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
+  const base::Duration min_equal_stall =
+      std::max(observations[server_id].disk_stall - rpc::kNodeTimeout, rpc::kLateHeartbeatDelay);
+  const auto has_equal_stall = [&](auto id) {
+    return observations[id].disk_stall >= min_equal_stall;
+  };
+  if (2 * count_machines(map, observations, has_equal_stall) > machine_count) return 0;
+  const auto had_similar_stall = [&](auto id) {
+    return id < servers_.size() &&
+           kMaxCommonStallRatio * servers_[id].max_disk_stall >= server.max_disk_stall;
+  };
+  return 2 * count_machines(map, observations, had_similar_stall) > machine_count
+             ? kCommonStallWeight
+             : 1;
+}
+
 void ShareController::add_fault(Server& server, int min_fault_count) const {
   server.fault_count = std::clamp(server.fault_count + 1, min_fault_count, kMaxFaultCount);
   server.fault_time = update_time_;
@@ -144,12 +189,14 @@ void ShareController::add_fault(Server& server, int min_fault_count) const {
 // A queue at a saturated server delays workers too, but leaves no gaps between its heartbeats.
 bool ShareController::detect_intermittent_fault(Server& server,
                                                 const ServerObservation& observation,
-                                                const Interval& interval) const {
+                                                const Interval& interval,
+                                                double blame_weight) const {
   const bool is_comparable = interval.is_fully_synced && interval.has_enough_healthy_machines;
   const bool is_delaying = is_comparable && observation.is_delaying;
   server.delay_duration =
       std::max(kZero, server.delay_duration + (is_delaying ? 1 : -1) * interval.duration);
-  if (is_comparable && !observation.is_punctual) server.stall_duration += interval.duration;
+  if (is_comparable && !observation.is_punctual && blame_weight == 1)
+    server.stall_duration += interval.duration;
   server.missing_unit_count +=
       normal_rate_ / kMinTrialGain * base::to_seconds(interval.duration) - interval.unit_count;
   if (server.delay_duration == kZero) {
@@ -164,7 +211,8 @@ bool ShareController::detect_intermittent_fault(Server& server,
 
 std::optional<std::string> ShareController::reduce_share(Server& server,
                                                          const ServerObservation& observation,
-                                                         const Interval& interval) {
+                                                         const Interval& interval,
+                                                         double blame_weight) {
   const bool is_outlier = observation.is_blocking && interval.has_outliers_only;
   // Workers notice an intermittent fault only for a part of the time that it costs.
   if (is_outlier) server.blame_end_time = update_time_ + rpc::kWorkerHeartbeatInterval;
@@ -176,7 +224,8 @@ std::optional<std::string> ShareController::reduce_share(Server& server,
   // bounded.
   const double useful_seconds = std::min(interval.unit_count / std::max(tolerated_rate, 1e-9),
                                          2 * base::to_seconds(interval.duration));
-  const base::Duration lost_time = interval.duration - base::from_seconds(useful_seconds);
+  base::Duration lost_time = interval.duration - base::from_seconds(useful_seconds);
+  if (lost_time > kZero) lost_time = base::scale_duration(lost_time, blame_weight);
   server.lost_job_time =
       std::max(kZero, server.lost_job_time +
                           (is_blamed ? lost_time : std::min(lost_time, -interval.duration / 10)));
@@ -192,7 +241,7 @@ std::optional<std::string> ShareController::reduce_share(Server& server,
     return "is evicted: it sends heartbeats, but the job waits for it";
   }
   // normal_rate_ may include this fault's cost, and a smaller share would not lower that cost.
-  if (detect_intermittent_fault(server, observation, interval)) {
+  if (detect_intermittent_fault(server, observation, interval, blame_weight)) {
     rate_before_trial_eviction_ = get_unbiased_rate();
     add_fault(server, 2);
     return "is evicted: it stalls intermittently, and workers wait for it";

@@ -22,6 +22,7 @@ struct ServerObservation {
   bool is_delaying = false;
   // It finds no source for a replica, although that shard has a synced replica on a live server.
   bool cannot_copy = false;
+  base::Duration disk_stall{};  // The age of its oldest unfinished WAL write.
 };
 
 // Decides, from measurements, which share of an even number of replicas each server should hold.
@@ -32,8 +33,9 @@ struct ServerObservation {
 // grows with each fault, the share doubles in steps. A server that is the bottleneck for long,
 // without any drop in the rate, loses a quarter of its share, and that is repeated only if it
 // raised the rate. If it delays workers and also stalls, which a queue does not explain, it loses
-// its whole share, on the same condition or if the rate has dropped. See
-// journal/degraded-servers.md. Performs no I/O.
+// its whole share, on the same condition or if the rate has dropped. A disk that stalls no worse
+// than most have recently done, as during checkpoints, gets the longer timeout of a shared silence.
+// See journal/degraded-servers.md. Performs no I/O.
 class ShareController {
  public:
   struct Reduction {
@@ -88,6 +90,8 @@ class ShareController {
     base::Duration delay_duration{};  // The time with is_delaying, less the time without.
     base::Duration stall_duration{};  // The time without is_punctual since delay_duration was 0.
     double missing_unit_count = 0;    // Since then, beyond the gain that justifies a trial.
+    base::TimePoint disk_stall_time;  // When a WAL write was last overdue.
+    base::Duration max_disk_stall{};  // Reset a while after disk_stall_time.
   };
 
   // What one update knows of the whole job.
@@ -104,11 +108,15 @@ class ShareController {
 
   Interval make_interval(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                          uint64_t committed_unit_count, base::TimePoint now);
+  void record_disk_stalls(std::span<const ServerObservation> observations);
+  double compute_blame_weight(const pb::ShardMap& map,
+                              std::span<const ServerObservation> observations,
+                              protocol::ServerId server_id) const;
   void add_fault(Server& server, int min_fault_count) const;
   std::optional<std::string> reduce_share(Server& server, const ServerObservation& observation,
-                                          const Interval& interval);
+                                          const Interval& interval, double blame_weight);
   bool detect_intermittent_fault(Server& server, const ServerObservation& observation,
-                                 const Interval& interval) const;
+                                 const Interval& interval, double blame_weight) const;
   void restore_share(Server& server, const Interval& interval) const;
   void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
   void update_normal_rate(const Interval& interval);

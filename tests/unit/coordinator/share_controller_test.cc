@@ -33,6 +33,23 @@ class ShareControllerTest : public testing::Test {
     return reduction_count;
   }
 
+  // The first server_count servers finish no WAL write, and no unit commits.
+  size_t stall_disks(size_t server_count, base::Duration duration) {
+    size_t reduction_count = 0;
+    const bool is_outlier = server_count < servers.size();
+    std::fill(servers.begin() + server_count, servers.end(), ServerObservation());
+    for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
+      for (ServerObservation& server : std::span(servers).first(server_count)) {
+        server = {.is_punctual = false,
+                  .is_blocking = is_outlier,
+                  .is_delaying = is_outlier,
+                  .disk_stall = server.disk_stall + 100ms};
+      }
+      reduction_count += run_for(100ms, 0);
+    }
+    return reduction_count;
+  }
+
   TestMap test{7, 1, 28};
   std::vector<ServerObservation> servers{7};
   base::TimePoint now;
@@ -113,6 +130,43 @@ TEST_F(ShareControllerTest, NoSecondServerIsEvictedWhileMostHeartbeatsAreIrregul
 TEST_F(ShareControllerTest, NoneIsEvictedWhenMostServersBlock) {
   for (size_t index = 0; index < 4; ++index) servers[index].is_blocking = true;
   EXPECT_EQ(run_for(1min, 0), 0);
+}
+
+TEST_F(ShareControllerTest, TheLastServersToFinishTheirCheckpointsAreNotEvicted) {
+  for (int checkpoint_count = 0; checkpoint_count < 5; ++checkpoint_count) {
+    EXPECT_EQ(stall_disks(7, 4s), 0);
+    EXPECT_EQ(stall_disks(2, 3500ms), 0);
+    std::ranges::fill(servers, ServerObservation());
+    EXPECT_EQ(run_for(1min), 0);
+  }
+}
+
+TEST_F(ShareControllerTest, NoneIsEvictedWhileAllDisksStallEqually) {
+  EXPECT_EQ(stall_disks(7, 2s), 0);
+  servers[2].is_blocking = true;
+  run_for(20s, 0);
+  EXPECT_FALSE(controller.is_evicted(2));
+  servers[2].disk_stall = 5s;
+  run_for(1s, 0);
+  EXPECT_TRUE(controller.is_evicted(2));
+}
+
+TEST_F(ShareControllerTest, AHungDiskIsEvictedWithinFiveSecondsAfterAnyCommonStall) {
+  EXPECT_EQ(stall_disks(7, 20s), 0);
+  EXPECT_EQ(stall_disks(1, 5s), 1);
+  EXPECT_TRUE(controller.is_evicted(0));
+}
+
+TEST_F(ShareControllerTest, AShortCommonStallDelaysTheEvictionOfAHungDiskOnlyBriefly) {
+  EXPECT_EQ(stall_disks(7, 500ms), 0);
+  EXPECT_EQ(stall_disks(1, 1500ms), 1);
+}
+
+TEST_F(ShareControllerTest, AnOldCommonStallDoesNotDelayTheEvictionOfAHungDisk) {
+  EXPECT_EQ(stall_disks(7, 4s), 0);
+  std::ranges::fill(servers, ServerObservation());
+  run_for(10s);
+  EXPECT_EQ(stall_disks(1, 1s), 1);
 }
 
 TEST_F(ShareControllerTest, ARestartDoesNotEndAnEviction) {
