@@ -76,9 +76,7 @@ class ServerGroup:
             "--keys", key_count, "--keys-per-unit", keys_per_unit, "--servers", len(self.servers),
             "--shards", 12, "--workers", 1, "--compute-time-ms", compute_time_ms, "--output",
             self.output_directory, *options]
-        self.worker = self.start_command(
-            "worker", "--name", "worker", "--threads", 1,
-            environment={"SPOTPS_SPEED_DIRECTORY": str(self.directory)})
+        self.start_worker()
         self.start_submitter()
         self.wait_for_commits()
 
@@ -91,6 +89,11 @@ class ServerGroup:
         self.start_submitter()
         self.worker = self.start_process([sys.executable, "-c", worker_source],
                                          {"SPOTPS_COORDINATORS": self.address})
+
+    def start_worker(self):
+        self.worker = self.start_command(
+            "worker", "--name", "worker", "--threads", 1,
+            environment={"SPOTPS_SPEED_DIRECTORY": str(self.directory)})
 
     def start_submitter(self):
         self.submitter = self.start_command("submit", *self.job_arguments)

@@ -224,7 +224,9 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
     const pb::ServerResources& resources = server.report.resources();
     capacity.max_replica_count = count_fitting_replicas(resources, size, kMaxUtilization);
     capacity.max_balanced_replica_count =
-        count_fitting_replicas(resources, size, kMaxBalancedUtilization);
+        is_on_full_disk(servers_.get_servers(), server)
+            ? 0
+            : count_fitting_replicas(resources, size, kMaxBalancedUtilization);
     const auto& stalled_shards = server.report.stalled_shards();
     capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }

@@ -58,6 +58,7 @@ void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb:
   server.liveness = Liveness::kLive;
   server.is_port_closed = false;
   server.descriptor_limit = hello.descriptor_limit();
+  server.file_system_id = hello.file_system_id();
   server.speed = std::isnormal(hello.speed()) && hello.speed() > 0 ? hello.speed() : 1;
   record_contact(server_id);
 }

@@ -25,6 +25,7 @@ struct ServerHealth {
   base::Duration log_delay{};      // For how long it has not reported some durable batch.
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
+  uint64_t file_system_id = 0;     // The same.
   double speed = 1;                // See ServerCapacity.
   std::string last_error;          // Why it was last lost in this term.
   bool has_reported_exit = false;  // last_error is the server's own.

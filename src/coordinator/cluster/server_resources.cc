@@ -57,6 +57,19 @@ double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize 
   return utilization * ratio;
 }
 
+bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& server) {
+  // Measurements differ in time. A larger difference means that each directory has a quota.
+  constexpr uint64_t kMaxFreeSpaceRatio = 2;
+  return server.file_system_id != 0 && std::ranges::any_of(servers, [&](const ServerHealth& other) {
+           const pb::ServerResources& resources = other.report.resources();
+           return other.file_system_id == server.file_system_id &&
+                  other.liveness == Liveness::kLive &&
+                  resources.exhausted_resource() == "disk space" &&
+                  server.report.resources().free_disk_bytes() / kMaxFreeSpaceRatio <=
+                      resources.free_disk_bytes();
+         });
+}
+
 std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count) {
   const ReplicaSize size = estimate_replica_size(servers);
   int memory_majority = 0;

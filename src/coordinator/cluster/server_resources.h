@@ -27,6 +27,9 @@ std::vector<double> estimate_shard_weights(std::span<const ServerHealth> servers
 double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
                               double utilization);
 
+// Returns whether server, or a live one that shares its free space, is out of disk space.
+bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& server);
+
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that
 // limits most of the live servers.
 std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count);

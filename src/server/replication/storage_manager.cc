@@ -9,6 +9,13 @@
 #include "server/job_directories.h"
 
 namespace spotps::server {
+namespace {
+
+uint64_t get_checkpoint_bytes(const Replica& replica) {
+  return replica.get_executor()->get_sizes().packed_bytes;
+}
+
+}  // namespace
 
 StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
                                const std::string& job_directory,
@@ -17,7 +24,8 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       replicas_(replicas),
       job_directory_(job_directory),
       on_log_conflict_(std::move(on_log_conflict)),
-      wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id()),
+      wal_(context, disk_budget_, job_directory,
+           replicas.get_log().get_state().get_spec().job_id()),
       checkpoints_(context.get_file_system(), job_directory,
                    replicas.get_log().get_state().get_spec().job_id()),
       start_time_(context.now()) {}
@@ -166,12 +174,26 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   resources.set_disk_capacity_bytes(max_row_bytes_);
   resources.set_free_memory_bytes(memory.get_free_bytes());
   resources.set_free_disk_bytes(*free_disk_bytes_);
-  if (row_bytes_ > max_row_bytes_) resources.set_exhausted_resource("disk space");
+  if (row_bytes_ > max_row_bytes_ || disk_budget_.is_exhausted())
+    resources.set_exhausted_resource("disk space");
   if (memory.is_exhausted()) resources.set_exhausted_resource("memory");
+  if (disk_budget_.is_exhausted() && context_.now() - sufficient_space_time_ >= rpc::kReplyTimeout)
+    report_full_shared_disk(report);
+}
+
+// Has the coordinator move replicas away, also those that cannot be synced without a checkpoint.
+void StorageManager::report_full_shared_disk(pb::ServerReport& report) const {
+  report.mutable_resources()->set_disk_capacity_bytes(std::min(row_bytes_, max_row_bytes_));
+  std::set stalled_shards(report.stalled_shards().begin(), report.stalled_shards().end());
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    if (replica->is_awaiting_sync() && !replica->has_durable_join()) stalled_shards.insert(shard);
+  }
+  report.mutable_stalled_shards()->Assign(stalled_shards.begin(), stalled_shards.end());
 }
 
 void StorageManager::measure_capacity() {
   if (!are_checkpoints_listed_ || std::exchange(is_measuring_capacity_, true)) return;
+  disk_budget_.start_measurement();
   const auto space = std::make_shared<base::DiskSpace>();
   context_.run_in_background(
       [this, space]() -> Status {
@@ -183,6 +205,9 @@ void StorageManager::measure_capacity() {
         free_disk_bytes_ = space->free_bytes;
         file_bytes_ = space->used_bytes;
         is_measuring_capacity_ = false;
+        disk_budget_.finish_measurement(space->free_bytes, disk_server_count_);
+        if (!disk_budget_.is_exhausted()) sufficient_space_time_ = context_.now();
+        if (wal_.is_waiting_for_space()) wal_.start_writes();
       });
 }
 
@@ -190,11 +215,13 @@ WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
   sizes.other_server_bytes =
       free_disk_bytes_.value_or(0) / disk_server_count_ * (disk_server_count_ - 1);
+  std::map<protocol::ShardId, uint64_t> shard_sizes;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    const uint64_t shard_bytes = replica->get_executor()->get_sizes().packed_bytes;
+    const uint64_t shard_bytes = shard_sizes[shard] = get_checkpoint_bytes(*replica);
     sizes.row_bytes += shard_bytes;
     sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
   }
+  disk_budget_.set_shard_sizes(shard_sizes);
   const WalLimits limits = compute_wal_limits(context_.get_options(), sizes);
   row_bytes_ = sizes.row_bytes;
   max_row_bytes_ = limits.max_row_bytes;
@@ -271,7 +298,9 @@ void StorageManager::start_operations() {
   }
   while (can_start_operation()) {
     std::shared_ptr<Replica> replica = select_replica_to_checkpoint();
-    if (!replica) break;
+    if (!replica ||
+        !disk_budget_.try_start_checkpoint(replica->get_shard(), get_checkpoint_bytes(*replica)))
+      break;
     start_checkpoint(std::move(replica));
   }
 }
@@ -294,6 +323,11 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   // After the seal nothing grows, and the export needs the disk.
   if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;
+  if (wal_.is_waiting_for_space()) {
+    SegmentSet segments;
+    replica.collect_applied_segments(segments);
+    if (!segments.empty()) return true;
+  }
   const ServerOptions& options = context_.get_options();
   const auto last_time = checkpoint_times_.find(replica.get_shard());
   const base::Duration age =
@@ -317,6 +351,7 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
         if (!verify_position(*position)) return;
         replica->record_checkpoint(position->index);
         replicas_.install_rows(*replica, rows, *position);
+        disk_budget_.record_checkpoint_file(shard, get_checkpoint_bytes(*replica));
         finish_operation(shard);
       });
 }
@@ -369,6 +404,7 @@ void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk&
       [this, shard, &write, is_last = chunk.is_last] {
         if (!is_last) return read_next_chunk(write);
         write.replica->record_checkpoint(write.position.index);
+        disk_budget_.record_checkpoint_file(shard, write.writer.get_offset());
         idle_writers_.push_back(std::move(write.writer));
         finish_operation(shard);
       });
@@ -379,12 +415,14 @@ void StorageManager::remove_checkpoint(protocol::ShardId shard) {
   context_.run_in_background([this, shard] { return checkpoints_.remove_checkpoint(shard); },
                              [this, shard] {
                                stored_shards_.erase(shard);
+                               disk_budget_.remove_checkpoint_file(shard);
                                finish_operation(shard);
                              });
 }
 
 void StorageManager::finish_operation(protocol::ShardId shard) {
   checkpoint_writes_.erase(shard);
+  disk_budget_.finish_checkpoint(shard);
   busy_shards_.erase(shard);
   start_operations();
 }

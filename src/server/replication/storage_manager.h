@@ -33,8 +33,8 @@ class StorageManager {
   void run_maintenance(uint32_t disk_server_count);
 
   // True while the WAL exceeds its limits. Checkpoints and catch-up end that without any grant;
-  // undecided slices might need one, and so do not count.
-  bool is_overloaded() const { return is_overloaded_; }
+  // undecided slices might need one, and so do not count. Also true while stages wait for space.
+  bool is_overloaded() const { return is_overloaded_ || wal_.is_waiting_for_space(); }
 
   // True while it may have files of a shard that this server does not hold.
   bool has_foreign_files() const;
@@ -43,7 +43,8 @@ class StorageManager {
   // be loaded or copied, which release those slices.
   uint64_t compute_staging_budget(uint64_t staged_bytes) const;
 
-  // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes.
+  // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes
+  // and stalled_shards.
   void fill_report(pb::ServerReport& report) const;
 
  private:
@@ -62,6 +63,7 @@ class StorageManager {
   // this one joined the job. The map alone does not show that: this process may have the disk of a
   // stopped server that the map still lists as synced.
   bool has_verified_replicas(protocol::ShardId shard) const;
+  void report_full_shared_disk(pb::ServerReport& report) const;
   void measure_capacity();
   WalLimits update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
@@ -84,6 +86,7 @@ class StorageManager {
   const std::function<void(Status)> on_log_conflict_;
   const protocol::LogIndex initial_log_index_ = replicas_.get_log().get_last_index();
   const uint64_t initial_unit_count_ = replicas_.get_log().get_state().get_committed_unit_count();
+  DiskBudget disk_budget_;
   WriteAheadLog wal_;
   CheckpointDirectory checkpoints_;
 
@@ -104,6 +107,7 @@ class StorageManager {
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   std::optional<uint64_t> free_disk_bytes_;
+  base::TimePoint sufficient_space_time_;  // When disk_budget_ was last not exhausted.
   uint64_t file_bytes_ = 0;
   uint32_t disk_server_count_ = 1;
   uint64_t row_bytes_ = 0;

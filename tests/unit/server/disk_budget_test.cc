@@ -1,0 +1,71 @@
+#include "server/storage/disk_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace spotps::server {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+
+class DiskBudgetTest : public testing::Test {
+ protected:
+  // Leaves 100 MiB, after the margin, to each of four servers.
+  void measure_disk() {
+    budget.start_measurement();
+    budget.finish_measurement(404 * kMebibyte, 4);
+  }
+
+  DiskBudget budget;
+};
+
+TEST_F(DiskBudgetTest, AServerWithItsOwnDiskHasNoLimit) {
+  budget.start_measurement();
+  budget.finish_measurement(0, 1);
+  EXPECT_TRUE(budget.try_start_wal_write(kMebibyte));
+  EXPECT_TRUE(budget.try_start_checkpoint(0, kMebibyte));
+}
+
+TEST_F(DiskBudgetTest, AWriteCountsUntilAMeasurementStartsAfterItsEnd) {
+  measure_disk();
+  ASSERT_TRUE(budget.try_start_wal_write(50 * kMebibyte));
+  measure_disk();
+  budget.finish_wal_write(50 * kMebibyte);
+  EXPECT_FALSE(budget.try_start_wal_write(1));
+  measure_disk();
+  EXPECT_TRUE(budget.try_start_wal_write(50 * kMebibyte));
+}
+
+TEST_F(DiskBudgetTest, TheWalLeavesSpaceForCheckpoints) {
+  measure_disk();
+  budget.record_checkpoint_file(0, 30 * kMebibyte);
+  budget.set_shard_sizes({{0, 40 * kMebibyte}, {1, 30 * kMebibyte}});
+  EXPECT_FALSE(budget.try_start_wal_write(11 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_wal_write(10 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_checkpoint(0, 40 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_checkpoint(1, 30 * kMebibyte));
+}
+
+TEST_F(DiskBudgetTest, AReplacedFileServesOneCheckpoint) {
+  measure_disk();
+  budget.record_checkpoint_file(0, 500 * kMebibyte);
+  EXPECT_FALSE(budget.try_start_checkpoint(0, 500 * kMebibyte));
+  budget.record_checkpoint_file(0, 500 * kMebibyte);
+  EXPECT_TRUE(budget.try_start_checkpoint(0, 500 * kMebibyte));
+  EXPECT_FALSE(budget.try_start_checkpoint(1, 500 * kMebibyte));
+}
+
+TEST_F(DiskBudgetTest, IsExhaustedOnlyWhileNoWriteIsInProgress) {
+  measure_disk();
+  ASSERT_TRUE(budget.try_start_checkpoint(0, kMebibyte));
+  for (const bool expected_exhaustion : {false, false, true}) {
+    ASSERT_FALSE(budget.try_start_wal_write(60 * kMebibyte));
+    measure_disk();
+    EXPECT_EQ(budget.is_exhausted(), expected_exhaustion);
+    budget.finish_checkpoint(0);
+  }
+  measure_disk();
+  EXPECT_FALSE(budget.is_exhausted());
+}
+
+}  // namespace
+}  // namespace spotps::server
