@@ -1,21 +1,29 @@
-# A stale etcd log beside two empty disks discards commits without an operator's consent
+# Two coordinator disks that return after a start without them lose their commits
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_stale_log_does_not_replace_two_unmounted_disks`
-- **Known issue:** If two coordinators start on empty directories, the third's log is used without `spotps recover`, even if it lacks acknowledged commits; the job then pauses and must be cancelled, although `submit` says that its committed work is kept.
+- **Test:** `tests/cluster/test_unmounted_disks.py`, `tests/unit/etcd/seed_selection_test.cc`
 
 One coordinator was down while 200 pushes were acknowledged. Everything stopped, and the other two started on empty
-directories. The log then had about 100 of 300 pushes. The servers exited with "etcd was rolled back or replaced", and `submit`
-advised a resume. No wrong model was published. Release 0.3.0 does the same. With one empty disk nothing is lost.
+directories. The third's log, with about 100 of 300 pushes, became the seed. The servers paused the job, and `submit` said that its
+committed work was kept. When the two disks returned, their longer logs counted as superseded and were deleted. No wrong model was
+published. Release 0.3.0 also starts from the stale log.
 
-`select_seed` accepts one log beside two empty disks. If the disks are destroyed, no rule can recover the commits. If they
-are only unmounted, waiting for `spotps recover` would keep them.
+Waiting for an operator was rejected. A current log beside two replaced machines must recover unattended, and its coordinator cannot
+tell that it is stale. The earlier expected failure required that wait, and so contradicted
+`test_two_empty_disks_do_not_bootstrap_a_second_cluster`. Its replacement checks a worker's acknowledgements against `commits.tsv`.
 
-No fix was tried. Emptying the directories is the manual's way to accept the loss of
-[corrupt logs](stale-log-replaces-two-corrupt-logs.md), and to restore a backup on one coordinator. Both would need another step, and
-`recover` names only machines that do not run. The advice of `submit` needs a cause of the pause that it can tell from the others.
+A recovery from one log beside an empty disk now starts a provisional branch, which records that log's position and work: its job,
+committed unit count, and whether the job has ended. A coordinator that returns with an earlier disk has the logs compared before it
+joins. If its log has more work, the branch's members withdraw their logs and restart within their processes, and the job continues with
+every acknowledged commit. One of the two disks suffices. After a rollback `submit` says that the log may lack work, and what to do.
 
-**Cost:** none.
+A branch is withdrawn only while nothing depends on it. Once it has created or ended a job or committed a unit, a withdrawal would
+discard those acknowledgements. Once every shard has a checkpoint in it, the servers could not follow the other log. The returning
+log is then kept as `retained-member-*` with a warning: see [the remainder](two-absent-disks-servers-accept-stale-log.md).
+A single server that has written a checkpoint in a withdrawn branch can pause the job, and then needs an empty directory.
+
+**Cost:** the inspection of a log in a recovery also replays it. A disk that returns to an unused branch restarts etcd once. Retained
+logs stay until an operator deletes them. Format: added fields in the seed record and on the membership port.

@@ -136,8 +136,9 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
                                                               : arguments.etcd_data_directory,
       .election_timeout = std::chrono::milliseconds(arguments.etcd_election_timeout_ms),
       .restart_delay = std::chrono::milliseconds(arguments.etcd_restart_delay_ms)};
-  options.verify_log = std::bind_front(coordinator::verify_stored_log,
-                                       coordinator::StoreKeys(node_options.key_prefix));
+  const coordinator::StoreKeys keys(node_options.key_prefix);
+  options.verify_log = std::bind_front(coordinator::verify_stored_log, keys);
+  options.summarize_work = std::bind_front(coordinator::summarize_stored_work, keys);
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
     options.security.credentials_directory =
@@ -152,7 +153,8 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
 // Members are destroyed in reverse order, after the loop has been shut down.
 class CoordinatorProcess {
  public:
-  explicit CoordinatorProcess(const CoordinatorArguments& arguments) : arguments_(arguments) {}
+  CoordinatorProcess(const CoordinatorArguments& arguments, bool is_restart)
+      : arguments_(arguments), is_restart_(is_restart) {}
   ~CoordinatorProcess() {
     store_stop_source_.request_stop();
     loop_.shut_down();
@@ -183,6 +185,9 @@ class CoordinatorProcess {
     return exit_status_;
   }
 
+  // Returns whether run has ended because the log that the node had followed is withdrawn.
+  bool needs_restart() const { return needs_restart_; }
+
  private:
   Result<etcd::EtcdStoreOptions> start_member(const coordinator::CoordinatorOptions& node_options) {
     RETURN_IF_ERROR(validate_member_arguments(arguments_));
@@ -190,7 +195,14 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(auto lock,
                      base::DirectoryLock::acquire(arguments_.data_directory, kLockTimeout));
     lock_.emplace(std::move(lock));
-    ASSIGN_OR_RETURN(const etcd::MemberOptions options, prepare_member(arguments_, node_options));
+    ASSIGN_OR_RETURN(etcd::MemberOptions options, prepare_member(arguments_, node_options));
+    options.has_withdrawn_log = is_restart_;
+    options.on_log_withdrawn = [this] {
+      loop_.post([this] {
+        stop({});
+        needs_restart_ = true;
+      });
+    };
     const auto on_failure = [this](const Status& error) {
       loop_.post([this, error] { stop(error); });
     };
@@ -206,6 +218,8 @@ class CoordinatorProcess {
   }
 
   const CoordinatorArguments& arguments_;
+  const bool is_restart_;
+  bool needs_restart_ = false;
   Status exit_status_;
   std::stop_source store_stop_source_;
   std::optional<base::DirectoryLock> lock_;
@@ -215,6 +229,14 @@ class CoordinatorProcess {
   std::unique_ptr<etcd::KeyValueStore> store_;
   std::unique_ptr<coordinator::CoordinatorNode> node_;
 };
+
+Status run_coordinator(const CoordinatorArguments& arguments) {
+  for (bool is_restart = false;; is_restart = true) {
+    CoordinatorProcess process(arguments, is_restart);
+    Status status = process.run();
+    if (!process.needs_restart()) return status;
+  }
+}
 
 void add_etcd_options(CLI::App& command, CoordinatorArguments& arguments) {
   constexpr const char* kOwnGroup = "The coordinator's own etcd member";
@@ -272,7 +294,7 @@ void add_coordinator_command(CLI::App& app) {
   add_dashboard_option(command, arguments->dashboard_address);
   add_outage_timeout_option(command, arguments->outage_timeout_ms);
   add_etcd_options(command, *arguments);
-  set_command_action(command, [arguments] { return CoordinatorProcess(*arguments).run(); });
+  set_command_action(command, [arguments] { return run_coordinator(*arguments); });
 }
 
 }  // namespace spotps::cli

@@ -71,6 +71,10 @@ Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirect
   }
   ASSIGN_OR_RETURN(const uint64_t write_count, options.verify_log(log.entries));
   log.summary.set_write_count(write_count);
+  // A verified log is intact even if this release cannot replay it.
+  if (const auto work = options.summarize_work(log.entries); work.ok()) {
+    *log.summary.mutable_work() = *work;
+  }
   return log;
 }
 

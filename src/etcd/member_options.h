@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "etcd/grpc_channel.h"
 #include "etcd/key_value_store.h"
+#include "etcd/membership.pb.h"
 
 namespace spotps::etcd {
 
@@ -35,6 +36,13 @@ struct MemberOptions {
   // After etcd exited while it was in service; unset for no restart.
   std::optional<base::Duration> restart_delay = base::Duration::zero();
   LogVerifier verify_log = [](const std::vector<KeyValue>&) { return uint64_t{0}; };
+  // Takes keys that verify_log has accepted.
+  std::function<Result<pb::WorkSummary>(const std::vector<KeyValue>&)> summarize_work =
+      [](const std::vector<KeyValue>&) { return pb::WorkSummary(); };
+  // Called on the supervisor's thread when it has withdrawn its log of a provisional branch. The
+  // coordinator must then discard its state in memory, and start again with has_withdrawn_log.
+  std::function<void()> on_log_withdrawn = [] {};
+  bool has_withdrawn_log = false;
 };
 
 }  // namespace spotps::etcd

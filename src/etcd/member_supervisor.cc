@@ -6,6 +6,7 @@
 #include <array>
 #include <random>
 
+#include "base/file_system.h"
 #include "etcd/cluster_identity.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/first_election.h"
@@ -75,6 +76,11 @@ pb::MembershipRecords make_seed_identity(const MemberReports& reports,
     pb::HistoryBranch& branch = *identity.add_branches();
     branch.set_seed_term(identity.seed_term());
     branch.set_nonce(identity.seed_nonce());
+    if (reports.size() > 1) {
+      pb::LogSummary& origin = *branch.mutable_origin() = source_report.log();
+      origin.clear_records();
+      origin.mutable_records()->set_seed_term(source_report.log().records().seed_term());
+    }
   }
   return identity;
 }
@@ -112,6 +118,22 @@ MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credential
 
 Status MemberSupervisor::check_identity(const std::string& endpoint,
                                         const pb::MembershipRecords& records) const {
+  RETURN_IF_ERROR(check_history(endpoint, records));
+  if (find_unjoined_branch(records) == nullptr) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the etcd of {} is {}, and may lack commits of the log in {}", endpoint,
+                    describe_history(records), options_.data_directory);
+}
+
+// Returns the provisional branch that separates records from this coordinator's log, or null.
+const pb::HistoryBranch* MemberSupervisor::find_unjoined_branch(
+    const pb::MembershipRecords& records) const {
+  const std::lock_guard lock(identity_mutex_);
+  return identity_ ? find_provisional_branch(records, *identity_) : nullptr;
+}
+
+Status MemberSupervisor::check_history(const std::string& endpoint,
+                                       const pb::MembershipRecords& records) const {
   RETURN_IF_ERROR(check_coordinator_addresses(endpoint, records, options_.coordinator_addresses));
   const std::lock_guard lock(identity_mutex_);
   if (!identity_ || continues_history(records, *identity_)) return {};
@@ -180,6 +202,7 @@ Status MemberSupervisor::start_member(bool needs_new_cluster) {
   report.set_is_stopped(true);
   report.set_stop_nonce(generate_nonce());
   report.set_needs_new_cluster(needs_new_cluster);
+  report.set_has_withdrawn_log(has_withdrawn_log_);
   const uint64_t initial_term = service_->get_seed_term();
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
   report.set_is_inspected(directories.empty());
@@ -188,14 +211,22 @@ Status MemberSupervisor::start_member(bool needs_new_cluster) {
   yield_deadline_.reset();
 
   const base::TimePoint start_time = steady_clock::now();
+  base::TimePoint request_time = start_time;  // Of needs_new_cluster.
   for (base::TimePoint warning_time = start_time + rpc::kWarningInterval;;) {
     Status obstacle;
     const uint64_t accepted_term = service_->get_seed_term();
-    const bool awaits_seed = needs_new_cluster && accepted_term == initial_term &&
-                             steady_clock::now() < start_time + rpc::kRecoveryTimeout;
-    if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term); quorum.ok() && !awaits_seed) {
+    if (!report.needs_new_cluster()) {
+      request_time = steady_clock::now();
+    } else if (accepted_term != initial_term ||
+               steady_clock::now() >= request_time + rpc::kRecoveryTimeout) {
+      report.set_needs_new_cluster(false);
+      service_->publish_report(report, log_entries_);
+    }
+    if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term);
+        quorum.ok() && !report.needs_new_cluster()) {
       quorum->set_timeout(kMembershipChangeTimeout);
-      const auto addition = replace_member(*quorum, report.stop_nonce());
+      obstacle = compare_before_joining(*quorum, report);
+      const auto addition = obstacle.ok() ? replace_member(*quorum, report.stop_nonce()) : obstacle;
       if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
       obstacle = addition.status();
     } else {
@@ -245,7 +276,9 @@ void MemberSupervisor::monitor_member() {
         return;
       }
       if (records.ok() && records->has_joining_member() && does_peer_need_new_cluster()) {
-        spdlog::warn("a peer's etcd is too old to join: stopping this member, to restart etcd");
+        spdlog::warn(
+            "a peer's etcd is too old to join, or its log may be longer: stopping this member, to "
+            "restart etcd");
         return;
       }
       if (const Status error = verify_after_membership_change(*client, member_ids);
@@ -274,7 +307,7 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
     const auto records = read_records(*client);
     const auto term = fetch_single_voter_term(*client, records);
     if (!term.ok() || term->value_or(min_seed_term) < min_seed_term) continue;
-    Status mismatch = check_identity(address, *records);
+    Status mismatch = check_history(address, *records);
     if (mismatch.ok()) return client;
     error = std::move(mismatch);
     // If both peers are members of one cluster, it is this coordinator's disk that is foreign.
@@ -284,6 +317,42 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
     }
   }
   return error;
+}
+
+// Fails, and requests a seed selection, if this coordinator's log may outrank that of quorum. A log
+// can be inspected only while all members are stopped.
+Status MemberSupervisor::compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report) {
+  if (is_log_compared_) return {};
+  ASSIGN_OR_RETURN(const auto records, read_local_records(quorum));
+  const pb::HistoryBranch* branch = find_unjoined_branch(records);
+  if (branch == nullptr) return {};
+  ASSIGN_OR_RETURN(const auto entries, export_entries(quorum));
+  RETURN_IF_ERROR(options_.verify_log(entries).status());
+  ASSIGN_OR_RETURN(const pb::WorkSummary work, options_.summarize_work(entries));
+  if (!can_withdraw_branch(*branch, work)) return {};
+  // The peers read this coordinator's report only while a member is joining.
+  RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));
+  RETURN_IF_ERROR(
+      register_learner(quorum, make_peer_url(options_, options_.address), /*member_id=*/0));
+  is_log_compared_ = true;
+  own_report.set_needs_new_cluster(true);
+  service_->publish_report(own_report, log_entries_);
+  return {ErrorCode::kUnavailable, "the other members must stop, so that the logs can be compared"};
+}
+
+// Returns only with an error, or when the coordinator stops. Until then the published report keeps
+// the peers from selecting a seed.
+Status MemberSupervisor::withdraw_log(const std::string& outranking_address) {
+  const std::string& root = options_.data_directory;
+  ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
+  for (const MemberDirectory& directory : directories) {
+    RETURN_IF_ERROR(retain_directory(
+        root, directory, generate_nonce(),
+        fmt::format("the disk of {} has returned with commits that it lacks", outranking_address)));
+  }
+  RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(root));
+  options_.on_log_withdrawn();
+  while (true) RETURN_IF_ERROR(sleep_for(rpc::kRecoveryTimeout, stop_token_));
 }
 
 // The address of a machine that was replaced leads to its replacement, whose member must stay.
@@ -380,6 +449,7 @@ Status MemberSupervisor::register_member(const std::string& directory, bool is_s
   }));
   RETURN_IF_ERROR(mark_as_voter(directory, identity));
   set_identity(identity);
+  has_withdrawn_log_ = false;
   if (!is_verified) return {};
   return remove_replaced_directories(options_.data_directory, directory, identity);
 }
@@ -453,6 +523,7 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
   }
   if (!own_report.is_inspected()) {
     ASSIGN_OR_RETURN(StoredLog log, inspect_stored_logs(options_, stop_token_));
+    is_log_compared_ = true;
     own_report.set_is_inspected(true);
     own_report.set_has_corrupt_log(log.is_corrupt);
     own_report.set_needs_later_etcd(log.needs_later_etcd);
@@ -472,6 +543,9 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
 Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
     pb::MemberReport& own_report) {
   ASSIGN_OR_RETURN(const MemberReports reports, collect_inspected_reports(own_report));
+  if (const std::string peer = find_outranking_log(reports, own_report.log()); !peer.empty()) {
+    return withdraw_log(peer);
+  }
   const bool has_all_reports = reports.size() == options_.coordinator_addresses.size();
   ASSIGN_OR_RETURN(const std::string source, select_seed(reports, has_all_reports));
   if (const std::string seed = select_first_member(reports, source); seed != options_.address) {

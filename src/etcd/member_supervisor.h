@@ -30,6 +30,8 @@ namespace spotps::etcd {
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
 // - A log is verified before it is offered to a seed, and before its member is promoted. A member
 //   joins only its own cluster (see cluster_identity.h), unless both peers serve another.
+// - A seed from one log beside empty disks starts a provisional branch. If a disk returns with more
+//   work before anything depends on the branch, the branch's members withdraw their logs.
 class MemberSupervisor {
  public:
   // on_failure is called on the supervisor's thread if etcd cannot be started. Stop loop before
@@ -58,6 +60,11 @@ class MemberSupervisor {
   bool is_etcd_too_old(const Status& start_status) const;
   Status start_member(bool needs_new_cluster);
   void monitor_member();
+
+  Status check_history(const std::string& endpoint, const pb::MembershipRecords& records) const;
+  const pb::HistoryBranch* find_unjoined_branch(const pb::MembershipRecords& records) const;
+  Status compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report);
+  Status withdraw_log(const std::string& outranking_address);
 
   Result<EtcdClient> connect_to_quorum(uint64_t min_seed_term) const;
   Status check_own_address(uint64_t stop_nonce) const;
@@ -93,7 +100,9 @@ class MemberSupervisor {
   std::vector<std::string> peer_addresses_;
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
-  uint32_t etcd_series_ = 0;  // At the last start_member.
+  uint32_t etcd_series_ = 0;      // At the last start_member.
+  bool is_log_compared_ = false;  // In a seed selection, or one was requested for it.
+  bool has_withdrawn_log_ = options_.has_withdrawn_log;  // Until the member has a log again.
   std::optional<base::TimePoint> yield_deadline_;
   SharedEntries log_entries_;  // Of the published report's log.
   mutable std::mutex identity_mutex_;

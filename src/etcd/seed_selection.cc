@@ -53,11 +53,27 @@ std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::Lo
   return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
 }
 
+std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log) {
+  for (const auto& [address, report] : reports) {
+    const pb::LogSummary& other = report.log();
+    const pb::HistoryBranch* branch = find_provisional_branch(log.records(), other.records());
+    if (branch != nullptr && can_withdraw_branch(*branch, log.work()) &&
+        get_log_position(other) > get_log_position(branch->origin()) &&
+        other.work().work_hash() != log.work().work_hash()) {
+      return address;
+    }
+  }
+  return {};
+}
+
 Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap) {
   std::map<uint64_t, int> log_counts;  // By cluster ID.
   for (const auto& [address, report] : reports) {
     if (!report.is_inspected()) {
       return make_error(ErrorCode::kUnavailable, "{} has not inspected its etcd log", address);
+    }
+    if (!find_outranking_log(reports, report.log()).empty()) {
+      return make_error(ErrorCode::kUnavailable, "{} has yet to withdraw its etcd log", address);
     }
     if (report.has_log()) ++log_counts[report.log().records().cluster_id()];
     if (report.has_corrupt_log()) may_bootstrap = false;
@@ -111,7 +127,8 @@ std::string select_first_member(const MemberReports& reports, const std::string&
 
 bool is_minority_recovery(const MemberReports& reports, size_t coordinator_count) {
   const size_t disk_count = std::ranges::count_if(reports, [](const auto& entry) {
-    return entry.second.has_log() || entry.second.has_corrupt_log();
+    return entry.second.has_log() || entry.second.has_corrupt_log() ||
+           entry.second.has_withdrawn_log();
   });
   return 2 * disk_count < coordinator_count;
 }

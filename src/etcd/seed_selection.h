@@ -15,6 +15,10 @@ using MemberReports = std::map<std::string, pb::MemberReport>;
 // Orders the logs of one history: each includes the acknowledged writes of those below it.
 std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log);
 
+// Returns a coordinator whose log has work that the provisional branch of `log` lacks, if that
+// branch can still be withdrawn; otherwise "".
+std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log);
+
 // Returns the coordinator that recovers a cluster that has no quorum: the one with the highest log
 // position. If none has a log and may_bootstrap is set, returns the one that creates the cluster.
 // An error says why none may start.

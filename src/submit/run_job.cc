@@ -40,6 +40,8 @@ constexpr base::Duration kMaxTrainingDelay = 20s;
 // Every status request renews it, so the training also starts if this process is lost.
 constexpr uint32_t kTrainingDelayMs = 2000;
 constexpr base::Duration kBadRowSearchTimeout = 30s;
+// In the reason of each pause for a server that has seen another log, in every release.
+constexpr std::string_view kRollbackReason = "etcd was rolled back";
 
 // Returns whether spec is a second job of the command, and on the input, that metadata records.
 bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
@@ -353,6 +355,14 @@ class JobRunner {
       case pb::PHASE_SEALED:
         return {};
       case pb::PHASE_PAUSED:
+        if (job.failure_reason().find(kRollbackReason) != std::string::npos) {
+          return make_error(
+              kJobPaused,
+              "job {} is paused: {}\nThe log may lack committed work. If coordinators "
+              "run without their disks, start them with those, then start the servers "
+              "and repeat the command. Otherwise {} to discard the job.",
+              job_id, job.failure_reason(), options_.discard_instruction);
+        }
         return make_error(kJobPaused,
                           "job {} is paused: {}\nIts committed work is kept. Repeat the command to "
                           "resume it, or {} to discard it.",

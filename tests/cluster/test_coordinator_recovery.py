@@ -170,26 +170,6 @@ def test_stale_log_does_not_replace_two_damaged_logs(group):
     group.check_keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stale log becomes the seed")
-def test_stale_log_does_not_replace_two_unmounted_disks(group):
-    start_and_write(group)
-    group.check_keys()
-    wait_until(lambda: get_status(group.address_list))
-    group.kill(2)
-    group.write_keys(0)
-    group.kill(0, 1)
-    for directory in group.data_directories[:2]:
-        os.rename(directory, f"{directory}.old")
-    group.start(0, 1, 2)
-    text = wait_for_log_text(group.processes[0], "has joined", "may lack acknowledged commits")
-    assert text != "has joined"
-    for index in (0, 1):
-        group.processes[index].kill()
-        group.restore_disk(index)
-    group.start(0, 1)
-    group.check_keys()
-
-
 def test_member_with_a_damaged_database_is_replaced_when_another_joins(group, start_spotps,
                                                                        tmp_path):
     start_and_write(group)

@@ -45,6 +45,23 @@ Status check_log_end(protocol::LogIndex index, uint64_t hash, const pb::LogTail&
                     index, hash, tail.log_index(), tail.log_hash());
 }
 
+EntrySpan find_batches(const StoreKeys& keys, EntrySpan entries, protocol::LogIndex first_index) {
+  return find_range(entries, {keys.get_batch_key(first_index), keys.get_batch_key(UINT64_MAX)});
+}
+
+// Returns the highest log index at or after which each shard has synced a replica.
+protocol::LogIndex find_synced_index(const pb::ShardMap& map) {
+  protocol::LogIndex synced_index = map.shards().empty() ? 0 : UINT64_MAX;
+  for (const auto& shard : map.shards()) {
+    protocol::LogIndex shard_index = 0;
+    for (const auto& replica : shard.replicas()) {
+      if (replica.synced()) shard_index = std::max(shard_index, replica.join_index());
+    }
+    synced_index = std::min(synced_index, shard_index);
+  }
+  return synced_index;
+}
+
 }  // namespace
 
 Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
@@ -124,11 +141,32 @@ Result<uint64_t> verify_stored_log(const StoreKeys& keys,
   }
   RETURN_IF_ERROR(verify_history(keys, entries, base));
   const protocol::LogIndex first_index = base.log_index() + 1;
-  const EntrySpan batches =
-      find_range(entries, {keys.get_batch_key(first_index), keys.get_batch_key(UINT64_MAX)});
+  const EntrySpan batches = find_batches(keys, entries, first_index);
   RETURN_IF_ERROR(batches.empty() ? check_log_end(base.log_index(), base.log_hash(), tail)
                                   : verify_hash_chain(keys, batches, first_index, &tail));
   return tail.write_count();
+}
+
+Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
+                                              const std::vector<etcd::KeyValue>& entries) {
+  ASSIGN_OR_RETURN(const pb::JobSnapshot base,
+                   decode_snapshot(keys, find_value(entries, keys.get_base_key())));
+  protocol::JobState state;
+  if (base.log_index() != 0) {
+    ASSIGN_OR_RETURN(state, protocol::JobState::restore(base));
+  }
+  for (const etcd::KeyValue& batch : find_batches(keys, entries, base.log_index() + 1)) {
+    RETURN_IF_ERROR(state.apply_batch(batch.value).status());
+  }
+  pb::WorkSummary work;
+  work.set_work_hash(
+      base::hash_bytes(fmt::format("{} {} {}", state.get_spec().job_id(),
+                                   state.get_committed_unit_count(), has_unfinished_job(state))));
+  work.set_log_index(state.get_log_index());
+  if (has_unfinished_job(state)) {
+    work.set_checkpoint_index(std::max(base.log_index(), find_synced_index(state.get_shard_map())));
+  }
+  return work;
 }
 
 }  // namespace spotps::coordinator

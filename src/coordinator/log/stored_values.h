@@ -4,6 +4,7 @@
 
 #include "coordinator/log/store_keys.h"
 #include "coordinator/log/stored_log.pb.h"
+#include "etcd/membership.pb.h"
 #include "protocol/job_state.h"
 
 // A damaged value yields kDataLoss.
@@ -24,5 +25,9 @@ Status verify_hash_chain(const StoreKeys& keys, std::span<const etcd::KeyValue> 
 // entries are all keys of the store, in order. Returns LogTail.write_count; see etcd::LogVerifier.
 Result<uint64_t> verify_stored_log(const StoreKeys& keys,
                                    const std::vector<etcd::KeyValue>& entries);
+
+// Replays the log in entries, which verify_stored_log has accepted.
+Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
+                                              const std::vector<etcd::KeyValue>& entries);
 
 }  // namespace spotps::coordinator

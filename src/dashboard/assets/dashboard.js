@@ -11,7 +11,7 @@ const MAX_SAMPLE_INTERVAL_RATIO = 2.5;
 const OUTCOMES_BY_PHASE = {
   exported: {label: "succeeded", className: "good", message: "The job succeeded, and its model is exported."},
   paused: {label: "paused", className: "warning",
-    message: "The job is paused. Its committed work is kept; repeat the command to resume it."},
+    message: "The job is paused. Fix the cause, and repeat the command to resume it."},
   cancelled: {label: "cancelled", className: "", message: "The job was cancelled."},
   failed: {label: "failed", className: "bad", message: "The job failed."},
 };

@@ -98,6 +98,42 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
   }
 }
 
+TEST(SelectSeedTest, ProvisionalBranchIsWithdrawnOnlyWhileNothingDependsOnIt) {
+  const struct {
+    const char* name;
+    bool is_provisional;
+    uint64_t branch_work_hash, checkpoint_index, returning_work_hash;
+    int64_t returning_revision;
+    bool is_withdrawn;
+  } test_cases[] = {
+      {"more work", true, 1, 20, 2, 10, true},
+      {"declared lost", false, 1, 20, 2, 10, false},
+      {"the branch has work", true, 3, 20, 2, 10, false},
+      {"every shard has a checkpoint in the branch", true, 1, 21, 2, 10, false},
+      {"longer log with the same work", true, 1, 20, 1, 10, false},
+      {"shorter log", true, 1, 20, 2, 8, false},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    pb::MemberReport branch = make_branch_report(3, 3, 1);
+    pb::LogSummary& log = *branch.mutable_log();
+    log.mutable_work()->set_work_hash(test_case.branch_work_hash);
+    log.mutable_work()->set_checkpoint_index(test_case.checkpoint_index);
+    if (test_case.is_provisional) {
+      pb::LogSummary& origin = *log.mutable_records()->mutable_branches(0)->mutable_origin();
+      origin = make_log_report(2, 9).log();
+      origin.mutable_work()->set_work_hash(1);
+      origin.mutable_work()->set_log_index(20);
+    }
+    pb::MemberReport returning = make_log_report(2, test_case.returning_revision);
+    returning.mutable_log()->mutable_work()->set_work_hash(test_case.returning_work_hash);
+    const MemberReports reports = {{"a", returning}, {"b", branch}, {"c", returning}};
+    EXPECT_EQ(find_outranking_log(reports, log), test_case.is_withdrawn ? "a" : "");
+    const Result<std::string> seed = select_seed(reports, true);
+    EXPECT_EQ(seed.ok() ? *seed : "", test_case.is_withdrawn ? "" : "b");
+  }
+}
+
 TEST(SelectSeedTest, RecoveryWithoutACoordinatorAcceptsACorruptLog) {
   pb::MemberReport corrupt = make_empty_report();
   corrupt.set_has_corrupt_log(true);

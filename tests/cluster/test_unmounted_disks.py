@@ -1,0 +1,157 @@
+"""Two machines start without their disks, which return later with the only copies of commits."""
+
+import os
+import shutil
+
+import pytest
+
+from check_integer_sums import read_commits
+from harness import read_trace_events, wait_until
+from integer_job import check_job_result, make_job_arguments
+from standing_cluster import StandingCluster
+
+CLOCK_COUNT = 300
+FULL_SPEED = 1000
+PAUSED_STATUS = 4
+
+
+class TracedJob:
+    """An integer job whose worker records the acknowledgements."""
+
+    def __init__(self, start_spotps, directory):
+        self.cluster = StandingCluster(start_spotps, directory)
+        self.group = self.cluster.coordinators
+        self._directory = directory
+        self._start_spotps = start_spotps
+        self._clients = []
+
+    def start_submitter(self):
+        self._clients.append(self.cluster.start_command(
+            "submit", *make_job_arguments(CLOCK_COUNT, 200), "--output", self._directory / "out"))
+        return self._clients[-1]
+
+    def start_worker(self):
+        self._clients.append(self._start_spotps(
+            "worker", *self.cluster.connection_arguments, "--name", "worker-0", "--threads", 2,
+            environment={"SPOTPS_TRACE_DIRECTORY": str(self._directory),
+                         "SPOTPS_SPEED_DIRECTORY": str(self._directory)}))
+
+    def list_acknowledged_attempts(self):
+        return read_trace_events(self._directory, "committed").keys()
+
+    def wait_for_acknowledgements(self):
+        count = len(self.list_acknowledged_attempts()) + 12
+        wait_until(lambda: len(self.list_acknowledged_attempts()) >= count, "acknowledgements")
+
+    def kill_clients_and_servers(self):
+        for process in [*self._clients, *self.cluster.servers]:
+            process.kill()
+
+    def start_servers(self, indexes=(0, 1, 2)):
+        for index in indexes:
+            self.cluster.start_server(index)
+
+    def unmount_disks(self, role):
+        for index in (0, 1):
+            os.rename(self._directory / f"{role}-{index}", self._directory / f"{role}-{index}.old")
+
+    def mount_disk(self, role, index):
+        shutil.rmtree(self._directory / f"{role}-{index}")
+        os.rename(self._directory / f"{role}-{index}.old", self._directory / f"{role}-{index}")
+
+    def restart_with_disks(self, *indexes):
+        self.group.kill(*indexes)
+        for index in indexes:
+            self.mount_disk("coordinator", index)
+        self.group.start(*indexes)
+        self.group.wait_for_voters()
+
+    def restart_from_stale_log(self):
+        self.group.kill(2)
+        self.wait_for_acknowledgements()
+        self.group.kill(0, 1)
+        self.kill_clients_and_servers()
+        self.unmount_disks("coordinator")
+        self.group.start(0, 1, 2)
+        self.group.wait_for_voters()
+
+    def finish_and_check(self):
+        acknowledged_attempts = self.list_acknowledged_attempts()
+        (self._directory / "worker-0").write_text(f"{FULL_SPEED}\n")
+        self.start_servers()
+        self.start_worker()
+        self.start_submitter().wait_for_success()
+        check_job_result(self._directory / "out", CLOCK_COUNT)
+        assert acknowledged_attempts <= set(read_commits(self._directory / "out")[:, 2].tolist())
+        assert all(process.is_running() for process in self.group.processes)
+
+
+@pytest.fixture
+def job(start_spotps, tmp_path):
+    traced_job = TracedJob(start_spotps, tmp_path)
+    traced_job.start_worker()
+    traced_job.start_submitter()
+    traced_job.wait_for_acknowledgements()
+    return traced_job
+
+
+@pytest.mark.parametrize("restarts", [[(0, 1)], [(1,), (0,)], [(0,)]],
+                         ids=["together", "one at a time", "only one"])
+def test_returning_disks_restore_every_acknowledged_commit(job, restarts):
+    job.restart_from_stale_log()
+    job.start_servers()
+    assert [server.wait_for_exit() for server in job.cluster.servers] == [1, 1, 1]
+    submitter = job.start_submitter()
+    assert submitter.wait_for_exit() == PAUSED_STATUS
+    for indexes in restarts:
+        job.restart_with_disks(*indexes)
+    job.finish_and_check()
+    assert "may lack committed work" in submitter.read_log()
+    assert "is kept" not in submitter.read_log()
+
+
+def test_servers_may_have_been_on_the_unmounted_disks_too(job):
+    job.restart_from_stale_log()
+    job.unmount_disks("server")
+    job.start_servers((0, 1))
+    job.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] > 0)
+    job.kill_clients_and_servers()
+    for index in (0, 1):
+        job.mount_disk("server", index)
+    job.restart_with_disks(0, 1)
+    job.finish_and_check()
+
+
+@pytest.mark.parametrize("restarts", [[(0, 1)], [(1,), (0,)]], ids=["together", "one at a time"])
+def test_returning_disks_are_retained_and_do_not_undo_a_cancellation(job, restarts):
+    job.restart_from_stale_log()
+    job.cluster.wait_for_status()
+    job.cluster.run_command("cancel")
+    job.group.write_keys(2)  # The disk that stays then has the cancellation.
+    for indexes in restarts:
+        job.restart_with_disks(*indexes)
+    assert job.cluster.wait_for_status()["phase"] == "cancelled"
+    for directory in job.group.data_directories[:2]:
+        wait_until(lambda: len(list(directory.glob("etcd/member-*"))) == 1)
+        assert len(list(directory.glob("etcd/retained-member-*"))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the units run again")
+def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_path):
+    job.kill_clients_and_servers()
+    for index in range(3):
+        shutil.copytree(tmp_path / f"server-{index}", tmp_path / f"server-{index}.old")
+    job.group.write_keys(2)  # That log is then as new as the copies.
+    job.group.kill(2)
+    job.start_servers()
+    job.start_worker()
+    job.restart_from_stale_log()
+    for index in range(3):
+        job.mount_disk("server", index)
+    job.start_servers()
+    job.start_worker()
+    job.wait_for_acknowledgements()
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.restart_with_disks(0, 1)
+    job.finish_and_check()
