@@ -50,6 +50,7 @@ void CoordinatorLink::send_hello() { send(make_hello(/*has_silent_session=*/fals
 
 void CoordinatorLink::handle_message(net::ConnectionId connection, const pb::Message& message) {
   if (message.has_refusal()) {
+    if (message.refusal().is_job_exported()) return listener_.handle_missed_export();
     const Status refusal = protocol::convert_refusal(message.refusal());
     if (refusal.code() == ErrorCode::kUnavailable) return wait_for_admission(refusal);
     return listener_.handle_link_failure(refusal);

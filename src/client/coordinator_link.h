@@ -18,6 +18,8 @@ class CoordinatorLink final : private rpc::LeaderLink::Listener {
     virtual void handle_coordinator_message(const pb::Message& message) = 0;
     virtual void handle_session_loss() = 0;
     virtual void handle_link_failure(Status error) = 0;
+    // The job has succeeded, and another has followed it.
+    virtual void handle_missed_export() = 0;
   };
 
   CoordinatorLink(const WorkerSessionOptions& options, base::Executor& executor,

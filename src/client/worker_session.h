@@ -150,6 +150,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void handle_coordinator_message(const pb::Message& message) override;
   void handle_session_loss() override { revoke_all_attempts(); }
   void handle_link_failure(Status error) override { stop(error); }
+  void handle_missed_export() override { stop({}); }
 
   void handle_welcome(const pb::WorkerWelcome& welcome);
   void handle_update(const pb::WorkerUpdate& update);

@@ -31,6 +31,7 @@ ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log
 
 void ActiveCoordinator::handle_message(net::ConnectionId connection, const pb::Message& message) {
   const protocol::JobState& state = log_.get_durable_state();
+  if (is_submitter_request(message)) standbys_.record_submitter_contact();
   if (message.has_coordinator_ping()) {
     standbys_.handle_ping(connection, message.coordinator_ping());
   } else if (message.has_submit_request()) {
@@ -42,9 +43,11 @@ void ActiveCoordinator::handle_message(net::ConnectionId connection, const pb::M
     // A refusal is permanent, and a deposed coordinator may not know the job in force.
     log_.call_when_durable([this, connection, request = protocol::make_reply(message)] {
       const Status error = check_job_id(log_.get_durable_state(), request.job_id());
-      if (!error.ok())
-        protocol::send_message(context_.transport, connection,
-                               protocol::make_refusal(request, error));
+      if (error.ok()) return;
+      pb::Message reply = protocol::make_refusal(request, error);
+      reply.mutable_refusal()->set_is_job_exported(
+          log_.get_durable_state().get_ended_job_phase(request.job_id()) == pb::PHASE_EXPORTED);
+      protocol::send_message(context_.transport, connection, reply);
     });
   }
 }

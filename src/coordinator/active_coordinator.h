@@ -39,6 +39,8 @@ class ActiveCoordinator {
   bool has_lost_workers_to_standby() const;
 
   bool is_late_for_standbys() const;
+
+  bool is_submitter_cut_off() const { return standbys_.is_submitter_cut_off(); }
   bool has_standby() const { return standbys_.get_standby_count() > 0; }
 
   // Returns whether a server or worker still follows this coordinator.

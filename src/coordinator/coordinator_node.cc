@@ -4,6 +4,7 @@
 
 #include "coordinator/active_coordinator.h"
 #include "coordinator/cluster/leader_monitor.h"
+#include "coordinator/job/job_phase.h"
 #include "coordinator/log/log_follower.h"
 #include "protocol/messaging.h"
 
@@ -168,6 +169,8 @@ void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId c
     *reply.mutable_not_leader() = follower_ ? monitor_->make_redirect() : pb::NotLeader();
     if (monitor_ && (message.has_server_hello() || message.has_worker_hello())) {
       monitor_->record_redirect(message);
+    } else if (monitor_ && is_submitter_request(message)) {
+      monitor_->record_submitter_redirect();
     }
   }
   protocol::send_message(context_.transport, connection, reply);
@@ -198,14 +201,15 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
   if (is_repeated) timeout = 3 * rpc::kReassignmentDeadline;
   const bool is_isolated = active_->get_isolation_duration() >= timeout;
   // If all coordinators are slow, passing the role around only adds to the load.
-  const bool is_slow = active_->is_late_for_standbys() &&
-                       context_.get_running_time() >= earliest_slow_resignation_time_;
-  if (!is_isolated && !is_slow) return;
+  const bool may_resign = context_.get_running_time() >= earliest_slow_resignation_time_;
+  const bool is_slow = may_resign && active_->is_late_for_standbys();
+  if (!is_isolated && !is_slow && !(may_resign && active_->is_submitter_cut_off())) return;
   isolated_term_ = term;
   earliest_takeover_time_ = context_.get_running_time() + 2 * rpc::kNodeTimeout;
   earliest_slow_resignation_time_ = context_.get_running_time() + rpc::kRecoveryTimeout;
   resign(is_isolated ? "servers or workers that the job needs cannot reach this coordinator"
-                     : "this coordinator's machine or link is slow");
+         : is_slow   ? "this coordinator's machine or link is slow"
+                     : "the submitter reaches a standby, but not this coordinator");
 }
 
 void CoordinatorNode::Implementation::resign(std::string_view reason) {

@@ -5,7 +5,8 @@
 // ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a file system of that
 // size, which is shared by the data directories in one parent directory if $JOB_DISK_IS_SHARED is
 // set. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
-// with that data directory can write.
+// with that data directory can write. Each fsync of a directory "out" writes the names that it
+// has made durable to "out.synced".
 
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
@@ -100,6 +101,17 @@ extern "C" int fdatasync(int descriptor) {
   block_during_fault("hang");
   block_during_fault("hang-mount");
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+extern "C" int fsync(int descriptor) {
+  if (const auto path = read_descriptor_path(descriptor); path.filename() == "out") {
+    std::ofstream names(path.string() + ".synced");
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+      names << entry.path().filename().string() << '\n';
+    }
+  }
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {

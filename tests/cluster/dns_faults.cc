@@ -1,9 +1,12 @@
 // A library for LD_PRELOAD that resolves the name "ADDRESS.test" to the IP address ADDRESS, without
 // a query. While $DNS_FAULT_DIRECTORY has a file of that name, the lookup blocks. In programs
 // other than etcd, it takes $DNS_DELAY_MS, and $DNS_FIRST_ADDRESS precedes ADDRESS.
+// Connections to $REDIRECTED_ADDRESS, an IPv4 HOST:PORT, go to PORT + 100.
 
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <netdb.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -36,4 +39,20 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     last->ai_next = std::exchange(*results, first);
   }
   return 0;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int connect(int descriptor, const sockaddr* address, socklen_t address_size) {
+  constexpr uint16_t kPortOffset = 100;
+  sockaddr_in target{};
+  const char* redirected_address = std::getenv("REDIRECTED_ADDRESS");
+  if (redirected_address != nullptr && address->sa_family == AF_INET) {
+    target = *reinterpret_cast<const sockaddr_in*>(address);
+    const uint16_t port = ntohs(target.sin_port);
+    if (inet_ntoa(target.sin_addr) + (":" + std::to_string(port)) == redirected_address) {
+      target.sin_port = htons(port + kPortOffset);
+      address = reinterpret_cast<const sockaddr*>(&target);
+    }
+  }
+  return static_cast<int>(syscall(SYS_connect, descriptor, address, address_size));
 }

@@ -256,7 +256,9 @@ Status remove_node_data(const std::string& output_directory) {
 Status remove_train_state(const std::string& output_directory) {
   const Status status = remove_node_data(output_directory);
   if (status.code() != ErrorCode::kNotFound) RETURN_IF_ERROR(status);
-  return base::get_posix_file_system().remove_path(get_state_directory(output_directory));
+  base::FileSystem& file_system = base::get_posix_file_system();
+  RETURN_IF_ERROR(file_system.remove_path(get_state_directory(output_directory)));
+  return file_system.sync_directory(output_directory);
 }
 
 }  // namespace spotps::cli

@@ -78,6 +78,13 @@ void LeaderMonitor::record_redirect(const pb::Message& hello) {
   redirect.worker_term = hello.worker_hello().term();
 }
 
+void LeaderMonitor::record_submitter_redirect() {
+  const base::TimePoint now = context_.get_running_time();
+  if (now - std::exchange(last_submitter_time_, now) > rpc::kReplyTimeout) {
+    first_submitter_time_ = now;
+  }
+}
+
 std::set<uint64_t> LeaderMonitor::list_searching_servers() const {
   std::set<uint64_t> nonces;
   if (!detector_.is_suspected(context_.get_running_time())) return nonces;
@@ -147,6 +154,7 @@ void LeaderMonitor::watch_term(const pb::TermStarted& term) {
   detector_ = {rpc::kHeartbeatInterval, context_.get_running_time()};
   ping_time_ = context_.get_running_time() - rpc::kHeartbeatInterval;
   redirects_by_nonce_.clear();
+  first_submitter_time_ = context_.get_running_time();
 }
 
 bool LeaderMonitor::has_recent_read() const {
@@ -167,6 +175,9 @@ void LeaderMonitor::disconnect() {
 
 // A peer that reaches the leader comes here once; one that cannot keeps returning.
 void LeaderMonitor::count_redirects(pb::CoordinatorPing& ping) {
+  ping.set_has_redirected_submitter(
+      last_submitter_time_ - first_submitter_time_ >= rpc::kReassignmentDeadline &&
+      context_.get_time_since(last_submitter_time_) < rpc::kReplyTimeout);
   std::erase_if(redirects_by_nonce_, [&](const auto& entry) {
     return context_.get_time_since(entry.second.last_time) > rpc::kReassignmentDeadline;
   });

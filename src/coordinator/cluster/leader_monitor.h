@@ -25,6 +25,7 @@ class LeaderMonitor {
 
   // Records that a server or worker sent hello to this standby.
   void record_redirect(const pb::Message& hello);
+  void record_submitter_redirect();
 
   // Returns the process nonces of the servers that have sent a hello during the leader's silence.
   std::set<uint64_t> list_searching_servers() const;
@@ -71,6 +72,9 @@ class LeaderMonitor {
   std::optional<base::TimePoint> last_read_time_;
   base::TimePoint last_reply_time_;
   std::map<uint64_t, Redirect> redirects_by_nonce_;
+  // Of the latest series of a submitter's requests.
+  base::TimePoint first_submitter_time_;
+  base::TimePoint last_submitter_time_;
 };
 
 }  // namespace spotps::coordinator

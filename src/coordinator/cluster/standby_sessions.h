@@ -42,6 +42,10 @@ class StandbySessions {
   // Sets coordinator_disk_errors, for this coordinator too.
   void fill_status(pb::JobStatus& status) const;
 
+  void record_submitter_contact() { submitter_contact_time_ = context_.get_running_time(); }
+  // Returns whether a submitter keeps reaching a standby, and none reaches this coordinator.
+  bool is_submitter_cut_off() const;
+
  private:
   struct Standby {
     pb::CoordinatorPing ping;
@@ -57,6 +61,7 @@ class StandbySessions {
   base::TimePoint load_sample_time_;  // The executor's.
   base::Duration cpu_time_{};
   bool is_busy_ = false;
+  base::TimePoint submitter_contact_time_ = context_.get_running_time();
 };
 
 }  // namespace spotps::coordinator

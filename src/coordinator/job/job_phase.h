@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/job_state.h"
+#include "protocol/messages.pb.h"
 
 namespace spotps::coordinator {
 
@@ -22,6 +23,13 @@ inline Status check_bad_row_count(const protocol::JobState& state) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "the input has at least {} malformed rows; --max-bad-rows is {}", bad_row_count,
                     state.get_spec().max_bad_row_count());
+}
+
+// Excludes the requests of `status` and of the dashboard, on which no job depends.
+inline bool is_submitter_request(const pb::Message& message) {
+  return message.has_submit_request() || message.has_job_request() ||
+         message.has_history_request() || message.has_control_request() ||
+         (message.has_status_request() && message.job_id() != 0);
 }
 
 // Accepts job_id 0, which a sender uses until it knows the job.
