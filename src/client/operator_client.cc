@@ -53,7 +53,8 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
                                                      base::Duration timeout) {
   request.set_request_id(++pending_request_id_);
   coordinator_request_ = std::move(request);
-  link_->set_cluster_id(*access_.cluster_id);
+  link_->set_cluster_id(access_.identity->cluster_id);
+  link_->set_address_hash(access_.identity->address_hash);
   link_->start();
   const base::TimePoint start_time = loop_.now();
   Status interruption;
@@ -66,7 +67,8 @@ Result<pb::Message> OperatorClient::call_coordinator(pb::Message request,
     link_->start();
   }
   const std::string errors = link_->describe_errors();
-  *access_.cluster_id = link_->get_cluster_id();
+  access_.identity->address_hash = link_->get_address_hash();
+  access_.identity->cluster_id = link_->get_cluster_id();
   link_->suspend();
   coordinator_request_.Clear();
   std::optional<Result<ServerReply>> outcome = std::exchange(outcome_, std::nullopt);
@@ -177,7 +179,10 @@ void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole ro
 void OperatorClient::handle_close(net::ConnectionId connection, const Status& reason) {
   if (link_->owns_connection(connection)) return link_->handle_close(connection, reason);
   std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
-  if (connection == pending_connection_ && !outcome_) outcome_.emplace(reason);
+  // A rejected handshake is no permanent error either: another process may have a server's address.
+  if (connection == pending_connection_ && !outcome_) {
+    outcome_.emplace(Status(ErrorCode::kUnavailable, reason.message()));
+  }
 }
 
 pb::ControlRequest make_control_request(pb::ControlRequest::Action action, std::string reason) {

@@ -19,8 +19,12 @@ namespace spotps::client {
 struct ClusterAccess {
   std::vector<std::string> coordinators;  // "host:port" each.
   std::string credentials_directory;      // Empty for plaintext on loopback.
+  struct Identity {
+    std::atomic<uint64_t> cluster_id = 0;
+    std::atomic<uint64_t> address_hash = 0;
+  };
   // Shared by the copies of this object, so that all their clients reach the same cluster.
-  std::shared_ptr<std::atomic<uint64_t>> cluster_id = std::make_shared<std::atomic<uint64_t>>();
+  std::shared_ptr<Identity> identity = std::make_shared<Identity>();
 };
 
 struct ServerReply {

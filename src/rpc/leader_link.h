@@ -76,6 +76,9 @@ class LeaderLink {
   // 0 before the first session, unless it was set to that of another link.
   uint64_t get_cluster_id() const { return cluster_id_; }
   void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  // Of that cluster's --coordinators. A coordinator sends it only to a link that lacks the ID.
+  uint64_t get_address_hash() const { return session_address_hash_; }
+  void set_address_hash(uint64_t address_hash) { session_address_hash_ = address_hash; }
 
   // Empty without a session.
   const std::string& get_address() const { return session_.address; }

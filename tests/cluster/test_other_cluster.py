@@ -111,11 +111,16 @@ def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(
     wait_until(lambda: json.loads(
         run_spotps("status", "--coordinators", address, "--credentials", credentials / "operator",
                    "--json", check=False).stdout or "{}").get("servers"), "the server has joined")
+    submitter = start_spotps("submit", "--coordinators", f"{address},{unused_address}",
+                             "--credentials", credentials / "operator", *make_job_arguments(5),
+                             "--output", tmp_path / "out")
+    wait_until(lambda: "staleness bound" in submitter.read_log(), "the job is submitted")
     etcd_pid = int((tmp_path / "data" / "etcd.pid").read_text())
     coordinator.kill()
     wait_until(lambda: not is_running(etcd_pid))
     shutil.rmtree(credentials)
     run_spotps("init", "--output", credentials)
     start_single_coordinator(start_spotps, *coordinator_arguments)
-    assert server.wait_for_exit(timeout_seconds=30) == 1
-    assert "certificate" in server.read_log().splitlines()[-1]
+    for process in (server, submitter):
+        assert process.wait_for_exit(timeout_seconds=30) == 1
+        assert "certificate" in process.read_log().splitlines()[-1]
