@@ -1,11 +1,11 @@
 # A failover of 800 workers can miss the 10 s for a reassignment
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** an earlier benchmark on 800 machines
 - **Test:** `tests/cluster/test_server_saturation.py::test_failover_of_a_large_fleet_evicts_no_healthy_server_and_reassigns_in_time`
-- **Known issue:** With 800 workers on saturated servers, healthy servers can be evicted, and losing the active coordinator's machine can delay a reassignment to about 11 s; a server with heavy packet loss once kept its replicas for 52 s.
+- **Known issue:** With 800 workers, losing the active coordinator's machine can delay a reassignment beyond 10 s if the other coordinators' CPUs are overloaded too; a server with heavy packet loss once kept its replicas for 52 s.
 
 On 800 machines, losing the active coordinator's machine under full load evicted healthy servers, and a reassignment
 took 10.7 s. A server with 30% packet loss was once evicted only after 52 s ([degraded-fleet](../degraded-fleet.md)).
@@ -21,9 +21,19 @@ each server's writes to 0.6 MB/s, and stops the active coordinator's machine. Th
 | 30% packet loss at one of 6 or 12 machines, with 5 workers | 4 | 0 | The lossy server was evicted after 4 to 7 s. |
 | A simulated failover with equal servers, saturated links or disks, and etcd writes of up to 0.5 s | 18 | 0 | |
 
-The two evictions came in one update, 33 s after the failover and 70 s into the job, with "the job waits for it". That suggests the
-first periodic checkpoints, and not the failover: at 60 s all servers write theirs, which takes seconds on such disks, and
-`ShareController` charges the job's lost time to the last ones to finish. This is not verified, and no fix was tried. One would
-charge no server while most machines have recently reported a `sync_stall_ms`. It would delay the eviction of a hung disk by that period.
+Two causes are fixed, and neither needs a failover: [checkpoints evicted healthy servers](checkpoints-evict-healthy-servers.md), and
+[repeated stages were written again](repeated-stage-written-again.md). The test's scenario, with checkpoints every 60 s or 20 s, on 4 cores:
 
-**Cost:** none, as nothing has changed.
+| Code | Slowest reassignment of each run |
+|---|---|
+| Before both fixes | 11.1 and 10.7 s |
+| With half of the second fix, and a compiler on the same cores for part of the time | 15.7 and 6.3 s; the second had one of 10.4 s after the test's last `status` |
+| With both | 1.6, 2.9 and 7.5 s |
+
+None of these runs evicted a server. With both fixes, the minimum clock still stood for 14 to 18 s; a clock takes at least 8 s.
+
+Still open: a coordinator that lacks CPU time is replaced or resigns, so each of the last five runs had one to three failovers beyond the injected one. In the run with
+15.7 s, the stopped server was declared lost only after 28 s, because each new coordinator restarts its timeout, and does not count the time for
+which it did not run itself. No fix was tried. The eviction after 52 s was not reproduced.
+
+**Cost:** see the two fixes.
