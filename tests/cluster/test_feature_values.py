@@ -59,3 +59,17 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     for index in range(long_row_count):
         lines[50_000 + 4000 * index] = f"0 {'7:1 ' * repeat_count}210:1\n"
     assert compute_loss("repeated", lines) < 1.01 * expected
+
+
+@pytest.mark.parametrize("residue", ["constant", "noise", "correlated"])
+def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path, residue):
+    columns = draw_clicks(50_000, 1, (50, 20))
+    values = {"constant": np.full(50_000, -2.4e-12),
+              "noise": np.random.default_rng(2).normal(0, 1e-12, 50_000),
+              "correlated": np.sin(np.pi * columns["c1"])}[residue]
+    job = FinishedJob(tmp_path / "out", "--real-columns", "x",
+                      "--data", write_csv(tmp_path / "train.csv", columns | {"x": values}))
+    expected, actual = (
+        job.predict_rows(write_csv(tmp_path / "later.csv", columns | {"x": np.full(100, value)}))
+        for value in (0, 1))
+    assert np.abs(actual - expected).max() < 0.01

@@ -70,46 +70,70 @@ float measure_value_scale(const SampledRows& sample) {
   return std::isnormal(scale * scale) ? scale : 1;
 }
 
-// Lists the most frequent keys whose values are too small for a run to scale up by itself.
+// Lists the most frequent keys whose values are too small for a run to scale up by itself, and
+// predict the label. Scaling up rounding residue would give a huge weight to later ordinary values.
 void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& training) {
   constexpr size_t kMaxKeyCount = 1024;  // Bounds the size of the JobSpec.
   constexpr uint32_t kMinCount = 32;
   constexpr double kMaxScaleFraction = 1.0 / 64;
-  constexpr double kMinScale = 1e-15;  // Accumulators hold its square in float32.
+  constexpr double kMinScale = 1e-13;  // Above the rounding errors of doubles near 1.
+  constexpr double kMinStandardScore = 4;
   struct KeyValues {
     uint64_t key = 0;
     uint32_t count = 0;
+    double sum = 0;
     double square_sum = 0;
+    double product_sum = 0;  // With the centered label.
 
     double get_scale() const { return models::kMaxScaleRatio * std::sqrt(square_sum / count); }
   };
   const models::UnitExamples& examples = sample.examples;
   if (examples.values.empty()) return;
+  const auto labels = std::span(examples.labels).first(sample.input_row_count);
+  const double row_count = std::max<double>(labels.size(), 1);
+  const double mean_label = std::accumulate(labels.begin(), labels.end(), 0.0) / row_count;
+  double label_variance = 0;
   std::vector<KeyValues> keys(examples.keys.size());
-  for (size_t offset = 0; offset < examples.row_offsets[sample.input_row_count]; ++offset) {
-    const double value = examples.values[offset];
-    KeyValues& key = keys[examples.key_indexes[offset]];
-    key.count += value != 0;
-    key.square_sum += value * value;
+  for (size_t row = 0; row < labels.size(); ++row) {
+    const double centered_label = labels[row] - mean_label;
+    label_variance += centered_label * centered_label / row_count;
+    for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
+         ++offset) {
+      const double value = examples.values[offset];
+      KeyValues& key = keys[examples.key_indexes[offset]];
+      key.count += value != 0;
+      key.sum += value;
+      key.square_sum += value * value;
+      key.product_sum += value * centered_label;
+    }
   }
+  const auto predicts_label = [&](const KeyValues& key) {
+    // For a constant key, the difference and product_sum are both rounding errors.
+    const double centered_square_sum =
+        std::max(key.square_sum - key.sum * key.sum / row_count, key.square_sum / row_count);
+    return std::abs(key.product_sum) >
+           kMinStandardScore * std::sqrt(centered_square_sum * label_variance);
+  };
   for (size_t index = 0; index < keys.size(); ++index) keys[index].key = examples.keys[index];
   std::erase_if(keys, [&](const KeyValues& key) {
-    return key.count < kMinCount || key.get_scale() > kMaxScaleFraction * training.value_scale();
+    return key.count < kMinCount || key.get_scale() < kMinScale ||
+           key.get_scale() > kMaxScaleFraction * training.value_scale() || !predicts_label(key);
   });
   std::ranges::stable_sort(keys, std::greater(), &KeyValues::count);
   keys.resize(std::min(keys.size(), kMaxKeyCount));
   std::ranges::sort(keys, {}, &KeyValues::key);
   for (const KeyValues& key : keys) {
     training.add_small_value_keys(key.key);
-    training.add_small_value_scales(std::max(key.get_scale(), kMinScale));
+    training.add_small_value_scales(key.get_scale());
   }
 }
 
 // Returns the divisor with which squared gradients add up to the curvature, as they do without
-// weights. A few rows must not set it, so the highest tenth of the weights is capped, separately
-// for the labels on each side of their mean.
+// weights. A few rows must not set it, so the weights are capped at the geometric mean of their
+// highest fifth, separately for the labels on each side of their mean. A quantile would jump
+// between similar inputs, whose warm starts share their accumulators.
 double measure_weight_scale(const SampledRows& sample, double mean_label) {
-  constexpr size_t kCappedDivisor = 10;
+  constexpr size_t kCappedDivisor = 5;
   const models::UnitExamples& examples = sample.examples;
   if (examples.weights.empty()) return 1;
   std::array<std::vector<float>, 2> side_weights;
@@ -125,7 +149,10 @@ double measure_weight_scale(const SampledRows& sample, double mean_label) {
     if (weights.empty()) continue;
     const auto quantile = weights.end() - 1 - std::ssize(weights) / kCappedDivisor;
     std::nth_element(weights.begin(), quantile, weights.end());
-    max_weights[side] = *quantile;
+    const double log_sum = std::accumulate(
+        quantile, weights.end(), 0.0,
+        [&](double sum, double weight) { return sum + std::log(weight / *quantile); });
+    max_weights[side] = *quantile * std::exp(log_sum / (weights.end() - quantile));
   }
   const auto sum_rows = [&](auto get_term) {
     double sum = 0;
