@@ -13,6 +13,18 @@
 namespace spotps::arrow_module {
 namespace {
 
+// Returns, by repetition level, the lowest definition level at which that list has an element.
+std::vector<uint32_t> list_element_levels(const parquet::ColumnDescriptor& column) {
+  std::vector<uint32_t> levels = {0};
+  uint32_t level = column.max_definition_level();
+  for (const auto* node = column.schema_node().get(); node->parent() != nullptr;
+       node = node->parent()) {
+    if (node->is_repeated()) levels.insert(levels.begin() + 1, level);
+    level -= node->is_optional() || node->is_repeated();
+  }
+  return levels;
+}
+
 // Arrow decodes the values. Its column reader takes several times as long for levels and dictionary
 // indexes, and cannot seek; see journal/parquet.md.
 template <typename Type>
@@ -20,6 +32,7 @@ class TypedChunk final : public data::ColumnChunk {
  public:
   TypedChunk(const parquet::ColumnDescriptor& column, SeekablePages pages)
       : column_(column),
+        element_levels_(list_element_levels(column)),
         converter_(column),
         pages_(std::move(pages)),
         repetition_levels_(column.max_repetition_level()),
@@ -129,6 +142,7 @@ class TypedChunk final : public data::ColumnChunk {
     batch.repetition_levels = repetition_levels_.get_levels();
     if (batch.value_count < batch.entry_count)
       batch.definition_levels = definition_levels_.get_levels();
+    check_list_levels(batch);
     if (batch.value_count == 0) return batch;
     if (is_dictionary_encoding(page_.header.encoding)) {
       decode_indexes(batch.value_count);
@@ -143,11 +157,21 @@ class TypedChunk final : public data::ColumnChunk {
     return batch;
   }
 
+  void check_list_levels(const data::EntryBatch& batch) const {
+    if (batch.repetition_levels == nullptr || batch.definition_levels == nullptr) return;
+    for (size_t index = 0; index < batch.entry_count; ++index) {
+      if (batch.definition_levels[index] < element_levels_[batch.repetition_levels[index]]) {
+        throw parquet::ParquetException("a list continues without an element, at definition level ",
+                                        batch.definition_levels[index]);
+      }
+    }
+  }
+
   void decode_indexes(size_t count) {
     if (!dictionary_) load_dictionary();
     if (!index_decoder_) {
       const uint8_t bit_width = take_bytes(page_.bytes, 1)[0];
-      index_decoder_.emplace(page_.bytes, bit_width);
+      index_decoder_.emplace(page_.bytes, bit_width, /*requires_all_groups=*/false);
     }
     index_decoder_->decode_values(indexes_.data(), count);
     uint32_t invalid_count = 0;
@@ -157,6 +181,7 @@ class TypedChunk final : public data::ColumnChunk {
   }
 
   const parquet::ColumnDescriptor& column_;
+  const std::vector<uint32_t> element_levels_;
   ValueConverter converter_;
   SeekablePages pages_;
   std::unique_ptr<Value[]> dictionary_;  // Null until a page needs it.

@@ -51,8 +51,8 @@ constexpr auto kUnpackFunctions = []<size_t... kBitWidths>(std::index_sequence<k
 
 }  // namespace
 
-HybridDecoder::HybridDecoder(Bytes bytes, uint32_t bit_width)
-    : bytes_(bytes), bit_width_(bit_width) {
+HybridDecoder::HybridDecoder(Bytes bytes, uint32_t bit_width, bool requires_all_groups)
+    : bytes_(bytes), bit_width_(bit_width), requires_all_groups_(requires_all_groups) {
   if (bit_width > kMaxBitWidth) {
     throw parquet::ParquetException("a page has the bit width ", bit_width, "; expected at most ",
                                     kMaxBitWidth);
@@ -78,6 +78,8 @@ inline void HybridDecoder::start_run() {
   } else if (run_length_ * bit_width_ <= bytes_.size()) {
     packed_bytes_ = take_bytes(bytes_, run_length_ * bit_width_).data();
     run_length_ *= kGroupSize;
+  } else if (requires_all_groups_ && (run_length_ - 1) * bit_width_ > bytes_.size()) {
+    throw TruncationError();
   } else {
     start_final_packed_run();  // Some writers omit the padding of the last group.
   }

@@ -68,3 +68,20 @@ def test_bit_packed_levels_start_at_the_most_significant_bit(path):
     page = (0, 8, bytes([0b11010000]) + encode_integers([5, 6, 7]))
     write_raw_parquet(path, [0, 1] * 4, Column("site", [page], OPTIONAL, level_encoding=BIT_PACKED))
     assert count_row_features(path) == [1, 1, 0, 1, 0, 0, 0, 0]
+
+
+def test_list_that_continues_without_an_element_is_refused(path):
+    page = (0, 3, encode_levels([0, 1, 0]) + encode_levels([1, 0, 1]) + encode_integers([5, 6, 7]))
+    write_raw_parquet(path, [0, 1], Column("tags", [page], REPEATED))
+    check_is_refused(path)
+
+
+@pytest.mark.parametrize("group_count", [1, 9])
+def test_packed_levels_must_end_within_their_bytes(path, group_count):
+    levels = bytes([2 * group_count + 1, 0b01010101, 2 * 8, 1])
+    page = (0, 16, encode_integers([len(levels)]) + levels + encode_integers(range(12)))
+    write_raw_parquet(path, [0, 1] * 8, Column("site", [page], OPTIONAL))
+    if group_count == 1:
+        assert count_row_features(path) == [1, 0] * 4 + [1] * 8
+    else:
+        check_is_refused(path)
