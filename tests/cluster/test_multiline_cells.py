@@ -3,6 +3,9 @@
 import csv
 import json
 
+from harness import run_spotps
+from test_input_consistency import train_on_text
+
 
 def test_indented_json_cell_is_one_row(tmp_path, start_train):
     with (tmp_path / "rows.csv").open("w") as file:
@@ -13,3 +16,17 @@ def test_indented_json_cell_is_one_row(tmp_path, start_train):
     train = start_train("--data", tmp_path / "rows.csv", "--workers", 1)
     train.wait_for_success()
     assert json.loads((train.output_directory / "report.json").read_text())["example_count"] == 1000
+
+
+def test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escapes(tmp_path):
+    model = train_on_text(tmp_path, "label,text,ad\n" + "1,x,a\n0,y,b\n" * 100)
+
+    def predict_rows(rows, *arguments):
+        return run_spotps("predict", "--model", model, "--data", "-", *arguments,
+                          input=f"text,ad\n{rows}\n", check=False)
+
+    rows = '"tv 27\\"", black\nas new",a\nx,b'
+    assert "--quoting double" in predict_rows(rows).stderr
+    assert len(predict_rows(rows, "--quoting", "double", "--multiline-rows").stdout.split()) == 2
+    for next_row in ['"tv 55\\"",b', '"",b', '",",b', 'x,b']:
+        assert len(predict_rows(f'"tv 27\\"",a\n{next_row}').stdout.split()) == 2, next_row

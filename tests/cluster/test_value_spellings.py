@@ -17,6 +17,7 @@ from planted_clicks import FinishedJob
 from test_value_keys import read_keys, run_convert
 
 LIST_OPTIONS = ["--list-columns", "value"]
+UNPRINTABLE_ELEMENTS = ["a\xa0b", "a\u3000b", "a\U000e0067", "a\x01b", "a\\xa0"]
 SPELLINGS = [
     ("100000", "1e+05", []), ("15000", "15e3", []), ("10000000000000000", "1e+16", []),
     ("0", "-0.0", []), ("0", "-0", []),
@@ -26,6 +27,7 @@ SPELLINGS = [
     (json.dumps(['55" tv', "b"]), r'{"55\" tv",b}', LIST_OPTIONS),
     (json.dumps(["men's", "b"]), r"['men\'s', b]", LIST_OPTIONS),
     (json.dumps(["a\\b"]), str(["a\\b"]), LIST_OPTIONS),
+    (json.dumps(UNPRINTABLE_ELEMENTS), str(UNPRINTABLE_ELEMENTS), LIST_OPTIONS),
     (json.dumps(["a", "b"]), json.dumps(["a", "b"], indent=2), LIST_OPTIONS),
     ("[7, 126]", "[  7 126]", LIST_OPTIONS), ("[1, 0.25]", "[1.   0.25  nan]", LIST_OPTIONS),
     (str(list(range(40))), str(np.arange(40)), LIST_OPTIONS),
@@ -172,6 +174,7 @@ def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path
     run_convert(path)
     result = run_convert(f"{path}.spotps", "--model", copy_released_model(tmp_path), check=False)
     assert "has the keys of reading version 3" in result.stderr
+    assert "convert every file with this release" in result.stderr
 
 
 @pytest.mark.parametrize("encode_text", [bytes, gzip.compress], ids=["plain", "gzip"])

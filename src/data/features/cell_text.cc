@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
+#include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -46,6 +47,27 @@ std::string_view take_array_element(std::string_view& text, char separator) {
   return !is_quoted && element == "None" ? std::string_view() : element;
 }
 
+// If text starts with Python's escape of a code point, without the backslash, appends that as
+// UTF-8. Returns the size of the escape, or 0.
+size_t append_escaped_code_point(std::string_view text, std::string& element) {
+  const size_t prefix_index = std::string_view("xuU").find(text.front());
+  if (prefix_index == kNotFound) return 0;
+  const size_t size = 1 + (2 << prefix_index);
+  uint32_t code = 0;
+  if (size > text.size() ||
+      std::from_chars(text.data() + 1, text.data() + size, code, 16).ptr != text.data() + size ||
+      code > 0x10ffff) {
+    return 0;
+  }
+  constexpr uint8_t kLeadingBits[] = {0, 0xc0, 0xe0, 0xf0};
+  int continuation_count = (code >= 0x80) + (code >= 0x800) + (code >= 0x10000);
+  element += static_cast<char>(kLeadingBits[continuation_count] | code >> 6 * continuation_count);
+  while (continuation_count-- > 0) {
+    element += static_cast<char>(0x80 | (code >> 6 * continuation_count & 0x3f));
+  }
+  return size;
+}
+
 // Removes a quoted element from text, and returns it without its quotes and backslash escapes.
 std::string take_escaped_element(std::string_view& text) {
   constexpr std::string_view kEscapes = "\\\"'nrt";
@@ -54,6 +76,11 @@ std::string take_escaped_element(std::string_view& text) {
   size_t index = 1;
   for (; index < text.size() && text[index] != text.front(); ++index) {
     const bool is_escape = text[index] == '\\' && index + 1 < text.size();
+    if (const size_t size =
+            is_escape ? append_escaped_code_point(text.substr(index + 1), element) : 0) {
+      index += size;
+      continue;
+    }
     const size_t escape_index = is_escape ? kEscapes.find(text[index + 1]) : kNotFound;
     element += escape_index == kNotFound ? text[index] : kCharacters[escape_index];
     index += escape_index != kNotFound;

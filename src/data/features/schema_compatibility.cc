@@ -284,10 +284,11 @@ Status check_same_normalization(const pb::InputSchema& model_schema,
        {list_version_dependent_columns(model_schema, input_schema.reading_version()),
         list_version_dependent_columns(input_schema, model_schema.reading_version())}) {
     if (names.empty()) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "column {} has the keys of reading version {}; the model expects version {}",
-                      quote_text(names.front()), input_schema.reading_version(),
-                      model_schema.reading_version());
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "column {} has the keys of reading version {}; the model expects version {} "
+        "(convert every file with this release, and with --model if the command has a model)",
+        quote_text(names.front()), input_schema.reading_version(), model_schema.reading_version());
   }
   return {};
 }

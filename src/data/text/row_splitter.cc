@@ -140,16 +140,28 @@ Status RowSplitter::check_row_end(std::string_view row, std::string_view text) {
       try_syntax(row, QuoteSyntax::kDouble) || !split_row(row).ok()) {
     return {};
   }
-  const std::string_view escaped_row =
-      trim_line(text.substr(0, find_row_end(text, separator_.front(), pb::QUOTING_BACKSLASH)));
-  if (escaped_row.size() <= row.size() || !try_syntax(escaped_row, QuoteSyntax::kBackslash)) {
-    return {};
+  // Returns 0 unless text starts with a row in this syntax.
+  const auto count_row_lines = [&](pb::Quoting quoting) -> size_t {
+    const std::string_view first_row =
+        trim_line(text.substr(0, find_row_end(text, separator_.front(), quoting)));
+    const bool is_row = try_syntax(first_row, get_quote_syntax(quoting)) &&
+                        (quoting != pb::QUOTING_DOUBLE || !has_literal_quote(first_row, cells_));
+    return is_row ? std::ranges::count(first_row, '\n') + 1 : 0;
+  };
+  if (const size_t line_count = count_row_lines(pb::QUOTING_DOUBLE); line_count > 1) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the line may be a row whose quotes are escaped as \\\" (pass --quoting "
+                      "backslash) or the first of {} lines of a row (pass --quoting double "
+                      "--multiline-rows)",
+                      line_count);
   }
+  const size_t escaped_line_count = count_row_lines(pb::QUOTING_BACKSLASH);
+  if (escaped_line_count <= 1) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the line may be a row with literal quotes (pass --quoting none) or the first "
                     "of {} lines of a row whose quotes are escaped as \\\" (pass --quoting "
                     "backslash --multiline-rows)",
-                    std::ranges::count(escaped_row, '\n') + 1);
+                    escaped_line_count);
 }
 
 bool RowSplitter::try_syntax(std::string_view row, QuoteSyntax syntax) {

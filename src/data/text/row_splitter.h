@@ -35,8 +35,8 @@ class RowSplitter {
   // lines of row look like such rows.
   Status check_joined_lines(std::string_view row);
 
-  // text starts with row. Returns kFailedPrecondition if row has literal quotes, and with further
-  // lines of text is also one row with Spark's escapes.
+  // text starts with row. Returns kFailedPrecondition if row is not valid RFC 4180, and with
+  // further lines of text is also one row in that syntax or with Spark's escapes.
   Status check_row_end(std::string_view row, std::string_view text);
 
   bool has_label_column() const { return label_index_.has_value(); }
