@@ -11,4 +11,7 @@ An `fm` job of 720,896 rows with a burst of 2.9 million keys predicted different
 
 **Fix:** a job below 0.82 million rows keeps its one partition.
 
-**Cost:** such a job's divided units do not merge into runs, so it has up to 1,024 times as many attempts, one after the other.
+Its divided units then did not merge into runs, and it took 73 to 81 s, against 9 to 13 s with 0.3.0. Units that do not merge are now divided by more than 4 only as far as
+the 240 MiB of a push require (`test_burst_that_fits_in_a_push_divides_only_units_that_merge`).
+
+**Cost:** with a burst near or above that limit, such a job has up to 1,024 times as many attempts, one after the other.

@@ -102,12 +102,10 @@ std::vector<Candidate> list_candidates(const pb::Manifest& manifest, uint64_t un
       candidates.push_back({range, is_dense});
     }
   }
+  // Consecutive keys compress so well that even a small range may hold millions.
   for (Candidate& candidate : candidates) {
     if (candidate.range.byte_count < kMinDenseByteCount) candidate.is_dense = false;
   }
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    return !candidate.is_dense && candidate.range.positions.get_length() <= unit_length;
-  });
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const Candidate& candidate) { return get_density(candidate.range); });
   return candidates;

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import random
 import sys
 
@@ -264,3 +265,31 @@ def test_small_job_with_a_burst_of_new_keys_has_one_partition(tmp_path):
                        check=False)
     assert result.returncode in (0, 3) and "consecutive long rows" in result.stderr, result.stderr
     assert json.loads((tmp_path / "out" / "report.json").read_text())["partition_count"] == 1
+
+
+def train_on_consecutive_keys(tmp_path, long_row_count, short_row_count):
+    """Returns the log. Each long row has 65,536 new keys, which compress to almost nothing."""
+    short_rows = "".join(f"{row % 2} {1 + row % 10}:1 {11 + row % 7}:1\n" for row in range(4096))
+    long_rows = "".join(
+        f"{row % 2} " + ":1 ".join(map(str, range(row << 16, row + 1 << 16))) + ":1\n"
+        for row in range(1, 1 + long_row_count))
+    path = tmp_path / "rows.svm.gz"
+    text = short_rows * 59 + long_rows + short_rows * (short_row_count // 4096 - 59)
+    path.write_bytes(gzip.compress(text.encode(), 1))
+    result = run_train(tmp_path / "out", "--data", path, "--model", "fm", "--order", "time",
+                       "--epochs", 1, "--learning-rate", 0.001, "--factor-learning-rate", 0.01,
+                       check=False)
+    assert result.returncode in (0, 3), result.stderr
+    return result.stderr
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="trains 13 million keys")
+def test_burst_of_consecutive_keys_trains(tmp_path):
+    train_on_consecutive_keys(tmp_path, long_row_count=200, short_row_count=1_000_000)
+
+
+@pytest.mark.parametrize("short_row_count, is_divided", [(300_000, False), (1_000_000, True)])
+def test_burst_that_fits_in_a_push_divides_only_units_that_merge(tmp_path, short_row_count,
+                                                                 is_divided):
+    log = train_on_consecutive_keys(tmp_path, 40, short_row_count)
+    assert ("consecutive long rows" in log) == is_divided

@@ -9,6 +9,8 @@
 #include "data/long_rows.h"
 #include "models/model.h"
 #include "models/unit_reader.h"
+#include "protocol/compact_rows.h"
+#include "spotps/unit.h"
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_splits.h"
 
@@ -57,9 +59,19 @@ Status check_unit_size(const JobOptions& options, const pb::Workload& workload) 
                     options.unit_size.value_or(0), max_unit_size, feature_count);
 }
 
+// Leaves a margin, since it is compared with estimates.
+uint64_t get_max_pushed_key_count(const pb::TableSpec& table) {
+  const auto precision =
+      !table.bfloat16_wire() ? protocol::Precision::kFloat32 : protocol::Precision::kBfloat16;
+  const size_t row_bytes = protocol::get_compact_row_bytes(
+      protocol::Operation::kBlend, precision, table.dimension() - 1, /*has_admission=*/true);
+  return kMaxRequestBytes / (sizeof(uint64_t) + row_bytes) * 7 / 8;
+}
+
 // Returns the power of two by which units of row_count rows must be divided, so that one with the
 // input's longest rows fits in an attempt.
-uint32_t choose_unit_divisor(const pb::Workload& workload, double row_count, RowOrder order) {
+uint32_t choose_unit_divisor(const pb::Workload& workload, const pb::JobSpec& spec,
+                             double row_count, RowOrder order, bool merges_units) {
   // Half of what a worker accepts, since the counts are estimates.
   constexpr uint64_t kMaxEntryCount = 2 * models::kMaxRunEntryCount;
   const uint64_t position_count = workload.manifest().position_count();
@@ -71,15 +83,24 @@ uint32_t choose_unit_divisor(const pb::Workload& workload, double row_count, Row
     return {data::get_part_offset(entry_count, length, position_count),
             data::get_part_offset(key_count, length, position_count)};
   };
+  const auto find_divisor = [&](uint64_t max_key_count) {
+    uint32_t divisor = 1;
+    for (; divisor < data::LongRows::kMaxDivisor && 2 * divisor <= row_count; divisor *= 2) {
+      const auto [entry_count, key_count] = estimate_load(unit_length / divisor);
+      if (entry_count <= kMaxEntryCount && key_count <= max_key_count) break;
+    }
+    return divisor;
+  };
   // No division separates the keys of one position.
-  const uint64_t max_key_count =
-      models::get_max_run_key_count(workload.model()) + estimate_load(1).key_count;
-  uint32_t divisor = 1;
-  for (; divisor < data::LongRows::kMaxDivisor && 2 * divisor <= row_count; divisor *= 2) {
-    const auto [entry_count, key_count] = estimate_load(unit_length / divisor);
-    if (entry_count <= kMaxEntryCount && key_count <= max_key_count) break;
-  }
-  return divisor;
+  const uint32_t divisor =
+      find_divisor(models::get_max_run_key_count(workload.model()) + estimate_load(1).key_count);
+  // Units that do not merge multiply the attempts, which is worth it only if a push would fail.
+  constexpr uint32_t kMaxCheapDivisor = 4;
+  if (merges_units || divisor <= kMaxCheapDivisor ||
+      !models::get_model(workload.model().kind()).is_predictive())
+    return divisor;
+  return std::min(divisor,
+                  find_divisor(get_max_pushed_key_count(spec.tables(models::kModelTable))));
 }
 
 }  // namespace
@@ -129,14 +150,16 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
     unit_row_count = std::max(unit_row_count, std::min<double>(get_max_unit_row_count(workload),
                                                                manifest.estimated_row_count()));
   }
-  // Runs merge divided units again where their rows are short.
-  if (const uint32_t divisor = choose_unit_divisor(workload, unit_row_count, order); divisor > 1) {
+  // Runs merge divided units again where their rows are short. That takes several partitions, and a
+  // small job's one partition makes its model the same on any fleet.
+  const bool merges_units =
+      !options.partition_count && options.policy == pb::POLICY_REASSIGN && !is_small_job(workload);
+  const uint32_t divisor = choose_unit_divisor(workload, spec, unit_row_count, order, merges_units);
+  if (divisor > 1) {
     spdlog::warn("the input has consecutive long rows, so a unit has {:.0f} rows instead of {:.0f}",
                  unit_row_count / divisor, unit_row_count);
     unit_row_count /= divisor;
-    // A small job's one partition makes its model the same on any fleet.
-    if (!options.partition_count && options.policy == pb::POLICY_REASSIGN &&
-        !is_small_job(workload)) {
+    if (merges_units) {
       spec.set_partition_count(
           std::min(spec.partition_count() * divisor, kMaxPlannedPartitionCount));
       spec.mutable_scheduling()->set_max_run_length(divisor);
