@@ -3,6 +3,7 @@
 import pytest
 
 from harness import run_spotps
+from test_input_consistency import train_on_text
 
 
 def write_rows(path, rows):
@@ -61,3 +62,24 @@ def test_rating_weights_are_no_features(tmp_path, rating_format):
     expected = predict_rows(f"0 {row}" for row in features).stdout
     assert predict_rows(rows).stdout == expected
     assert predict_rows(features).stdout == expected
+
+
+def test_weights_are_no_features_for_a_model_without_weights(tmp_path):
+    model = train_on_text(tmp_path, "1 1:1\n0 2:1\n0 3:1\n" * 500)
+
+    def predict_rows(*rows):
+        return run_spotps("predict", "--model", model, "--data",
+                          write_rows(tmp_path / "score.svm", rows), check=False)
+
+    assert predict_rows("1:3 1:1", "0:2 2:1").stdout == predict_rows("1 1:1", "0 2:1").stdout != ""
+    assert "may be LABEL:WEIGHT" in predict_rows("1:3 3:1", "0:2 2:1").stderr
+    for rows in [["1:3 3:1", "1:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
+        assert predict_rows(*rows).stdout == predict_rows(*(f"0 {row}" for row in rows)).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
+def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tmp_path):
+    arguments = ["predict", "--model", train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500),
+                 "--data", write_rows(tmp_path / "score.svm", ["1:3 2:1", "0:2 2:1"])]
+    assert len(set(run_spotps(*arguments, check=False).stdout.split())) <= 1

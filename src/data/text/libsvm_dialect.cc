@@ -100,11 +100,37 @@ bool start_with_absent_indexes(const std::vector<Tokens>& rows,
           absl::c_count_if(rows, replaces_first_feature) >= kMinRowShare * rows.size());
 }
 
-// As detect_label_weights, for rows that need no labels. The model's input had weights, but these
+Status make_ambiguous_weight_error(std::string_view token) {
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the row starts with {}, which may be LABEL:WEIGHT (pass --weight-column {}) or "
+      "a feature (start every row with the label 0)",
+      quote_text(token), kLibsvmWeightColumn);
+}
+
+// For a model whose input had no weights, a first token is a feature unless training would take it
+// for LABEL:WEIGHT and the rows give further evidence.
+Result<bool> detect_unexpected_weights(const std::vector<Tokens>& rows,
+                                       const pb::InputSchema& schema) {
+  const pb::WeightDetection& detection = schema.weight_detection();
+  // Any index is a valid rating, so only the labels of clicks count.
+  if (!detect_label_weights(rows, schema, pb::LABEL_BINARY)) return false;
+  if (absl::c_any_of(rows,
+                     [&](const Tokens& tokens) { return starts_with_label(tokens, detection); })) {
+    return true;
+  }
+  // If the model lacks both indexes, both readings give the same predictions.
+  const bool has_label_index = !absl::c_linear_search(detection.absent_indexes(), 0U) ||
+                               !absl::c_linear_search(detection.absent_indexes(), 1U);
+  if (!has_label_index || !start_with_absent_indexes(rows, detection)) return false;
+  return make_ambiguous_weight_error(rows[0][0]);
+}
+
+// As detect_label_weights, for rows that need no labels. If the model's input had weights, these
 // rows may have weights, plain labels or neither.
 Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
                                     const pb::InputSchema& schema) {
-  if (schema.weight_column().empty()) return false;
+  if (schema.weight_column().empty()) return detect_unexpected_weights(rows, schema);
   const pb::WeightDetection& detection = schema.weight_detection();
   const auto may_have_label = [&](const Tokens& tokens) {
     return !has_colon(tokens[0]) || is_weighted_label(tokens[0], detection.label_type());
@@ -130,11 +156,7 @@ Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
       (detection.label_type() == pb::LABEL_REAL && vary_in_label_and_weight(rows) &&
        absl::c_all_of(rows, has_binary_features)))
     return true;
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the row starts with {}, which may be LABEL:WEIGHT (pass --weight-column {}) or "
-      "a feature (start every row with the label 0)",
-      quote_text(rows[0][0]), kLibsvmWeightColumn);
+  return make_ambiguous_weight_error(rows[0][0]);
 }
 
 }  // namespace

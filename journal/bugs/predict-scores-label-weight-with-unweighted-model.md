@@ -1,0 +1,17 @@
+# `predict` scores `LABEL:WEIGHT` as a feature if the model was trained without weights
+
+- **Status:** partly fixed
+- **Severity:** 2
+- **Area:** Input
+- **Found by:** the tester of the clients
+- **Test:** `tests/cluster/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`
+- **Known issue:** For a model trained without weights, `predict` can take LIBSVM's `label:weight` for a feature unless `--weight-column label` is given.
+
+1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
+
+**Fix:** if training would detect weights, and a first index recurs in its row or is -1, they are weights. If only an index that the model lacks suggests
+them, the file is refused with both readings.
+
+**Open:** without such evidence, the rows have the bytes of unlabeled rows that 0.3.0 scores correctly, so they are neither refused nor read otherwise.
+
+**Cost:** unlabeled rows that start with a real feature 1, or a tenth of them with an unknown feature 0 instead, need a label.
