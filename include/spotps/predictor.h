@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -37,6 +38,9 @@ class Predictor {
   // Returns the model's feature columns; none for LIBSVM. A field of a struct is "parent.field",
   // and a null cell named "parent" stands for all its fields.
   std::vector<std::string> list_columns() const;
+
+  // Returns the unit of a Parquet duration column, whose values are counts of it; 0 if unknown.
+  std::chrono::nanoseconds get_duration_unit(std::string_view column) const;
 
   // Returns a probability, or for mf a rating. row is not retained.
   //

@@ -114,6 +114,13 @@ void bind_predictor(py::module_& module) {
            [](const Predictor& predictor) {
              return decode_names(predictor.list_columns(), "surrogateescape");
            })
+      .def("list_duration_units",
+           [](const Predictor& predictor) {
+             py::list units;
+             for (const std::string& name : predictor.list_columns())
+               units.append(predictor.get_duration_unit(name).count());
+             return units;
+           })
       .def("predict", &predict_rows);
   // Version 2 gives the text of a Parquet value. The encoder applies the model's version to it.
   module.def("normalize_time", [](std::string_view text) {

@@ -28,15 +28,28 @@ class TimeText(str):
     has_padded_year = True
 
 
+def convert_duration(value: np.timedelta64 | datetime.timedelta, unit_ns: int) -> float | None:
+    """Returns value as Parquet stores it: as a count of unit_ns, which is 0 if unknown."""
+    if isinstance(value, datetime.timedelta):
+        if unit_ns == 0:
+            raise TypeError(f"value is {value!r}, and the model does not know the unit of its "
+                            "column; expected an integer count or a numpy.timedelta64 of that unit")
+        microseconds = (value.days * 86_400 + value.seconds) * 10**6 + value.microseconds
+        nanoseconds = 1000 * microseconds + int(getattr(value, "nanoseconds", 0))  # Of pandas.
+    elif np.isnat(value):
+        return None
+    elif unit_ns == 0 or np.datetime_data(value.dtype)[0] == "generic":
+        return int(value.astype(np.int64))
+    else:
+        value_unit = np.ones((), value.dtype).astype("timedelta64[ns]", casting="safe")
+        nanoseconds = int(value.astype(np.int64)) * int(value_unit.astype(np.int64))
+    return nanoseconds / unit_ns if nanoseconds % unit_ns else nanoseconds // unit_ns
+
+
 def convert_scalar(value: Any) -> Any:
     """Returns value as the Parquet reader gives it: None, bool, a number, str or bytes."""
     if value is None or isinstance(value, (str, bytes, int, float)):
         return value
-    if isinstance(value, np.timedelta64):  # Parquet stores a duration as a count of its unit.
-        return None if np.isnat(value) else int(value.astype(np.int64))
-    if isinstance(value, datetime.timedelta):
-        raise TypeError(f"value is {value!r}, and the model does not know the unit of its column; "
-                        "expected an integer count or a numpy.timedelta64 of that unit")
     if isinstance(value, (np.bool_, np.integer)):
         return value.item()
     if isinstance(value, np.float32) and 2**24 <= abs(value) < 2**63:
@@ -65,6 +78,8 @@ class Predictor:
         location = model.directory if isinstance(model, Model) else model
         self._predictor = _native.Predictor(os.fspath(location))
         self._lowercase_columns = {name.lower() for name in self.columns}
+        self._duration_units = {name.lower(): unit_ns for name, unit_ns
+                                in zip(self.columns, self._predictor.list_duration_units())}
 
     @property
     def columns(self) -> list[str]:
@@ -100,6 +115,8 @@ class Predictor:
         elif isinstance(value, Mapping) and name.lower() not in self._lowercase_columns:
             for field, member in value.items():
                 cells.update(self._flatten_value(f"{name}.{field}", member))
+        elif isinstance(value, (np.timedelta64, datetime.timedelta)):
+            cells[name] = convert_duration(value, self._duration_units.get(name.lower(), 0))
         else:
             cells[name] = convert_scalar(value)
         return cells or {name: None}

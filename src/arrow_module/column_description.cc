@@ -1,6 +1,9 @@
 #include "arrow_module/column_description.h"
 
+#include <arrow/type.h>
 #include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/schema.h>
+#include <parquet/properties.h>
 #include <parquet/schema.h>
 
 #include <nlohmann/json.hpp>
@@ -137,6 +140,25 @@ std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
         footer.has_only_nulls[index] || metadata.schema()->Column(index)->logical_type()->is_null();
   }
   return columns;
+}
+
+std::vector<uint32_t> list_duration_units(const parquet::FileMetaData& metadata) try {
+  constexpr uint32_t kUnits[] = {1'000'000'000, 1'000'000, 1000, 1};  // By arrow::TimeUnit.
+  parquet::arrow::SchemaManifest manifest;
+  if (const auto& entries = metadata.key_value_metadata();
+      entries && entries->Contains("ARROW:schema")) {
+    PARQUET_THROW_NOT_OK(parquet::arrow::SchemaManifest::Make(
+        metadata.schema(), entries, parquet::ArrowReaderProperties(), &manifest));
+  }
+  std::vector<uint32_t> units(metadata.num_columns());
+  for (const auto& [index, column] : manifest.column_index_to_field) {
+    if (const arrow::DataType& type = *column->field->type(); type.id() == arrow::Type::DURATION) {
+      units.at(index) = kUnits[static_cast<const arrow::DurationType&>(type).unit()];
+    }
+  }
+  return units;
+} catch (const std::exception&) {
+  return std::vector<uint32_t>(metadata.num_columns());  // Arrow's schema is optional.
 }
 
 }  // namespace spotps::arrow_module

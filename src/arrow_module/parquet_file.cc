@@ -42,6 +42,10 @@ class ArrowFile final : public data::ParquetFile {
 
   std::vector<uint64_t> list_row_group_sizes() const override { return group_sizes_; }
 
+  std::vector<uint32_t> list_duration_units() const override {
+    return arrow_module::list_duration_units(*metadata_);
+  }
+
   Result<data::ByteRange> get_chunk_bytes(int group_index, int column_index) override {
     return catch_exceptions([&] {
       return arrow_module::get_chunk_bytes(
@@ -92,6 +96,6 @@ Result<std::unique_ptr<data::ParquetFile>> open_file(uint64_t byte_count,
 
 // The symbol that data::kParquetModuleSymbol names.
 extern "C"
-    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_7 = {open_file};
+    [[gnu::visibility("default")]] const data::ParquetModule spotps_parquet_module_8 = {open_file};
 
 }  // namespace spotps::arrow_module

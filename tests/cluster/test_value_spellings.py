@@ -153,20 +153,45 @@ def test_number_in_a_text_column_has_one_key_with_and_without_exponent(tmp_path,
         job.predict_rows(path)[0], abs=1e-6)
 
 
-@pytest.mark.parametrize("value", [
-    np.timedelta64(10**7, "us"),
-    pytest.param(np.timedelta64(10**10, "ns"), marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/bugs/predictor-refuses-durations.md")),
-    pytest.param(datetime.timedelta(seconds=10), marks=pytest.mark.xfail(
-        strict=True, raises=TypeError, reason="journal/bugs/predictor-refuses-durations.md"))],
-    ids=["same unit", "other unit", "no unit"])
-def test_predictor_scores_a_duration_as_predict_does(tmp_path, value):
+@pytest.mark.parametrize("convert_value", [lambda value: value, lambda value: {"field": [value]}],
+                         ids=["scalar", "nested"])
+def test_predictor_scores_a_duration_as_predict_does(tmp_path, convert_value):
     path = tmp_path / "rows.parquet"
-    durations = [datetime.timedelta(seconds=seconds) for seconds in (10, 20)]
+    durations = [convert_value(datetime.timedelta(seconds=seconds)) for seconds in (-60, 20)]
     write_parquet_files((path, {"label": [0, 1] * 100, "value": durations * 100}, {}))
     job = FinishedJob(tmp_path / "out", "--data", path)
-    assert spotps.Predictor(job.model_directory).predict([{"value": value}])[0] == pytest.approx(
-        job.predict_rows(path)[0], abs=1e-6)
+    values = [-6 * 10**7, np.timedelta64(-6 * 10**7, "us"), np.timedelta64(-6 * 10**10, "ns"),
+              np.timedelta64(-1, "m"), np.timedelta64(-6, "10s"), datetime.timedelta(seconds=-60)]
+    predictions = spotps.Predictor(job.model_directory).predict(
+        [{"Value": convert_value(value)} for value in values])
+    assert predictions.tolist() == pytest.approx([job.predict_rows(path)[0]] * 6, abs=1e-6)
+
+
+def test_model_without_a_unit_takes_a_duration_only_as_a_count(tmp_path):
+    predictor = spotps.Predictor(copy_released_model(tmp_path))
+    assert predictor.predict([{"value": np.timedelta64(7, "s")}]) == \
+        predictor.predict([{"value": 7}])
+    with pytest.raises(TypeError, match="does not know the unit"):
+        predictor.predict([{"value": datetime.timedelta(seconds=7)}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/predictor-refuses-durations.md")
+def test_duration_has_one_key_in_files_with_different_units(tmp_path):
+    paths = [tmp_path / unit for unit in ("us", "ns")]
+    write_parquet_files(*((path, {"label": [1], "value": [datetime.timedelta(seconds=1)]},
+                           {"types": {"value": f"duration[{path.name}]"}}) for path in paths))
+    assert read_keys(paths[0]) == read_keys(paths[1])
+
+
+def test_predictor_scores_the_bytes_of_a_uuid_as_predict_does(tmp_path):
+    path = tmp_path / "rows.parquet"
+    values = [bytes(range(240, 256)), bytes(range(16))]
+    write_parquet_files((path, {"label": [0, 1] * 100, "request": values * 100}, {}))
+    job = FinishedJob(tmp_path / "out", "--data", path)
+    predictions = spotps.Predictor(job.model_directory).predict(
+        [{"request": value} for value in values])
+    assert predictions == pytest.approx(job.predict_rows(path)[:2], abs=1e-6)
 
 
 def test_released_model_refuses_a_file_that_was_converted_with_new_keys(tmp_path):

@@ -1,6 +1,6 @@
 """Writes Parquet files with pyarrow. Reads a pickled list of (path, columns, options) from standard
 input. A column's name selects its type in TYPES; other types are inferred. options go to
-write_table, except for the schema's "metadata"."""
+write_table, except for the schema's "metadata", and "types", which names further types."""
 
 import pickle
 import sys
@@ -15,6 +15,7 @@ TYPES = {
 }
 
 for path, columns, options in pickle.load(sys.stdin.buffer):
-    table = pa.table({name: pa.array(values, TYPES.get(name)) for name, values in columns.items()})
+    types = TYPES | options.pop("types", {})
+    table = pa.table({name: pa.array(values, types.get(name)) for name, values in columns.items()})
     table = table.replace_schema_metadata(options.pop("metadata", None))
     pq.write_table(table, path, **options)

@@ -212,6 +212,7 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     if (entry == sample.end()) continue;
     const std::vector<std::string>& cells = entry->second.cells;
     pb::ColumnProfile profile;
+    profile.set_duration_unit_ns(entry->second.duration_unit_ns);
     profile.set_has_version_2_keys(have_other_keys(encoder, version_1_encoder, index, cells));
     profile.set_has_version_3_keys(have_other_keys(encoder, version_2_encoder, index, cells));
     if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {

@@ -44,6 +44,7 @@ struct Column {
   bool has_numbers = false;
   bool ignores_partition_zeros = false;
   uint32_t integer_bit_count = 0;
+  uint32_t duration_unit_ns = 0;
   std::string unused_separators = {};
 
   bool is_feature() const { return type > ColumnType::kIgnored; }

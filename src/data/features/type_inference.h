@@ -25,7 +25,8 @@ struct SampledFile {
 struct ColumnSample {
   std::vector<std::string> cells;  // Without the empty ones. A stored list gives its elements.
   StoredKind file_kind = StoredKind::kScalar;  // In the sample of one file.
-  std::vector<SampledFile> files;              // Set by append_file_sample, in the order of cells.
+  uint32_t duration_unit_ns = 0;   // 0 unless all files with cells have durations of one unit.
+  std::vector<SampledFile> files;  // Set by append_file_sample, in the order of cells.
 
   bool is_list() const { return std::ranges::any_of(files, &SampledFile::is_list); }
 

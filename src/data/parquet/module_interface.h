@@ -93,6 +93,8 @@ class ParquetFile {
 
   virtual std::vector<ParquetColumn> list_columns() const = 0;
   virtual std::vector<uint64_t> list_row_group_sizes() const = 0;
+  // Returns each column's unit in nanoseconds, or 0 unless Arrow has written it as a duration.
+  virtual std::vector<uint32_t> list_duration_units() const = 0;
 
   virtual Result<ByteRange> get_chunk_bytes(int group_index, int column_index) = 0;
 
@@ -110,6 +112,6 @@ struct ParquetModule {
 };
 
 // The name of the module's ParquetModule object. Its number changes with this header.
-inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_7";
+inline constexpr const char* kParquetModuleSymbol = "spotps_parquet_module_8";
 
 }  // namespace spotps::data

@@ -178,6 +178,7 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
   const NameSet ignored_names = get_ignored_names(options.schema);
   const NameSet model_names = get_named_columns(options.schema);
   const bool needs_only_model_columns = options.is_scoring && options.model_schema;
+  const std::vector<uint32_t> duration_units = table->list_duration_units();
   TableSample sample;
   std::vector<int> indexes;
   std::vector<ColumnSample*> samples;
@@ -192,6 +193,7 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
       if (!value.empty()) column_sample.cells.push_back(std::move(value));
     } else if (columns[index].unsupported_type.empty()) {
       column_sample.file_kind = columns[index].kind;
+      column_sample.duration_unit_ns = duration_units[index];
       indexes.push_back(index);
       samples.push_back(&column_sample);
     }

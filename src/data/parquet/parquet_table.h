@@ -24,6 +24,7 @@ class ParquetTable {
                                                     object_store::ByteSource& source);
 
   const std::vector<ParquetColumn>& get_columns() const { return columns_; }
+  std::vector<uint32_t> list_duration_units() const { return parquet_file_->list_duration_units(); }
   uint64_t get_row_count() const { return group_offsets_.back(); }
   // Returns each row group's first row, then the row count.
   const std::vector<uint64_t>& get_group_offsets() const { return group_offsets_; }

@@ -1,5 +1,7 @@
 #include "models/serving/named_row_encoder.h"
 
+#include <absl/strings/escaping.h>
+
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -82,6 +84,14 @@ std::vector<std::string> list_time_spellings(std::string_view time) {
   return texts;
 }
 
+// pandas and Polars give a Parquet UUID as its 16 bytes.
+std::vector<std::string> list_uuid_spellings(std::string_view bytes) {
+  if (bytes.size() != 16) return {};
+  std::string text = absl::BytesToHexString({bytes.data(), bytes.size()});
+  for (const size_t index : {8, 13, 18, 23}) text.insert(index, "-");
+  return {text};
+}
+
 // Returns the texts that a typed value of cell may have had in the training input.
 std::vector<std::string> list_spellings(const NamedRowEncoder::Cell& cell,
                                         const data::Cell& value) {
@@ -90,7 +100,7 @@ std::vector<std::string> list_spellings(const NamedRowEncoder::Cell& cell,
   const auto* const text = std::get_if<std::string_view>(&value);
   if (text == nullptr) return {};
   if (cell.is_decimal) return list_number_spellings(data::parse_double(*text).value_or(0));
-  return cell.is_time ? list_time_spellings(*text) : std::vector<std::string>();
+  return cell.is_time ? list_time_spellings(*text) : list_uuid_spellings(*text);
 }
 
 bool is_null(const NamedRowEncoder::Cell& cell) {
@@ -120,6 +130,11 @@ NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema,
     return;
   }
   for (const data::Column& column : encoder_.get_columns()) column_names_.push_back(column.name);
+}
+
+std::chrono::nanoseconds NamedRowEncoder::get_duration_unit(std::string_view column_name) const {
+  const std::optional<size_t> index = encoder_.find_column(column_name);
+  return std::chrono::nanoseconds(index ? encoder_.get_columns()[*index].duration_unit_ns : 0);
 }
 
 Status NamedRowEncoder::add_row(std::span<const Cell> row, data::BatchBuilder& builder) {

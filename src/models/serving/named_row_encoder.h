@@ -22,6 +22,8 @@ class NamedRowEncoder {
 
   const std::vector<std::string>& get_column_names() const { return column_names_; }
 
+  std::chrono::nanoseconds get_duration_unit(std::string_view column_name) const;
+
   // After an error, builder has an unfinished row.
   Status add_row(std::span<const Cell> row, data::BatchBuilder& builder);
 

@@ -83,6 +83,10 @@ std::vector<std::string> Predictor::list_columns() const {
   return model_->get_encoder().get_column_names();
 }
 
+std::chrono::nanoseconds Predictor::get_duration_unit(std::string_view column) const {
+  return model_->get_encoder().get_duration_unit(column);
+}
+
 Result<float> Predictor::predict(std::span<const Cell> row) const {
   ASSIGN_OR_RETURN(const std::vector<float> predictions, model_->predict_rows(std::span(&row, 1)));
   return predictions.front();
