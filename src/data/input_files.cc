@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/local_files.h"
@@ -100,6 +101,28 @@ Status add_fingerprints(pb::Manifest& manifest) {
     entries[index]->set_status_change_delay_ns(fingerprint.status_change_delay_ns);
   }
   return {};
+}
+
+Result<uint64_t> hash_local_files(const std::vector<pb::InputFile>& files,
+                                  const pb::Manifest& manifest, const std::stop_token& stop_token) {
+  absl::flat_hash_map<std::string, const pb::InputFile*> hashed_files;
+  for (const pb::InputFile& file : manifest.files()) {
+    hashed_files[get_source_file(file).location()] = &get_source_file(file);
+  }
+  std::vector<object_store::FileInfo> descriptions;
+  for (const pb::InputFile& file : files) {
+    const auto entry = hashed_files.find(file.location());
+    descriptions.push_back(make_file_info(entry == hashed_files.end() ? file : *entry->second));
+  }
+  RETURN_IF_ERROR(object_store::complete_fingerprints(descriptions, stop_token));
+  uint64_t hash = 0;
+  for (const object_store::FileInfo& file : descriptions) {
+    hash = base::mix64(hash ^ file.fingerprint.hash);
+    for (const uint64_t segment_hash : file.fingerprint.segment_hashes) {
+      hash = base::mix64(hash ^ segment_hash);
+    }
+  }
+  return hash;
 }
 
 Status check_local_file(const pb::InputFile& file) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,10 @@ int count_listing_threads(const std::vector<std::string>& locations);
 
 // Lets readers of manifest verify copies of its local files.
 Status add_fingerprints(pb::Manifest& manifest);
+
+// Returns a hash of all bytes of the local files. Reads those whose fingerprints manifest lacks.
+Result<uint64_t> hash_local_files(const std::vector<pb::InputFile>& files,
+                                  const pb::Manifest& manifest, const std::stop_token& stop_token);
 
 // Returns kFailedPrecondition if any byte of the local file has changed.
 Status check_local_file(const pb::InputFile& file);

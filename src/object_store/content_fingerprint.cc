@@ -93,6 +93,11 @@ Result<bool> verify_segment(const FileInfo& file, base::File& handle, const stru
 }  // namespace
 
 Status add_fingerprints(std::span<FileInfo> files) {
+  for (FileInfo& file : files) file.fingerprint = {};
+  return complete_fingerprints(files, {});
+}
+
+Status complete_fingerprints(std::span<FileInfo> files, const std::stop_token& stop_token) {
   uint64_t local_byte_count = 0;
   for (const FileInfo& file : files) {
     if (!is_url(file.location)) local_byte_count += file.byte_count;
@@ -103,6 +108,10 @@ Status add_fingerprints(std::span<FileInfo> files) {
   for (FileInfo& file : files) {
     if (is_url(file.location)) continue;
     const uint64_t segment_count = file.byte_count / segment_bytes + 1;
+    const std::span hashes = get_segment_hashes(file.fingerprint);
+    if (hashes.size() == segment_count && hashes[0] != 0 && file.fingerprint.sample_time_ms == 0) {
+      continue;
+    }
     file.fingerprint = {};
     if (segment_count > 1) file.fingerprint.segment_hashes.resize(segment_count);
     for (uint64_t index = 0; index < segment_count; ++index) segments.emplace_back(&file, index);
@@ -110,6 +119,7 @@ Status add_fingerprints(std::span<FileInfo> files) {
   if (segments.empty()) return {};
   const int thread_count = std::min<size_t>(segments.size(), base::kIoThreadCount);
   return base::run_parallel_tasks(segments.size(), thread_count, [&](uint64_t index) -> Status {
+    if (stop_token.stop_requested()) return {ErrorCode::kAborted, "interrupted"};
     const auto [file, segment_index] = segments[index];
     if (segment_index == 0) {
       struct stat attributes {};

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <span>
+#include <stop_token>
 #include <tuple>
 
 #include "base/errors.h"
@@ -13,6 +14,9 @@ namespace spotps::object_store {
 
 // Sets the fingerprint of each local file. Reads every byte, in parallel.
 Status add_fingerprints(std::span<FileInfo> files);
+
+// As add_fingerprints, but trusts each existing fingerprint that has the same segments.
+Status complete_fingerprints(std::span<FileInfo> files, const std::stop_token& stop_token);
 
 // Returns the FileInfo::version of a local file.
 std::string format_version(const struct stat& attributes);

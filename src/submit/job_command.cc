@@ -25,6 +25,7 @@ namespace {
 constexpr const char* kOptionsSetting = "options-fingerprint";
 constexpr const char* kInputSetting = "input-fingerprint";
 constexpr const char* kDetailsSetting = "details-fingerprint";
+constexpr const char* kLocalContentSetting = "local-content-fingerprint";
 constexpr const char* kUnversionedUrlsSetting = "unversioned-url-fingerprint";
 
 // In lowercase: those of S3, Cloud Storage, their CDNs, Alibaba OSS and OAuth.
@@ -156,6 +157,22 @@ bool has_recorded_urls(const RunOptions& run, const pb::ModelMetadata& metadata)
   });
 }
 
+// A local file's time, unlike an ETag, can stay the same when its bytes change.
+Result<bool> has_recorded_input(const RunOptions& run, const pb::ModelMetadata& metadata) {
+  const CommandIdentity& identity = run.command_identity;
+  const auto& settings = metadata.job_settings();
+  if (settings.at(kInputSetting) != identity.input_fingerprint) return false;
+  if (settings.contains(kLocalContentSetting)) {
+    ASSIGN_OR_RETURN(const uint64_t hash,
+                     data::hash_local_files(*identity.local_files, {}, run.stop_token));
+    if (settings.at(kLocalContentSetting) != fmt::format("{:016x}", hash)) return false;
+  }
+  const std::vector<std::string>& urls = identity.unversioned_urls;
+  return !settings.contains(kUnversionedUrlsSetting) ||
+         settings.at(kUnversionedUrlsSetting) ==
+             compute_url_fingerprint(urls, hash_readable_urls(urls, run.stop_token));
+}
+
 uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
   uint64_t hash = compute_command_fingerprint(job, run);
   for (const auto& [name, value] : describe_job_settings(job, {})) {
@@ -171,8 +188,9 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
                           hash);
 }
 
+// Also collects identity.unversioned_urls and identity.local_files.
 Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, const RunOptions& run,
-                                           std::vector<std::string>& unversioned_urls) {
+                                           CommandIdentity& identity) {
   uint64_t hash = 0;
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = input.locations[index];
@@ -186,7 +204,10 @@ Result<uint64_t> compute_input_fingerprint(const data::InputOptions& input, cons
         hash = base::hash_bytes(fmt::format("{} {} {}", normalize_location(file.location()),
                                             file.byte_count(), file.version()),
                                 hash);
-        if (data::lacks_version(file)) unversioned_urls.push_back(file.location());
+        if (data::lacks_version(file)) identity.unversioned_urls.push_back(file.location());
+        if (!object_store::is_url(file.location()) && file.byte_count() > 0) {
+          identity.local_files->push_back(file);
+        }
       }
       if (input.listings && has_files) (*input.listings)[location] = std::move(files);
       return Status();
@@ -278,19 +299,18 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
-  std::vector<std::string> unversioned_urls;
-  ASSIGN_OR_RETURN(const uint64_t input_hash,
-                   compute_input_fingerprint(job.input, run, unversioned_urls));
-  return CommandIdentity{fmt::format("{:016x}", compute_options_fingerprint(job, run)),
-                         fmt::format("{:016x}", input_hash),
-                         fmt::format("{:016x}", base::hash_bytes(worker_command)),
-                         compute_command_fingerprint(job, run),
-                         job.input.locations,
-                         run.validation_paths,
-                         unversioned_urls};
+  CommandIdentity identity;
+  ASSIGN_OR_RETURN(const uint64_t input_hash, compute_input_fingerprint(job.input, run, identity));
+  identity.options_fingerprint = fmt::format("{:016x}", compute_options_fingerprint(job, run));
+  identity.input_fingerprint = fmt::format("{:016x}", input_hash);
+  identity.details_fingerprint = fmt::format("{:016x}", base::hash_bytes(worker_command));
+  identity.command_fingerprint = compute_command_fingerprint(job, run);
+  identity.input_locations = job.input.locations;
+  identity.validation_locations = run.validation_paths;
+  return identity;
 }
 
-UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& workload) {
+CommandIdentity add_content_hashes(const RunOptions& run, const pb::Workload& workload) {
   UrlHashes stored_hashes;
   for (const auto* files : {&workload.manifest().files(), &workload.validation_manifest().files(),
                             &workload.rowless_files()}) {
@@ -300,8 +320,8 @@ UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& 
       stored_hashes[identify_location(file.location())] = file.url_content_hash();
     }
   }
-  const CommandIdentity& identity = run.command_identity;
-  UrlHashes hashes;
+  CommandIdentity identity = run.command_identity;
+  UrlHashes& hashes = identity.url_content_hashes;
   for (std::vector<std::string> urls :
        {identity.unversioned_urls, select_urls_with_queries(identity.input_locations),
         select_urls_with_queries(identity.validation_locations)}) {
@@ -312,7 +332,11 @@ UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& 
     std::erase_if(urls, [&](const std::string& url) { return hashes.contains(url); });
     hashes.merge(hash_readable_urls(urls, run.stop_token));
   }
-  return hashes;
+  // A deleted file must not block the publication.
+  const Result<uint64_t> local_hash =
+      data::hash_local_files(*identity.local_files, workload.manifest(), run.stop_token);
+  if (local_hash.ok() && !identity.local_files->empty()) identity.local_content_hash = *local_hash;
+  return identity;
 }
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
@@ -324,6 +348,10 @@ void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& 
     (*metadata.mutable_job_settings())[name] =
         fmt::format("{} {}", compute_url_fingerprint(*locations, {}),
                     compute_url_fingerprint(*locations, identity.url_content_hashes));
+  }
+  if (identity.local_content_hash) {
+    (*metadata.mutable_job_settings())[kLocalContentSetting] =
+        fmt::format("{:016x}", *identity.local_content_hash);
   }
   if (identity.unversioned_urls.empty()) return;
   (*metadata.mutable_job_settings())[kUnversionedUrlsSetting] =
@@ -349,11 +377,8 @@ Status check_command_identity(const RunOptions& run, const pb::ModelMetadata& me
        !has_recorded_urls(run, metadata))) {
     return make_refusal("its command had another --worker-command or a URL with another query");
   }
-  const std::vector<std::string>& urls = identity.unversioned_urls;
-  if (settings.at(kInputSetting) != identity.input_fingerprint ||
-      (settings.contains(kUnversionedUrlsSetting) &&
-       settings.at(kUnversionedUrlsSetting) !=
-           compute_url_fingerprint(urls, hash_readable_urls(urls, run.stop_token)))) {
+  ASSIGN_OR_RETURN(const bool has_same_input, has_recorded_input(run, metadata));
+  if (!has_same_input) {
     return make_refusal("files of --data have been added, changed or removed since");
   }
   return {};

@@ -45,9 +45,9 @@ uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& ru
 Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
                                          const std::string& worker_command);
 
-// Returns the value of CommandIdentity.url_content_hashes. Downloads the URLs whose hashes the job
-// lacks: a built-in model's --validation, and those of an earlier release's job.
-UrlHashes collect_url_content_hashes(const RunOptions& run, const pb::Workload& workload);
+// Returns run.command_identity with the hashes that a model records. Reads the files whose hashes
+// the job lacks, such as a built-in model's --validation URLs, or an earlier release's input.
+CommandIdentity add_content_hashes(const RunOptions& run, const pb::Workload& workload);
 
 void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
 

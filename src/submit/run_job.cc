@@ -106,8 +106,8 @@ class JobRunner {
     RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(latest_job, requested_spec));
     ValidationPrefetch validation(options_, spec, workload_);
-    BackgroundTask<UrlHashes> hash_task(options_, [this](const RunOptions& options) {
-      return collect_url_content_hashes(options, workload_);
+    BackgroundTask<CommandIdentity> hash_task(options_, [this](const RunOptions& options) {
+      return add_content_hashes(options, workload_);
     });
     RETURN_IF_ERROR(wait_until_sealed(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
@@ -115,7 +115,7 @@ class JobRunner {
     job.mutable_spec()->set_workload(spec.workload());
     spdlog::info("training is complete; exporting the model");
     RunOptions export_options = options_;
-    export_options.command_identity.url_content_hashes = hash_task.take_value();
+    export_options.command_identity = hash_task.take_value();
     RETURN_IF_ERROR(
         write_job_results(export_options, client_, job, workload_, validation, measurements_));
     // These differ after a conversion.

@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -23,7 +25,11 @@ struct CommandIdentity {
   std::vector<std::string> input_locations;
   std::vector<std::string> validation_locations;
   std::vector<std::string> unversioned_urls;  // Of --data. See data::lacks_version.
-  UrlHashes url_content_hashes = {};          // Set for the export.
+  std::shared_ptr<std::vector<pb::InputFile>> local_files =
+      std::make_shared<std::vector<pb::InputFile>>();  // The nonempty ones of --data.
+  // add_content_hashes sets these two.
+  UrlHashes url_content_hashes = {};
+  std::optional<uint64_t> local_content_hash = std::nullopt;
 };
 
 struct RunOptions {

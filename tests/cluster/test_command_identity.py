@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import random
 import re
 import shutil
@@ -202,6 +203,21 @@ def test_job_that_has_inherited_less_finishes_with_another_output(cluster, tmp_p
     arguments.append(tmp_path / "other")
     assert cluster.run_submitter(*arguments, "--admission-count", 3).wait_for_exit() == 6
     cluster.run_submitter(*arguments).wait_for_success()
+
+
+@pytest.mark.parametrize("encode", [bytes, lambda rows: gzip.compress(rows, 0, mtime=0)],
+                         ids=["text", "gzip"])
+def test_other_bytes_with_the_same_size_and_time_have_not_been_published(
+        cluster, make_arguments, tmp_path, encode):
+    directory = write_parts(tmp_path / "input", [10, 0, 20], encode)
+    (directory / "link").symlink_to("part-2")
+
+    def run_with_key(key):
+        (directory / "part-0").write_bytes(encode(make_rows(key)))
+        os.utime(directory / "part-0", (1e9, 1e9))
+        return cluster.run_job(*make_arguments(directory)).wait_for_exit()
+
+    assert [run_with_key(key) for key in (5, 6, 5)] == [0, 1, 0]
 
 
 def test_file_without_rows_is_not_a_new_file(cluster, make_arguments, tmp_path):
