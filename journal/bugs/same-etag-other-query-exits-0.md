@@ -25,3 +25,4 @@ their renewed tokens must still be accepted.
 **Cost:** the submitter downloads each such URL once more before the job starts, within its token's lifetime, and once for each repetition with
 another query. The parameters that the SDKs of S3 and Cloud Storage add to a presigned URL now count as part of the signature, so those URLs are
 not downloaded. A field in the job's file list, and up to two keys in `job_settings`.
+On 545 MB of synthetic rows over loopback, `train` took 3.3 to 3.5 s both with and without the download (three runs each); a real link was not measured.
