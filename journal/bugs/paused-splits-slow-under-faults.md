@@ -34,5 +34,8 @@ The scheduler's checkpoint now lists the assigned ranges, and is logged at the t
 last rejoin, the next coordinator treats those that no worker has reported as interrupted reads. An assignment does not wait for that
 record, so one that is lost with its worker before the record is durable is still read in input order.
 
+With the checker unchanged, the bound 0 then passed three of three runs, and the bound 3 its only one. The bound 1 passed once. It failed
+while other cluster tests shared its four cores, with reassignments of 13.6 and 26.3 s; that run's cause was not determined, and the shuffled case stays open.
+
 **Cost:** up to two more reads of an aborted run's assignment, 20 ms before a scan that takes other rows along, and no
 assignment in the first 0.5 s after a failover. A job with splits logs up to 50 counter records a second instead of one.

@@ -24,4 +24,9 @@ It first checked only the first commit after the loss of unit 0, which two teste
 after half of a clock and its ten commits, gzip fails too, and that case is expected to fail. Each block costs up to 64 MiB of
 text, so a few units cover most of the file: even the first commit after the loss of unit 65 needed more than 40% of the bytes.
 
+A second attempt for gzip recorded a point every 2 MiB, read ahead 128 KiB, and scanned the units after the urgent ones in portions
+that doubled. The case with ten commits still failed, and the original script's wait was 8.9 s instead of 8.4 s (one run each, on an
+overloaded machine), so it was not kept. A unit has up to 256 blocks, spread evenly over its split, and a hint holds about 50 points,
+so a full-sized unit needs nearly all of the split's text. A bound would take smaller splits, which changes the order of rows, or that standby.
+
 **Cost:** see that fix.

@@ -219,6 +219,11 @@ TEST(FailureCaseTest, APausedCoordinatorYieldsToTheNewerTerm) {
   EXPECT_EQ(scenario.cluster.get_job_state().get_term().term(), 2);
 }
 
+// In this seed, a job ends with a lost server, and a worker joins before the next job has a map.
+TEST(SimulationTest, LostServersOfAnEndedJobCrashNoCoordinator) {
+  EXPECT_EXIT((run_random_job(2746), std::_Exit(0)), testing::ExitedWithCode(0), "");
+}
+
 TEST(SimulationTest, ASeedReplaysTheSameEvents) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     EXPECT_EQ(run_random_job(seed).event_hash, run_random_job(seed).event_hash) << "seed " << seed;

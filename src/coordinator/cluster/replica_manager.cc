@@ -39,6 +39,8 @@ ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log, Serv
       sufficient_resources_time_(context.get_running_time()) {}
 
 void ReplicaManager::tick() {
+  // Server IDs index one job's map.
+  if (!log_.is_job_open() || !has_shard_map(log_.get_pending_state())) lost_holders_.clear();
   if (!log_.is_job_open()) return pause_reason_.clear();
   log_liveness_changes();
   if (!has_shard_map(log_.get_pending_state())) return make_first_map();
