@@ -19,7 +19,7 @@ because the aligned read buffers fragmented the heap. Large blocks are now mappe
 gave 111 MiB, against 89 MiB before the kill. Under `RLIMIT_DATA` a server uses one arena, because an arena's peak
 counts against that limit for good.
 
-The conversion of 0.1.0 and 0.2.0 files still holds a WAL's committed slices in memory.
+The conversion of 0.1.0 and 0.2.0 files had [the same mistake](upgrade-conversion-exceeds-memory.md).
 
 **Cost:** one thread reads the WAL instead of four, after the checkpoints instead of beside them; applying now overlaps
 with reading. With 450 MiB of WAL on each of three servers, commits resumed 1.3 s after a kill.

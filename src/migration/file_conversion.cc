@@ -15,12 +15,46 @@ namespace spotps::migration {
 namespace {
 
 constexpr const char* kLegacyDirectoryName = "earlier";
+constexpr uint64_t kWalChunkBytes = 4 << 20;
+
+// Where the blocks of one slice are. A WAL can exceed the server's memory.
+struct BlockLocation {
+  size_t path_index = 0;
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;
+};
+
+// Keeps the last segment open. Not thread-safe.
+class BlockReader {
+ public:
+  BlockReader(base::FileSystem& file_system, std::span<const std::string> segment_paths)
+      : file_system_(file_system), segment_paths_(segment_paths) {}
+
+  Result<base::Buffer> read_blocks(const BlockLocation& location) {
+    const std::string& path = segment_paths_[location.path_index];
+    if (!file_ || path_index_ != location.path_index) {
+      ASSIGN_OR_RETURN(file_, file_system_.open_file(path, base::OpenMode::kRead));
+      path_index_ = location.path_index;
+    }
+    base::Buffer blocks(location.byte_count);
+    RETURN_IF_ERROR(file_->read_at(location.offset, blocks.span()));
+    if (base::hash_bytes(blocks.span()) == location.checksum) return blocks;
+    return server::make_corruption_error(path, location.offset, "a slice fails its checksum");
+  }
+
+ private:
+  base::FileSystem& file_system_;
+  std::span<const std::string> segment_paths_;
+  std::unique_ptr<base::File> file_;
+  size_t path_index_ = 0;
+};
 
 // What the earlier release has stored of one shard.
 struct ShardHistory {
   protocol::ShardId shard = 0;
   std::optional<CheckpointFile> checkpoint;
-  absl::flat_hash_map<protocol::AttemptId, base::Buffer> committed_blocks;
+  absl::flat_hash_map<protocol::AttemptId, BlockLocation> committed_blocks;
   // The log index of the checkpoint, or of the job's creation.
   protocol::LogIndex start_index = 0;
   // The last batch with commits that can be replayed; at least start_index.
@@ -52,9 +86,7 @@ class FileConverter {
     server::WalDirectory wal(file_system_, directory, job_id_);
     ASSIGN_OR_RETURN(const auto segments, wal.open_directory());
     for (const server::SegmentNumber segment : segments) {
-      ASSIGN_OR_RETURN(const auto entries,
-                       wal.read_segment(segment, server::kFirstRecordFormatVersion));
-      for (const server::WalEntry& entry : entries) RETURN_IF_ERROR(add_entry(entry, directory));
+      RETURN_IF_ERROR(index_segment(wal, segment, directory));
     }
     return {};
   }
@@ -99,8 +131,24 @@ class FileConverter {
                       directory, position.index, position.hash);
   }
 
+  Status index_segment(const server::WalDirectory& wal, server::SegmentNumber segment,
+                       const std::string& directory) {
+    segment_paths_.push_back(wal.get_segment_path(segment));
+    for (std::optional<uint64_t> offset = 0; offset;) {
+      ASSIGN_OR_RETURN(
+          const server::WalChunk chunk,
+          wal.read_chunk(segment, *offset, kWalChunkBytes, server::kFirstRecordFormatVersion));
+      for (size_t index = 0; index < chunk.entries.size(); ++index) {
+        RETURN_IF_ERROR(add_entry(chunk.entries[index], chunk.payload_offsets[index], directory));
+      }
+      offset = chunk.next_offset;
+    }
+    return {};
+  }
+
   // An attempt of an earlier release that is not committed now never will be: its term has ended.
-  Status add_entry(const server::WalEntry& entry, const std::string& directory) {
+  Status add_entry(const server::WalEntry& entry, uint64_t payload_offset,
+                   const std::string& directory) {
     RETURN_IF_ERROR(verify_position(entry.position, directory));
     if (log_.get_state().get_attempt_outcome(entry.attempt_id) ==
         protocol::AttemptOutcome::kAborted) {
@@ -116,7 +164,13 @@ class FileConverter {
       const auto history = histories_.find(slice.shard);
       has_foreign_shards_ |= history == histories_.end();
       if (history == histories_.end()) continue;
-      history->second.committed_blocks.try_emplace(entry.attempt_id, slice.blocks);
+      const BlockLocation location{
+          .path_index = segment_paths_.size() - 1,
+          .offset =
+              payload_offset + static_cast<uint64_t>(slice.blocks.data() - entry.payload.data()),
+          .byte_count = slice.blocks.size(),
+          .checksum = base::hash_bytes(slice.blocks.span())};
+      history->second.committed_blocks.try_emplace(entry.attempt_id, location);
     }
     return {};
   }
@@ -135,12 +189,13 @@ class FileConverter {
     return true;
   }
 
-  Status replay_batch(const ShardHistory& history, protocol::LogIndex index,
+  Status replay_batch(const ShardHistory& history, protocol::LogIndex index, BlockReader& reader,
                       LegacyShard& rows) const {
     const server::LogEntry& batch = log_.get_entry(index);
     for (const server::LogEntry::Commit& commit : batch.commits) {
-      ASSIGN_OR_RETURN(const auto blocks,
-                       decode_legacy_blocks(history.committed_blocks.at(commit.attempt_id).span()));
+      ASSIGN_OR_RETURN(const base::Buffer bytes,
+                       reader.read_blocks(history.committed_blocks.at(commit.attempt_id)));
+      ASSIGN_OR_RETURN(const auto blocks, decode_legacy_blocks(bytes.span()));
       for (const LegacyBlock& block : blocks) {
         RETURN_IF_ERROR(rows.apply_block(block, commit.staleness_fraction));
       }
@@ -156,8 +211,9 @@ class FileConverter {
     if (history.checkpoint) {
       RETURN_IF_ERROR(load_legacy_checkpoint(file_system_, *history.checkpoint, rows));
     }
+    BlockReader reader(file_system_, segment_paths_);
     for (auto index = history.start_index + 1; index <= history.end_index; ++index) {
-      if (const Status error = replay_batch(history, index, rows); !error.ok()) {
+      if (const Status error = replay_batch(history, index, reader, rows); !error.ok()) {
         return make_error(error.code(), "cannot replay log batch {} on shard {}: {}", index,
                           history.shard, error.message());
       }
@@ -173,6 +229,7 @@ class FileConverter {
   base::FileSystem& file_system_;
   const server::RetainedLog& log_;
   const uint64_t job_id_;
+  std::vector<std::string> segment_paths_;
   std::map<protocol::ShardId, ShardHistory> histories_;
   absl::flat_hash_set<protocol::AttemptId> uncommitted_attempt_ids_;
   bool has_foreign_shards_ = false;

@@ -9,7 +9,7 @@
 namespace spotps::migration {
 
 // Implements ServerOptions::convert_job_files. It can be repeated after a crash or a power loss at
-// any point. Each of thread_count threads has one shard in memory.
+// any point. Each of thread_count threads has one shard and one slice in memory.
 //
 // It moves the files of releases 0.1.0 and 0.2.0 to job_directory/earlier/local, replays each of
 // shards as far as the files in job_directory/earlier/* allow, and writes a current checkpoint. It

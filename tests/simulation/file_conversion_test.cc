@@ -1,9 +1,12 @@
 #include "migration/file_conversion.h"
 
+#include <absl/base/config.h>
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <array>
+#include <fstream>
 
 #include "base/scalar_bytes.h"
 #include "protocol/table_spec.h"
@@ -28,23 +31,26 @@ uint64_t get_sum(protocol::LogIndex index) { return (2U << index) - (1U << kFirs
 // Writes the files of release 0.2.0 byte by byte. tests/cluster/test_upgrade.py has real ones.
 class FileConversionTest : public testing::Test {
  protected:
-  FileConversionTest() {
+  // Each slice also has empty_block_count blocks that add 0.
+  explicit FileConversionTest(protocol::LogIndex last_commit_index = kLastCommitIndex,
+                              uint64_t empty_block_count = 0)
+      : last_commit_index_(last_commit_index), empty_block_count_(empty_block_count) {
     spdlog::set_level(spdlog::level::err);
     pb::LogRecord record;
     pb::JobSpec& spec = *record.mutable_job_created();
     spec.set_job_id(kJobId);
-    spec.set_partition_count(kLastCommitIndex + 1);
+    spec.set_partition_count(last_commit_index_ + 1);
     spec.set_clock_count(1);
     *spec.add_tables() = *protocol::parse_table_spec("sums:int64:1:add");
     append_batch(record);
-    for (auto index = kFirstCommitIndex; index <= kLastCommitIndex; ++index) {
+    for (auto index = kFirstCommitIndex; index <= last_commit_index_; ++index) {
       record.mutable_unit_committed()->set_attempt_id(index);
       record.mutable_unit_committed()->set_partition(index);
       append_batch(record);
     }
     SPOTPS_CHECK(disk_.create_directories(kJobDirectory).ok());
     // The last segment has an attempt that is not committed.
-    for (auto index = kFirstCommitIndex; index <= kLastCommitIndex + 1; ++index)
+    for (auto index = kFirstCommitIndex; index <= last_commit_index_ + 1; ++index)
       write_segment(index);
     write_checkpoint(1, log_.get_entry(2).position);
     write_checkpoint(1, log_.get_entry(3).position);
@@ -64,7 +70,8 @@ class FileConversionTest : public testing::Test {
     std::string bytes;
     for (Words& payload : payloads) {
       Words words = {kMagicAndVersion, payload.size() * sizeof(uint64_t)};
-      payload.resize(base::kPageBytes / sizeof(uint64_t) - 4);
+      constexpr size_t kPageWordCount = base::kPageBytes / sizeof(uint64_t);
+      payload.resize((1 + (payload.size() + 3) / kPageWordCount) * kPageWordCount - 4);
       words.push_back(base::hash_bytes(std::as_bytes(std::span(payload))));
       words.push_back(
           base::hash_bytes(std::as_bytes(std::span(words)), base::mix64(file_id) + bytes.size()));
@@ -76,14 +83,18 @@ class FileConversionTest : public testing::Test {
   }
 
   void write_segment(uint64_t attempt_id) {
-    constexpr uint64_t kSliceBytes = 48;
+    const uint64_t slice_bytes = 48 + 32 * empty_block_count_;
     const bool has_row_id = attempt_id > kFirstCommitIndex;
-    Words entry = {attempt_id, kShards.size() * kSliceBytes, 1, log_.get_entry(1).position.hash};
+    Words entry = {attempt_id, kShards.size() * slice_bytes, 1, log_.get_entry(1).position.hash};
     for (const uint64_t shard : kShards) {
       const uint64_t operation = has_row_id ? 4 : 1;
-      entry.insert(entry.end(), {1 | shard << 16 | kSliceBytes << 32, 0, uint64_t{1} << 32,
+      entry.insert(entry.end(), {1 | shard << 16 | slice_bytes << 32, 0, uint64_t{1} << 32,
                                  8 | operation << 32 | uint64_t{1} << 48, has_row_id ? 0 : kKey,
                                  uint64_t{1} << attempt_id});
+      const std::array<uint64_t, 4> empty_block = {entry.end()[-4], entry.end()[-3],
+                                                   entry.end()[-2], 0};
+      for (uint64_t index = 0; index < empty_block_count_; ++index)
+        entry.insert(entry.end(), empty_block.begin(), empty_block.end());
     }
     write_records(fmt::format("{:012}.wal", attempt_id), base::mix64(kJobId) + attempt_id, {entry});
   }
@@ -115,13 +126,15 @@ class FileConversionTest : public testing::Test {
     const table::TableSchema schema(log_.get_state().get_spec());
     for (const protocol::ShardId shard : kShards) {
       table::ShardRows rows(schema, pool_, /*salt=*/0);
-      ASSERT_EQ(checkpoints.load_checkpoint(shard, rows)->index, kLastCommitIndex);
-      const Words expected_row = {kKey, get_sum(kLastCommitIndex)};
+      ASSERT_EQ(checkpoints.load_checkpoint(shard, rows)->index, last_commit_index_);
+      const Words expected_row = {kKey, get_sum(last_commit_index_)};
       ASSERT_TRUE(std::ranges::equal(rows.copy_packed_rows(0, {&kKey, 1}),
                                      std::as_bytes(std::span(expected_row))));
     }
   }
 
+  const protocol::LogIndex last_commit_index_;
+  const uint64_t empty_block_count_;
   Simulator simulator_{1};
   SimulatedDisk disk_{simulator_, UINT32_MAX};
   server::RetainedLog log_;
@@ -148,6 +161,34 @@ TEST_F(FileConversionTest, SurvivesACrashAtEveryOperationAndASecondOne) {
 TEST_F(FileConversionTest, RefusesTheFilesOfAnotherLog) {
   write_checkpoint(0, {.index = 4, .hash = 1});
   EXPECT_EQ(convert_files().code(), ErrorCode::kAborted);
+}
+
+// The WAL has 90 MiB, in entries of 3 MiB.
+class LargeFileConversionDeathTest : public FileConversionTest {
+ protected:
+  LargeFileConversionDeathTest()
+      : FileConversionTest(/*last_commit_index=*/30, /*empty_block_count=*/1 << 15) {}
+
+  [[noreturn]] void convert_within_memory(uint64_t free_bytes) {
+    std::ifstream process_status("/proc/self/status");
+    std::string word;
+    while (process_status >> word && word != "VmData:") {
+    }
+    uint64_t used_kib = 0;
+    process_status >> used_kib;
+    const rlimit limit = {(used_kib << 10) + free_bytes, (used_kib << 10) + free_bytes};
+    SPOTPS_CHECK(setrlimit(RLIMIT_DATA, &limit) == 0);
+    _exit(convert_files().ok() ? 0 : 1);
+  }
+};
+
+TEST_F(LargeFileConversionDeathTest, ConvertsAWalThatExceedsTheFreeMemory) {
+#if defined(ABSL_HAVE_ADDRESS_SANITIZER) || defined(ABSL_HAVE_THREAD_SANITIZER)
+  GTEST_SKIP() << "the sanitizer's allocator retains freed memory";
+#endif
+  EXPECT_EXIT(convert_within_memory(48 << 20), testing::ExitedWithCode(0), "");
+  ASSERT_EQ(convert_files().message(), "");
+  check_converted_files();
 }
 
 }  // namespace

@@ -149,6 +149,10 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   return record.first(header->payload_bytes);
 }
 
+uint64_t RecordReader::get_payload_offset(uint64_t record_offset) {
+  return record_offset + sizeof(RecordHeader);
+}
+
 Result<bool> RecordReader::has_later_record() {
   for (uint64_t offset = offset_ + base::kPageBytes; offset < size_; offset += kScanBytes) {
     ASSIGN_OR_RETURN(const auto pages, read_pages(offset, std::min(kScanBytes, size_ - offset)));

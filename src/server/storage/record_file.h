@@ -67,6 +67,8 @@ class RecordReader {
   // Returns whether a valid record header exists beyond get_offset().
   Result<bool> has_later_record();
 
+  static uint64_t get_payload_offset(uint64_t record_offset);
+
   void seek_record(uint64_t offset) { offset_ = std::min(offset, size_); }
   uint64_t get_offset() const { return offset_; }
 

@@ -14,13 +14,15 @@ struct EntryHeader {
   protocol::LogPosition position;
 };
 
-bool decode_entries(std::span<const std::byte> record, std::vector<WalEntry>& entries) {
+bool decode_entries(std::span<const std::byte> record, uint64_t record_offset, WalChunk& chunk) {
+  const uint64_t end_offset = RecordReader::get_payload_offset(record_offset) + record.size();
   while (!record.empty()) {
     const std::optional<EntryHeader> header = consume_struct<EntryHeader>(record);
     if (!header || header->payload_bytes > record.size()) return false;
-    entries.push_back({header->attempt_id,
-                       base::Buffer::copy_from(record.first(header->payload_bytes)),
-                       header->position});
+    chunk.payload_offsets.push_back(end_offset - record.size());
+    chunk.entries.push_back({header->attempt_id,
+                             base::Buffer::copy_from(record.first(header->payload_bytes)),
+                             header->position});
     record = record.subspan(header->payload_bytes);
   }
   return true;
@@ -33,6 +35,10 @@ WalDirectory::WalDirectory(base::FileSystem& file_system, std::string path, uint
 
 std::string WalDirectory::get_file_path(SegmentNumber segment, std::string_view suffix) const {
   return fmt::format("{}/{:012}{}", path_, segment, suffix);
+}
+
+std::string WalDirectory::get_segment_path(SegmentNumber segment) const {
+  return get_file_path(segment, kSegmentSuffix);
 }
 
 Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
@@ -48,9 +54,8 @@ Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
   return segments;
 }
 
-Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment,
-                                                         uint32_t min_format_version) const {
-  ASSIGN_OR_RETURN(WalChunk chunk, read_chunk(segment, 0, UINT64_MAX, min_format_version));
+Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) const {
+  ASSIGN_OR_RETURN(WalChunk chunk, read_chunk(segment, 0, UINT64_MAX));
   return std::move(chunk.entries);
 }
 
@@ -60,13 +65,16 @@ Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset
   ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment),
                                                    min_format_version));
   reader.seek_record(offset);
-  std::vector<WalEntry> entries;
+  WalChunk chunk;
   while (true) {
     const uint64_t record_offset = reader.get_offset();
-    if (record_offset - offset >= min_bytes) return WalChunk{std::move(entries), record_offset};
+    if (record_offset - offset >= min_bytes) {
+      chunk.next_offset = record_offset;
+      return chunk;
+    }
     ASSIGN_OR_RETURN(const auto record, reader.read_record());
     if (!record) break;
-    if (!decode_entries(*record, entries)) {
+    if (!decode_entries(*record, record_offset, chunk)) {
       return make_corruption_error(path, record_offset, "an entry exceeds its record");
     }
   }
@@ -75,7 +83,7 @@ Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset
   if (has_later_record) {
     return make_corruption_error(path, reader.get_offset(), "a synced record fails its checksum");
   }
-  return WalChunk{std::move(entries)};
+  return chunk;
 }
 
 Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry> entries) {

@@ -30,7 +30,8 @@ struct WalStream {
 // Consecutive records of a segment.
 struct WalChunk {
   std::vector<WalEntry> entries;
-  std::optional<uint64_t> next_offset;  // Unset at the segment's end or torn tail.
+  std::vector<uint64_t> payload_offsets;  // Of each entry, in the segment's file.
+  std::optional<uint64_t> next_offset;    // Unset at the segment's end or torn tail.
 };
 
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
@@ -43,8 +44,7 @@ class WalDirectory {
 
   // Returns the entries before the segment's end or torn tail, or kDataLoss if synced data is
   // corrupt.
-  Result<std::vector<WalEntry>> read_segment(
-      SegmentNumber segment, uint32_t min_format_version = kRecordFormatVersion) const;
+  Result<std::vector<WalEntry>> read_segment(SegmentNumber segment) const;
 
   // Like read_segment, but starts at offset and stops after the record that reaches min_bytes.
   Result<WalChunk> read_chunk(SegmentNumber segment, uint64_t offset, uint64_t min_bytes,
@@ -65,6 +65,7 @@ class WalDirectory {
   Status remove_excess_spares(size_t max_count);
 
   size_t get_spare_count() const;
+  std::string get_segment_path(SegmentNumber segment) const;
 
  private:
   std::string get_file_path(SegmentNumber segment, std::string_view suffix) const;
