@@ -12,6 +12,16 @@ std::string Directory::locate_file(std::string_view name) const {
 }
 
 Result<std::string> Directory::read_file(const std::string& name) {
+  constexpr int kMaxAttemptCount = 8;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<std::string> contents = read_unchanged_file(name);
+    const ErrorCode code = contents.status().code();
+    const bool has_changed = code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
+    if (!has_changed || attempt_count == kMaxAttemptCount) return contents;
+  }
+}
+
+Result<std::string> Directory::read_unchanged_file(const std::string& name) {
   ASSIGN_OR_RETURN(const uint64_t size, get_file_size(name));
   if (size == 0) return std::string();
   ASSIGN_OR_RETURN(const auto bytes, map_file(name, size));

@@ -72,6 +72,9 @@ class Directory {
   Status compare_sizes(const std::string& name, uint64_t size, uint64_t expected_size) const;
 
  private:
+  // Fails if the file is replaced between its requests; read_file then starts again.
+  Result<std::string> read_unchanged_file(const std::string& name);
+
   const std::string location_;
 };
 

@@ -179,6 +179,23 @@ def test_repeated_command_replaces_the_reports_of_an_unpublished_job(storage, st
     check_reports_describe_model(storage)
 
 
+@pytest.mark.parametrize("request_count", [1, 2, 3])
+def test_report_that_is_replaced_during_its_read_is_read_again(storage, start_night, request_count):
+    """Another command replaces report.json after request_count of the export's requests for it."""
+    request_indexes = itertools.count()
+
+    def replace_report(request):
+        has_parts = any(path.startswith("/bucket/out/model/") for path in list(storage.objects))
+        if has_parts and request.path.endswith("/report.json") and \
+                next(request_indexes) == request_count:
+            storage.put_object("/bucket/out/report.json", UNPUBLISHED_REPORT + b"\n")
+
+    put_earlier_reports(storage, UNPUBLISHED_REPORT)
+    storage.select_request_fault = replace_report
+    start_night(1).wait_for_success()
+    check_reports_describe_model(storage)
+
+
 def test_store_without_if_match_replaces_a_rejected_report(storage, start_night):
     put_earlier_reports(storage, REJECTED_REPORT)
     storage.select_request_fault = lambda request: \
