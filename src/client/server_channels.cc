@@ -133,8 +133,9 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
       std::min(3 * *median + rpc::kHeartbeatInterval, rpc::kReplyTimeout + *median);
   std::vector<protocol::ServerId> server_ids;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
-    if (waits[server_id] >= threshold || channels_[server_id].next_probe_time)
-      server_ids.push_back(server_id);
+    const base::Duration wait = waits[server_id];
+    const bool is_late = wait >= threshold && !is_delayed_by_lookup(server_id, wait);
+    if (is_late || channels_[server_id].next_probe_time) server_ids.push_back(server_id);
   }
   return server_ids;
 }
@@ -189,6 +190,9 @@ void ServerChannels::handle_close(net::ConnectionId connection, const Status& re
 }
 
 void ServerChannels::check_timeouts() {
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    if (is_resolving(server_id)) channels_[server_id].lookup_time = clock_.now();
+  }
   std::vector<RequestId> expired_requests;
   for (const auto& [request_id, pending] : requests_) {
     if (clock_.now() - pending.start_time >= compute_timeout(pending.request)) {
@@ -212,6 +216,19 @@ void ServerChannels::stop() {
     disconnect_server(server_id);
   }
   requests_.clear();
+}
+
+bool ServerChannels::is_resolving(protocol::ServerId server_id) const {
+  return channels_[server_id].waiting_since &&
+         transport_.is_resolving(map_.servers(static_cast<int>(server_id)).address());
+}
+
+// A slow lookup is this machine's fault. A server whose name gets no answer must still be evicted.
+bool ServerChannels::is_delayed_by_lookup(protocol::ServerId server_id, base::Duration wait) const {
+  const std::optional<base::TimePoint>& lookup_time = channels_[server_id].lookup_time;
+  const bool has_recent_lookup =
+      lookup_time && clock_.now() - *lookup_time < rpc::kWorkerHeartbeatInterval;
+  return wait < kConnectionTimeout && (has_recent_lookup || is_resolving(server_id));
 }
 
 void ServerChannels::transmit_request(Request& request) {

@@ -86,6 +86,8 @@ class ServerChannels {
     std::optional<base::TimePoint> failure_time;
     // The time of the first request since the last reply.
     std::optional<base::TimePoint> waiting_since;
+    // The last time at which the connection waited for the lookup of the server's name.
+    std::optional<base::TimePoint> lookup_time;
     // Set for a server without replicas until it answers.
     std::optional<base::TimePoint> next_probe_time;
     // Of the last acknowledged stage.
@@ -101,6 +103,8 @@ class ServerChannels {
     base::TimePoint start_time;
   };
 
+  bool is_resolving(protocol::ServerId server_id) const;
+  bool is_delayed_by_lookup(protocol::ServerId server_id, base::Duration wait) const;
   void transmit_request(Request& request);
   void disconnect_server(protocol::ServerId server_id);
   void fail_connection(protocol::ServerId server_id, const std::string& reason);

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "net/address.h"
+
 namespace spotps::net {
 namespace {
 
@@ -96,6 +98,15 @@ NameLookup::~NameLookup() {
   const std::scoped_lock lock(queries.mutex);
   const auto entry = queries.callbacks_by_host.find(host_);
   if (entry != queries.callbacks_by_host.end()) entry->second.erase(this);
+}
+
+bool is_lookup_pending(const std::string& address) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed.ok()) return false;
+  PendingQueries& queries = get_pending_queries();
+  const std::scoped_lock lock(queries.mutex);
+  const auto entry = queries.callbacks_by_host.find(parsed->host);
+  return entry != queries.callbacks_by_host.end() && !entry->second.empty();
 }
 
 ConnectionAttempt::~ConnectionAttempt() {

@@ -31,6 +31,9 @@ class NameLookup {
   const std::string host_;
 };
 
+// Returns whether a NameLookup waits for the host of address, which is "host:port".
+bool is_lookup_pending(const std::string& address);
+
 // Lives as long as one attempt to connect. If that stays without an answer, or is abandoned late,
 // later lookups list its address after the others.
 class ConnectionAttempt {

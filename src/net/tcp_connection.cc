@@ -386,6 +386,18 @@ void TcpConnection::set_timeout(base::Duration timeout, const char* expected_eve
   });
 }
 
+void TcpConnection::abort_if_unacknowledged(base::Duration timeout) {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  if (!is_established_ ||
+      ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
+      info.tcpi_unacked == 0 || std::chrono::milliseconds(info.tcpi_last_ack_recv) < timeout) {
+    return;
+  }
+  abort_with_peer(make_error(ErrorCode::kDeadlineExceeded, "no TCP acknowledgement within {} s",
+                             base::to_seconds(timeout)));
+}
+
 void TcpConnection::abort_on_error(asio::error_code error) {
   abort_with_peer({ErrorCode::kUnavailable, error.message()});
 }

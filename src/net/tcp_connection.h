@@ -71,6 +71,9 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   // Closes at once and reports reason to handle_close, in a later task.
   void abort(const Status& reason) override;
 
+  // See Transport::abort_if_unacknowledged.
+  void abort_if_unacknowledged(base::Duration timeout);
+
   // Closes at once, without a callback.
   void close_socket();
 

@@ -92,6 +92,15 @@ class AsioTransport final : public TcpTransport {
     forget_connection(id);
   }
 
+  void abort_if_unacknowledged(ConnectionId id, base::Duration timeout) override {
+    const auto entry = connections_.find(id);
+    if (entry != connections_.end()) entry->second->abort_if_unacknowledged(timeout);
+  }
+
+  bool is_resolving(const std::string& address) const override {
+    return is_lookup_pending(address);
+  }
+
   size_t get_queued_bytes(ConnectionId id) const override {
     const auto entry = connections_.find(id);
     return entry == connections_.end() ? 0 : entry->second->get_queued_bytes();

@@ -7,6 +7,8 @@
 #include <thread>
 #include <utility>
 
+#include "net/name_lookup.h"
+
 namespace spotps::net {
 namespace {
 
@@ -50,7 +52,7 @@ class TaskChannel {
 
 }  // namespace
 
-// One thread with a TcpTransport. connect, send and close are called on the node's executor.
+// One thread with a TcpTransport. Transport's methods are called on the node's executor.
 class ThreadedTransport::IoThread final : private TransportHandler {
  public:
   IoThread(ThreadedTransport& owner, size_t index, TaskRunner defer_on_node, TaskRunner run_on_node)
@@ -113,6 +115,12 @@ class ThreadedTransport::IoThread final : private TransportHandler {
       transport_->close(get_inner_id(connection));
       forget_connection(connection);
       events_.add_task([this, connection] { owner_.closing_connections_.erase(connection); });
+    });
+  }
+
+  void abort_if_unacknowledged(ConnectionId connection, base::Duration timeout) {
+    commands_.add_task([this, connection, timeout] {
+      transport_->abort_if_unacknowledged(get_inner_id(connection), timeout);
     });
   }
 
@@ -235,6 +243,14 @@ void ThreadedTransport::send(ConnectionId connection, std::string header,
 void ThreadedTransport::close(ConnectionId connection) {
   closing_connections_.insert(connection);
   get_thread(connection).close(connection);
+}
+
+void ThreadedTransport::abort_if_unacknowledged(ConnectionId connection, base::Duration timeout) {
+  get_thread(connection).abort_if_unacknowledged(connection, timeout);
+}
+
+bool ThreadedTransport::is_resolving(const std::string& address) const {
+  return is_lookup_pending(address);
 }
 
 ThreadedTransport::IoThread& ThreadedTransport::get_thread(ConnectionId connection) const {

@@ -37,6 +37,8 @@ class ThreadedTransport final : public Transport {
   ConnectionId connect(const std::string& address, PeerRole expected_role) override;
   void send(ConnectionId connection, std::string header, std::vector<base::Buffer> parts) override;
   void close(ConnectionId connection) override;
+  void abort_if_unacknowledged(ConnectionId connection, base::Duration timeout) override;
+  bool is_resolving(const std::string& address) const override;
 
  private:
   class IoThread;

@@ -62,6 +62,14 @@ class Transport {
   // Sends the queued frames, within a timeout, and closes. No further event is delivered. The
   // frames are dropped if the connection has not been established yet.
   virtual void close(ConnectionId connection) = 0;
+
+  // Fails an established connection with kDeadlineExceeded if it has data in flight, and the peer's
+  // kernel has acknowledged nothing for timeout. The kernel of a busy or paused process does.
+  virtual void abort_if_unacknowledged(ConnectionId /*connection*/,
+                                       std::chrono::nanoseconds /*timeout*/) {}
+
+  // Returns whether a connection of this process waits for the lookup of the host of "host:port".
+  virtual bool is_resolving(const std::string& /*address*/) const { return false; }
 };
 
 // A transport whose user can bound what it queues for a slow peer.

@@ -85,9 +85,15 @@ bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message&
 }
 
 void LeaderLink::handle_close(net::ConnectionId connection, const Status& reason) {
-  if (const Peer& peer = get_peer(connection); &peer == &session_ || peer.hello_time) {
-    last_failed_address_ = peer.address;
+  const Peer& peer = get_peer(connection);
+  const bool is_session = &peer == &session_;
+  if (!is_session && peer.hello_time && peer.is_reused &&
+      reason.code() == ErrorCode::kDeadlineExceeded) {
+    // The hello keeps its time, so that it does not delay the one to the next coordinator again.
+    const base::TimePoint hello_time = *peer.hello_time;
+    return send_hello(take_peer(connection).address, hello_time);
   }
+  if (is_session || peer.hello_time) last_failed_address_ = peer.address;
   const bool is_denial =
       reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kInvalidArgument;
   if (is_denial) {
@@ -178,6 +184,13 @@ void LeaderLink::cancel_hellos() {
 
 // The timeout grows with the outage, so that a slow coordinator is heard in the end.
 void LeaderLink::expire_hellos() {
+  const base::Duration acknowledgement_timeout = get_suspicion_timeout(heartbeat_interval_);
+  for (const Peer& candidate : candidates_) {
+    if (candidate.is_reused && candidate.hello_time &&
+        clock_.get_time_since(*candidate.hello_time) >= acknowledgement_timeout) {
+      transport_.abort_if_unacknowledged(candidate.connection, acknowledgement_timeout);
+    }
+  }
   const base::Duration timeout = 2 * get_failure_timeout(heartbeat_interval_) +
                                  std::min(get_silence_duration() / 4, kMaxTimeoutExtension);
   const auto expired = std::ranges::find_if(candidates_, [&](const Peer& candidate) {
@@ -213,10 +226,15 @@ void LeaderLink::schedule_hello() {
 
 void LeaderLink::send_candidate_hello() {
   const std::string address = choose_address();
-  if (address.empty()) return;
+  if (!address.empty()) send_hello(address, clock_.now());
+}
+
+void LeaderLink::send_hello(const std::string& address, base::TimePoint hello_time) {
   const auto entry = std::ranges::find(candidates_, address, &Peer::address);
-  Peer& candidate = entry == candidates_.end() ? connect_candidate(address) : *entry;
-  candidate.hello_time = clock_.now();
+  const bool is_reused = entry != candidates_.end();
+  Peer& candidate = is_reused ? *entry : connect_candidate(address);
+  candidate.is_reused = is_reused;
+  candidate.hello_time = hello_time;
   protocol::send_message(transport_, candidate.connection, make_hello(address == session_.address));
   schedule_hello();
 }

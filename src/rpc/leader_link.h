@@ -19,7 +19,8 @@ namespace spotps::rpc {
 // When the session's coordinator is suspected, the link sends hellos to the others, and once it has
 // failed, to that coordinator too. It keeps the session until one of them accepts, so a coordinator
 // that is only slow or paused costs nothing. An unanswered hello stays open while the link asks the
-// next coordinator, and connections to standbys are reused.
+// next coordinator, and connections to standbys are reused. If the machine at the other end of such
+// a connection does not acknowledge the hello, it is repeated on a new one.
 //
 // An address can pass to another cluster. So after its first session the link skips coordinators
 // that have another cluster ID or refuse its credentials, until every address leads to such a one.
@@ -100,6 +101,7 @@ class LeaderLink {
     std::optional<base::TimePoint> hello_time;  // Set while a candidate has an unanswered hello.
     uint64_t cluster_id = 0;                    // 0 unless the coordinator has sent it.
     uint64_t address_hash = 0;                  // Sent with cluster_id.
+    bool is_reused = false;                     // The connection is older than the last hello.
   };
 
   pb::Message make_hello(bool has_silent_session) const;
@@ -110,6 +112,7 @@ class LeaderLink {
   bool needs_hello() const;
   void schedule_hello();
   void send_candidate_hello();
+  void send_hello(const std::string& address, base::TimePoint hello_time);
   Peer& connect_candidate(const std::string& address);
   bool is_eligible(const std::string& address) const;
   std::string choose_address();

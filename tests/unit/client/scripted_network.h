@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,16 @@ class ScriptedNetwork final : public base::Executor, public net::Transport {
     sent_messages_[sent.message.body_case()].push_back(sent);
   }
   void close(net::ConnectionId connection) override { addresses_.erase(connection); }
+  void abort_if_unacknowledged(net::ConnectionId connection, base::Duration /*timeout*/) override {
+    if (!silent_connections.contains(connection)) return;
+    post([this, connection] { break_connection(connection, ErrorCode::kDeadlineExceeded); });
+  }
+  bool is_resolving(const std::string& address) const override {
+    return address == resolving_address;
+  }
+
+  std::set<net::ConnectionId> silent_connections;  // Their peers' machines are gone.
+  std::optional<std::string> resolving_address;
 
  private:
   base::TimePoint now_;

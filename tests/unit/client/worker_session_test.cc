@@ -99,6 +99,19 @@ TEST_F(CoordinatorLinkTest, FailsOverWithoutANewConnection) {
   start_attempt(1);
 }
 
+TEST_F(CoordinatorLinkTest, ReplacesIdleConnectionsToMachinesThatAreGone) {
+  join_job();
+  run_with_heartbeats(30s);
+  network_.silent_connections = {1, 2, 3};
+  network_.run_for(rpc::kReassignmentDeadline / 2);
+  std::set<std::string> reached_addresses;
+  for (const SentMessage& hello : network_.take_messages(Message::kWorkerHello)) {
+    if (hello.connection > 3) reached_addresses.insert(hello.address);
+  }
+  reached_addresses.erase(coordinator_.address);
+  EXPECT_THAT(reached_addresses, testing::SizeIs(2));
+}
+
 TEST_F(CoordinatorLinkTest, LeavesACoordinatorOfAnOlderTerm) {
   join_job(/*term=*/2);
   network_.break_connection(coordinator_.connection);
@@ -265,6 +278,18 @@ TEST_F(WorkerSessionTest, ReportsAnUnresponsiveServerUntilAProbeIsAnswered) {
   send_reply(take_message(Message::kPullRequest), "pull_reply {}");
   run_with_heartbeats(500ms);
   EXPECT_THAT(take_last_report().unresponsive_server_ids(), IsEmpty());
+}
+
+TEST_F(WorkerSessionTest, ServerIsLateOnlyIfTheLookupOfItsNameTimesOut) {
+  network_.resolving_address = "s1";
+  start_attempt(1);
+  start_push(1);
+  send_reply(network_.take_messages(Message::kStageRequest).at(0),
+             "stage_reply { outcome: DURABLE }");
+  run_with_heartbeats(3s);
+  EXPECT_THAT(take_last_report().late_server_ids(), testing::Not(testing::Contains(1)));
+  run_with_heartbeats(2s);
+  EXPECT_THAT(take_last_report().late_server_ids(), testing::Contains(1));
 }
 
 TEST_F(WorkerSessionTest, ReportsTheTimeSinceTheProcessUsedCpuOrWaitedForAServer) {

@@ -1,6 +1,7 @@
 #include "net/tcp_transport.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <asio/ip/tcp.hpp>
 #include <filesystem>
@@ -132,6 +133,31 @@ TEST_F(TcpTransportTest, ReportsAConnectionThatIsNeverAccepted) {
                   PeerRole::kServer);
   loop.run();
   EXPECT_THAT(client_handler.close_reason.message(), testing::HasSubstr("timed out"));
+}
+
+TEST_F(TcpTransportTest, AbortsAConnectionOnlyIfThePeersKernelIsSilent) {
+  constexpr std::chrono::milliseconds kTimeout(500);
+  asio::ip::tcp::acceptor listener(loop.get_io_context(), {asio::ip::address_v4::loopback(), 0});
+  const ConnectionId connection = client->connect(
+      format_address({"127.0.0.1", listener.local_endpoint().port()}), PeerRole::kServer);
+  asio::ip::tcp::socket peer = listener.accept();
+  const auto send_and_check = [&](base::Duration duration) {
+    client->send(connection, "hello", {});
+    const base::TimePoint send_time = loop.now();
+    while (client_handler.close_reason.ok() && loop.now() < send_time + duration) {
+      loop.run_once(std::chrono::milliseconds(10));
+      if (loop.now() >= send_time + kTimeout) client->abort_if_unacknowledged(connection, kTimeout);
+    }
+  };
+  send_and_check(2 * kTimeout);
+  ASSERT_EQ(client_handler.close_reason.message(), "");
+
+  sock_filter drop_instruction = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter = {1, &drop_instruction};
+  if (setsockopt(peer.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) != 0)
+    GTEST_SKIP() << "the kernel refuses socket filters";
+  send_and_check(std::chrono::seconds(20));
+  EXPECT_EQ(client_handler.close_reason.code(), ErrorCode::kDeadlineExceeded);
 }
 
 TEST_F(TcpTransportTest, RequiresCredentialsToListenBeyondLoopback) {
