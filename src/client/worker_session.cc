@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "base/text_format.h"
@@ -23,9 +22,8 @@ constexpr base::Duration kDrainTimeout = 2 * rpc::kReassignmentDeadline;
 // A process that uses a smaller share of one core is only polling.
 constexpr double kMinActiveCpuFraction = 0.01;
 
-uint32_t convert_to_microseconds(base::Duration duration) {
-  return static_cast<uint32_t>(std::clamp<int64_t>(duration / std::chrono::microseconds(1), 0,
-                                                   std::numeric_limits<uint32_t>::max()));
+uint64_t convert_to_microseconds(base::Duration duration) {
+  return std::max<int64_t>(duration / std::chrono::microseconds(1), 0);
 }
 
 AttemptEvent convert_to_event(PushOutcome outcome) {

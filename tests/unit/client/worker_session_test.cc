@@ -307,6 +307,14 @@ TEST_F(WorkerSessionTest, ReportsTheTimeSinceTheProcessUsedCpuOrWaitedForAServer
   EXPECT_EQ(measure_inactive_seconds(0ms), 0);
 }
 
+TEST_F(WorkerSessionTest, ReportsTimesBeyond32BitsOfMicroseconds) {
+  start_attempt(1);
+  run_with_heartbeats(5000s);
+  const pb::WorkerReport::Attempt attempt = take_last_report().attempts(0);
+  EXPECT_NEAR(attempt.compute_us() / 1e6, 5000, 1);
+  EXPECT_NEAR(attempt.inactive_us() / 1e6, 5000, 1);
+}
+
 TEST_F(WorkerSessionTest, ReportsTheSumOfItsPullsWithAtMostOneSecondForEach) {
   start_attempt(1);
   for (const base::Duration delay : {250ms, 500ms, 1500ms}) {
