@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/text_format.h"
+
 namespace spotps {
 
 Status make_errno_error(std::string_view action, std::string_view path) {
@@ -14,7 +16,7 @@ Status make_errno_error(std::string_view action, std::string_view path) {
 }
 
 void abort_on_failed_check(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  base::print_diagnostic("{}:{}: check failed: {}\n", file, line, condition);
   std::abort();
 }
 

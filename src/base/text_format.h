@@ -1,5 +1,8 @@
 #pragma once
 
+#include <fmt/format.h>
+
+#include <cstdio>
 #include <string>
 
 namespace spotps::base {
@@ -12,5 +15,11 @@ std::string format_seconds(double seconds);
 
 // Replaces control characters, so that a peer's text cannot drive the terminal.
 std::string escape_for_terminal(std::string text);
+
+// Unlike fmt::print, ignores a failed write, which must not change a command's exit status.
+template <typename... Arguments>
+void print_diagnostic(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  std::fputs(fmt::format(format, std::forward<Arguments>(arguments)...).c_str(), stderr);
+}
 
 }  // namespace spotps::base

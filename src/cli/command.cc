@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include "base/text_format.h"
 #include "submit/job_errors.h"
 
 namespace spotps::cli {
@@ -16,7 +17,7 @@ int get_exit_status(const Status& error) {
 }  // namespace
 
 int report_error(const std::string& command_name, const Status& error) {
-  fmt::print(stderr, "spotps {}: error: {}\n", command_name, error.message());
+  base::print_diagnostic("spotps {}: error: {}\n", command_name, error.message());
   return get_exit_status(error);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/environment.h"
 #include "base/file_system.h"
+#include "base/text_format.h"
 #include "object_store/byte_source.h"
 
 namespace spotps::cli {
@@ -191,7 +192,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   }
   const Result<std::vector<Entry>> entries = select_entries(app, arguments);
   if (!entries.ok()) {
-    fmt::print(stderr, "spotps: error: {}\n", entries.status().message());
+    base::print_diagnostic("spotps: error: {}\n", entries.status().message());
     return 1;
   }
   for (const Entry& entry : *entries) arguments.push_back(entry.option + "=" + entry.value);
@@ -202,7 +203,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     for (const Entry& entry : *entries) {
       if (std::string_view(error.what()).find(entry.option) == std::string_view::npos) continue;
-      fmt::print(stderr, "{}: {} is \"{}\"\n", entry.location, entry.option, entry.value);
+      base::print_diagnostic("{}: {} is \"{}\"\n", entry.location, entry.option, entry.value);
     }
     return app.exit(error);
   }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/file_system.h"
+#include "base/text_format.h"
 #include "cli/command.h"
 #include "cli/input_options.h"
 #include "data/conversion.h"
@@ -97,8 +98,8 @@ Status run_convert(const ConvertOptions& options) {
   const Result<data::RowCounts> counts = convert_to_path(options, scratch_directory);
   Status removal_status = base::get_posix_file_system().remove_path(scratch_directory);
   RETURN_IF_ERROR(counts.status());
-  fmt::print(stderr, "wrote {} rows to {}; skipped {} malformed rows\n", counts->row_count,
-             options.output_path, counts->bad_row_count);
+  base::print_diagnostic("wrote {} rows to {}; skipped {} malformed rows\n", counts->row_count,
+                         options.output_path, counts->bad_row_count);
   return removal_status;
 }
 

@@ -1,3 +1,4 @@
+#include "base/text_format.h"
 #include "cli/command.h"
 #include "net/certificates.h"
 
@@ -12,10 +13,10 @@ struct InitArguments {
 Status run_init(const InitArguments& arguments) {
   RETURN_IF_ERROR(
       net::create_cluster_credentials(arguments.output_directory, arguments.valid_day_count));
-  fmt::print(stderr,
-             "Created {}/{{coordinator,server,worker,operator}}, valid for {} days.\n"
-             "Copy to each machine only its roles' directories, and pass them as --credentials.\n",
-             arguments.output_directory, arguments.valid_day_count);
+  base::print_diagnostic(
+      "Created {}/{{coordinator,server,worker,operator}}, valid for {} days.\n"
+      "Copy to each machine only its roles' directories, and pass them as --credentials.\n",
+      arguments.output_directory, arguments.valid_day_count);
   return {};
 }
 

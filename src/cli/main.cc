@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -14,6 +15,14 @@
 #include "object_store/read_buffer.h"
 
 int main(int argc, char** argv) {
+  // The next file or socket would take the place of a closed standard error, and receive the log.
+  if (fcntl(STDERR_FILENO, F_GETFD) < 0) {
+    const int descriptor = open("/dev/null", O_WRONLY);
+    if (descriptor >= 0 && descriptor != STDERR_FILENO) {
+      dup2(descriptor, STDERR_FILENO);
+      close(descriptor);
+    }
+  }
   std::signal(SIGPIPE, SIG_IGN);
   spotps::cli::emulate_default_signal_actions();
   // Servers and coordinators hold a connection to every worker.

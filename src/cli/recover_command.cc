@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/text_format.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "etcd/member_addresses.h"
@@ -80,13 +81,14 @@ Status run_recover(const RecoverArguments& arguments) {
   }
   // A majority that is declared lost may have held the only copies of a write.
   if (arguments.lost_addresses.size() > survivors.size()) {
-    fmt::print(stderr,
-               "The last acknowledged commits may be lost. Their units then run again, or a server "
-               "that has stored them pauses the job.\n");
+    base::print_diagnostic(
+        "The last acknowledged commits may be lost. Their units then run again, or a server "
+        "that has stored them pauses the job.\n");
   }
-  fmt::print(stderr, "etcd has recovered. Start a coordinator with an empty directory as {}{}.\n",
-             fmt::join(arguments.lost_addresses, " and as "),
-             survivors.size() < 2 ? "; the job resumes when two coordinators run" : "");
+  base::print_diagnostic(
+      "etcd has recovered. Start a coordinator with an empty directory as {}{}.\n",
+      fmt::join(arguments.lost_addresses, " and as "),
+      survivors.size() < 2 ? "; the job resumes when two coordinators run" : "");
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "base/text_format.h"
 #include "client/job_status.h"
 #include "data/parallel_scan.h"
 #include "models/unit_layout.h"
@@ -419,7 +420,7 @@ Result<uint64_t> confirm_published_model(const RunOptions& options) {
     warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
   }
   RETURN_IF_ERROR(check_command_identity(options, model->metadata, location));
-  fmt::print(stderr, "This command has already published its model.\nModel: {}\n", location);
+  base::print_diagnostic("This command has already published its model.\nModel: {}\n", location);
   return model->metadata.job_id();
 }
 
