@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "arrow_module/int32_delta_decoder.h"
 #include "arrow_module/level_decoder.h"
 #include "arrow_module/seekable_pages.h"
 #include "arrow_module/thrift_reader.h"
@@ -121,6 +122,7 @@ class TypedChunk final : public data::ColumnChunk {
     }
     index_decoder_.reset();
     value_decoder_.reset();
+    delta_decoder_.reset();
     return true;
   }
 
@@ -150,8 +152,7 @@ class TypedChunk final : public data::ColumnChunk {
       batch.dictionary_size = dictionary_size_;
       values_ = dictionary_.get();
     } else {
-      if (!value_decoder_) value_decoder_ = make_decoder(page_.header.encoding, page_);
-      decode_values(value_decoder_, plain_values_.data(), batch.value_count);
+      decode_page_values(batch.value_count);
       values_ = plain_values_.data();
     }
     return batch;
@@ -165,6 +166,18 @@ class TypedChunk final : public data::ColumnChunk {
                                         batch.definition_levels[index]);
       }
     }
+  }
+
+  void decode_page_values(size_t count) {
+    if constexpr (std::is_same_v<Type, parquet::Int32Type>) {
+      if (page_.header.encoding == parquet::Encoding::DELTA_BINARY_PACKED) {
+        if (!delta_decoder_) delta_decoder_.emplace(page_);
+        delta_decoder_->decode_values(plain_values_.data(), count);
+        return;
+      }
+    }
+    if (!value_decoder_) value_decoder_ = make_decoder(page_.header.encoding, page_);
+    decode_values(value_decoder_, plain_values_.data(), count);
   }
 
   void decode_indexes(size_t count) {
@@ -194,6 +207,7 @@ class TypedChunk final : public data::ColumnChunk {
   // One of these is set at the page's first value. A page of nulls may have no bytes for them.
   std::optional<HybridDecoder> index_decoder_;
   Decoder value_decoder_;
+  std::optional<Int32DeltaDecoder> delta_decoder_;
 
   std::array<uint32_t, data::kMaxEntryCount + HybridDecoder::kOutputPadding> indexes_{};
   std::array<Value, data::kMaxEntryCount> plain_values_{};

@@ -1,4 +1,4 @@
-"""Writes Parquet files that pyarrow cannot write: one row group of uncompressed PLAIN pages."""
+"""Writes Parquet files that pyarrow cannot write: one row group of uncompressed pages."""
 
 import dataclasses
 import struct
@@ -6,7 +6,7 @@ import struct
 I32, I64, BINARY, LIST, STRUCT = 5, 6, 8, 9, 12  # Thrift's compact types.
 INT32, FIXED_LEN_BYTE_ARRAY = 1, 7
 REQUIRED, OPTIONAL, REPEATED = 0, 1, 2
-RLE, BIT_PACKED = 3, 4
+PLAIN, RLE, BIT_PACKED, DELTA_BINARY_PACKED = 0, 3, 4, 5
 
 
 @dataclasses.dataclass
@@ -18,6 +18,7 @@ class Column:
     physical_type: int = INT32
     level_encoding: int = RLE
     statistics: list | None = None
+    value_encoding: int = PLAIN
 
 
 def encode_varint(number):
@@ -60,14 +61,14 @@ def write_raw_parquet(path, labels, column, has_page_index=False):
     for column in [Column("label", [(0, len(labels), encode_integers(labels))]), column]:
         offset, locations, name = len(content), [], column.name.encode()
         for first_row, entry_count, body in column.pages:
-            data_header = [(1, I32, entry_count), (2, I32, 0), (3, I32, column.level_encoding),
-                           (4, I32, RLE)]
+            data_header = [(1, I32, entry_count), (2, I32, column.value_encoding),
+                           (3, I32, column.level_encoding), (4, I32, RLE)]
             page = encode_thrift(STRUCT, [(1, I32, 0), (2, I32, len(body)), (3, I32, len(body)),
                                           (5, STRUCT, data_header)]) + body
             locations.append([(1, I64, len(content)), (2, I32, len(page)), (3, I64, first_row)])
             content += page
         size = len(content) - offset
-        metadata = [(1, I32, column.physical_type), (2, LIST, (I32, [0])),
+        metadata = [(1, I32, column.physical_type), (2, LIST, (I32, [column.value_encoding])),
                     (3, LIST, (BINARY, [name])), (4, I32, 0),
                     (5, I64, sum(page[1] for page in column.pages)), (6, I64, size),
                     (7, I64, size), (9, I64, offset), (12, STRUCT, column.statistics)]
