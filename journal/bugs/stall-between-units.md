@@ -14,4 +14,4 @@ the fleet's longest units.
 measures at most 7.9 s, and 8.4 s with `--data`. As after any fault, the worker is tried again after a backoff of up to 5 s, and each
 such unit moves in the same way.
 
-**Cost:** a loop that spends over 5 s between units loses its queued unit and its assigned input, which is read again.
+**Cost:** a loop that [unexpectedly](gap-between-units-starves-oldest-unit.md) spends over 5 s between units loses its queued unit and its assigned input, which is read again.

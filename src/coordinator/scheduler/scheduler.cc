@@ -186,6 +186,7 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   advance_time(now);
   WorkerState& winner = workers_.at(leases_.at(attempt_id).worker_id);
   const AttemptState attempt = *winner.find_attempt(attempt_id);
+  if (attempt.phase == pb::ATTEMPT_QUEUED) winner.record_gap(now_);  // No report had its start.
   if (attempt.is_backup()) {
     backup_budget_.refund_backup(std::exchange(runs_.at(attempt.units.begin).backup_cost, 0));
   }
@@ -418,6 +419,8 @@ void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& rep
 
 void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
                                const pb::WorkerReport::Attempt& reported_attempt) {
+  if (attempt.phase == pb::ATTEMPT_QUEUED && reported_attempt.phase() != pb::ATTEMPT_QUEUED)
+    worker.record_gap(now_);
   const pb::AttemptPhase previous_phase = std::exchange(attempt.phase, reported_attempt.phase());
   const base::Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
   attempt.listed_at = now_;

@@ -130,6 +130,8 @@ void Scheduler::check_worker(WorkerState& worker) {
     const bool is_recall_unanswered =
         attempt.recalled_at && now_ - *attempt.recalled_at >= rpc::kHeartbeatInterval;
     if (is_movable && (has_missed_deadline || is_recall_unanswered)) {
+      if (has_missed_deadline && worker.is_between_units() && !worker.gap_started_at)
+        worker.gap_started_at = worker.progressed_at;
       worker.has_aborted_attempt = true;  // Until its next report.
       revoke_attempt(worker, attempt.id, prediction.delayed_since);
       continue;
@@ -389,6 +391,7 @@ bool Scheduler::is_waiting_for_outage(const WorkerState& worker) const {
 // attempt that a failover has aborted counts for as long as its worker computes it.
 void Scheduler::check_for_hung_attempts() {
   std::map<UnitIndex, std::vector<UnitTask>> tasks_by_index;
+  const bool has_outage = outage_seen_at_ && now_ - *outage_seen_at_ < rpc::kReassignmentDeadline;
   for (const auto& [worker_id, worker] : workers_) {
     for (const UnitTask& task : worker.aborted_computations) {
       if (uncommitted_units_.covers(task.units)) tasks_by_index[task.units.begin].push_back(task);
@@ -397,8 +400,8 @@ void Scheduler::check_for_hung_attempts() {
       const bool is_behind_aborted =
           attempt.phase == pb::ATTEMPT_QUEUED && !worker.aborted_computations.empty();
       // It shows nothing about the unit. is_waiting_for_outage decides whether to wait for it.
-      const bool is_cut_off =
-          attempt.is_blocked() && now_ - attempt.blocked_since > options_.outage_timeout;
+      const bool is_cut_off = !has_outage && attempt.is_blocked() &&
+                              now_ - attempt.blocked_since > options_.outage_timeout;
       if (attempt.is_reserved || is_behind_aborted || is_cut_off) continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(

@@ -41,13 +41,10 @@ base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_at
          (1 << std::min(prior_attempt_count, kMaxDoublingCount));
 }
 
-// Returns whether queued attempts wait for no other, so that no unit's length explains their delay.
 bool is_stalled_between_units(const WorkerState& worker, base::TimePoint now) {
-  return now - worker.progressed_at > rpc::kReassignmentDeadline / 2 &&
-         !worker.has_aborted_attempt &&
-         std::ranges::all_of(worker.attempts, [](const AttemptState& attempt) {
-           return attempt.phase == pb::ATTEMPT_QUEUED;
-         });
+  return now - worker.progressed_at >
+             std::max(rpc::kReassignmentDeadline / 2, worker.recent_gap * 3 / 2) &&
+         worker.is_between_units();
 }
 
 double get_ratio(base::Duration duration, base::Duration typical_duration) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/executor.h"
@@ -12,6 +13,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/range_map.h"
 #include "rpc/failure_detector.h"
+#include "rpc/timing.h"
 
 namespace spotps::coordinator {
 
@@ -121,6 +123,9 @@ struct WorkerState {
   rpc::FailureDetector failure_detector{rpc::kWorkerHeartbeatInterval, reported_at};
   // The last time that an attempt started or finished computing, or an idle worker got one.
   base::TimePoint progressed_at;
+  base::Duration recent_gap{0};  // A decaying maximum of the time for which it is_between_units.
+  std::optional<base::TimePoint>
+      gap_started_at;  // Set if the current gap has cost it its attempts.
 
   bool is_draining = false;
   bool is_silent = false;
@@ -154,6 +159,21 @@ struct WorkerState {
     return std::ranges::any_of(attempts, [units](const AttemptState& attempt) {
       return attempt.units == units && !attempt.is_reserved;
     });
+  }
+
+  // Returns whether queued attempts wait for no other, so that no unit's length explains the delay.
+  bool is_between_units() const {
+    return !has_aborted_attempt && std::ranges::all_of(attempts, [](const AttemptState& attempt) {
+      return attempt.phase == pb::ATTEMPT_QUEUED;
+    });
+  }
+
+  // Call before an attempt's start updates its phase and progressed_at.
+  void record_gap(base::TimePoint now) {
+    const base::TimePoint start_time =
+        std::exchange(gap_started_at, {}).value_or(is_between_units() ? progressed_at : now);
+    recent_gap =
+        std::max(now - start_time, std::min(recent_gap, rpc::kReassignmentDeadline) * 9 / 10);
   }
 
   bool is_computing() const {

@@ -152,6 +152,56 @@ TEST(FaultyWorkersTest, BackupThatReachesNoServerPreventsNoPauseForAHungUnit) {
   EXPECT_THAT(fleet.get_failure_reason().value_or(""), HasSubstr("hangs"));
 }
 
+TEST(FaultyWorkersTest, ServerOutagePausesNoJobWhoseHungUnitHasAHealthyBackup) {
+  FleetSimulation fleet(
+      {.worker_count = 3, .partition_count = 4, .reports_unresponsive_servers = true});
+  int start_count = 0;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (unit != protocol::UnitId{5, 0}) return;
+    if (++start_count <= 2) worker.hung_unit = unit;
+    if (start_count == 3) fleet.pause_servers(700s);
+  };
+  fleet.run_for(900s);
+  EXPECT_EQ(start_count, 3);
+  EXPECT_EQ(fleet.get_failure_reason().value_or(""), "");
+}
+
+// Three workers compute units of 8 s, and spend 6 s between them.
+FleetSimulation::Measurements measure_fleet_with_gaps(bool prepares_runs,
+                                                      base::Duration warmup_time) {
+  FleetOptions options{.worker_count = 3,
+                       .partition_count = 8,
+                       .get_unit_time = [](protocol::UnitId) { return 8s; }};
+  options.scheduling.set_prepares_runs(prepares_runs);
+  FleetSimulation fleet(options);
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
+    worker.starts_attempts = false;
+    fleet.schedule(14s, [&] {
+      worker.starts_attempts = true;
+      fleet.start_next_attempt(worker);
+    });
+  };
+  fleet.run_for(warmup_time);
+  fleet.take_measurements();
+  fleet.run_for(300s);
+  return fleet.take_measurements();
+}
+
+TEST(FaultyWorkersTest, UsualGapBetweenUnitsIsNoStall) {
+  for (const bool prepares_runs : {false, true}) {
+    SCOPED_TRACE(prepares_runs);
+    const auto measurements = measure_fleet_with_gaps(prepares_runs, /*warmup_time=*/60s);
+    EXPECT_EQ(measurements.counters.reassignment_count(), 0);
+    EXPECT_GT(measurements.committed_run_count, 45);
+  }
+}
+
+// An expected failure: journal/bugs/gap-between-units-starves-oldest-unit.md.
+TEST(FaultyWorkersTest, FirstGapBetweenUnitsIsNoStall) {
+  const auto measurements = measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(measurements.counters.reassignment_count(), 0), "");
+}
+
 FleetOptions make_options_with_pulls(uint32_t staleness_bound, base::Duration unit_time) {
   return {.worker_count = 6,
           .partition_count = 6,

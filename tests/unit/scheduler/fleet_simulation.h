@@ -126,6 +126,7 @@ class FleetSimulation {
   // Hangs the compute thread without using CPU time.
   void block_worker(Worker& worker) const;
   void warn_worker(Worker& worker);
+  void start_next_attempt(Worker& worker);
   void pause_servers(base::Duration duration) { servers_resume_at_ = now_ + duration; }
   void pause_coordinator(base::Duration duration);
 
@@ -161,7 +162,6 @@ class FleetSimulation {
   void send_heartbeat(Worker& worker);
   void send_report(Worker& worker);
   void receive_update(Worker& worker, const pb::WorkerUpdate& update);
-  void start_next_attempt(Worker& worker);
   void start_pull(Worker& worker, Worker::Attempt& attempt);
   void advance_attempt(Worker& worker, protocol::AttemptId attempt_id);
   void enter_phase(Worker& worker, Worker::Attempt& attempt, pb::AttemptPhase phase,
