@@ -187,3 +187,34 @@ def test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled(cluster):
         assert cluster.servers[index].wait_for_exit() == 1
         cluster.start_server(index)
     cluster.run_integer_job("second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job waits for the later disks")
+def test_restore_with_older_server_disks_pauses_the_job(start_spotps, tmp_path):
+    def start_with_timeout(command, *arguments, **options):
+        return start_spotps(command, *arguments,
+                            *["--outage-timeout-ms=5000"] * (command == "coordinator"), **options)
+
+    def restart_servers(change_directory):
+        for server in cluster.servers:
+            server.kill()
+        for index in range(3):
+            change_directory(tmp_path / f"server-{index}", tmp_path / f"server-backup-{index}")
+            cluster.start_server(index)
+
+    def restore_directory(directory, backup_directory):
+        shutil.rmtree(directory)
+        backup_directory.rename(directory)
+
+    cluster = StandingCluster(start_with_timeout, tmp_path)
+    cluster.start_job("out", make_job_arguments(100_000, compute_time_ms=10))
+    cluster.wait_for_first_commit()
+    restart_servers(shutil.copytree)
+    unit_count = cluster.wait_for_status()["committed_unit_count"]
+    cluster.wait_for_status(lambda status: status["committed_unit_count"] > unit_count + 100)
+    cluster.coordinators.kill(0, 1, 2)
+    restart_servers(restore_directory)
+    cluster.coordinators.start(0, 1, 2)
+    cluster.wait_for_status()
+    wait_until(lambda: cluster.wait_for_status()["phase"] == "paused", "the pause",
+               timeout_seconds=20)
