@@ -61,10 +61,12 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     assert compute_loss("repeated", lines) < 1.01 * expected
 
 
-@pytest.mark.parametrize("residue", ["constant", "noise", "correlated"])
+@pytest.mark.parametrize("residue", ["constant", "noise", "correlated", "difference"])
 def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path, residue):
     columns = draw_clicks(50_000, 1, (50, 20))
+    prices = 999.99 + 1000 * columns["c1"]
     values = {"constant": np.full(50_000, -2.4e-12),
+              "difference": prices * 1.19 - (prices + prices * 0.19),
               "noise": np.random.default_rng(2).normal(0, 1e-12, 50_000),
               "correlated": np.sin(np.pi * columns["c1"])}[residue]
     job = FinishedJob(tmp_path / "out", "--real-columns", "x",

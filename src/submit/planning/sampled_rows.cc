@@ -70,6 +70,14 @@ float measure_value_scale(const SampledRows& sample) {
   return std::isnormal(scale * scale) ? scale : 1;
 }
 
+// Whether value is a small multiple of a power of two, like the difference of two roundings of one
+// number. The tolerance allows for text with 6 significant digits.
+bool has_few_significant_bits(double value) {
+  int exponent = 0;
+  const double multiple = 64 * std::frexp(value, &exponent);
+  return std::abs(multiple - std::rint(multiple)) < 4e-4;
+}
+
 // Lists the most frequent keys whose values are too small for a run to scale up by itself, and
 // predict the label. Scaling up rounding residue would give a huge weight to later ordinary values.
 void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& training) {
@@ -78,9 +86,11 @@ void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& train
   constexpr double kMaxScaleFraction = 1.0 / 64;
   constexpr double kMinScale = 1e-13;  // Above the rounding errors of doubles near 1.
   constexpr double kMinStandardScore = 4;
+  constexpr double kMaxResidueFraction = 0.9;
   struct KeyValues {
     uint64_t key = 0;
     uint32_t count = 0;
+    uint32_t residue_count = 0;
     double sum = 0;
     double square_sum = 0;
     double product_sum = 0;  // With the centered label.
@@ -102,6 +112,7 @@ void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& train
       const double value = examples.values[offset];
       KeyValues& key = keys[examples.key_indexes[offset]];
       key.count += value != 0;
+      key.residue_count += value != 0 && std::abs(value) < 1 && has_few_significant_bits(value);
       key.sum += value;
       key.square_sum += value * value;
       key.product_sum += value * centered_label;
@@ -117,6 +128,7 @@ void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& train
   for (size_t index = 0; index < keys.size(); ++index) keys[index].key = examples.keys[index];
   std::erase_if(keys, [&](const KeyValues& key) {
     return key.count < kMinCount || key.get_scale() < kMinScale ||
+           key.residue_count > kMaxResidueFraction * key.count ||
            key.get_scale() > kMaxScaleFraction * training.value_scale() || !predicts_label(key);
   });
   std::ranges::stable_sort(keys, std::greater(), &KeyValues::count);
