@@ -1,5 +1,7 @@
 """A published model has what its PyTorch network was trained with."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -114,6 +116,51 @@ def test_embedding_has_the_gradient_of_a_local_one(tmp_path):
         step(module)
         expected_rows = torch.zeros(4, 1) if module.weight.grad is None else module.weight.grad
         assert model[step.__name__].lookup(IDS.numpy()).tolist() == expected_rows.tolist(), step
+
+
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_saved_gradients_are_restored_after_zero_grad(tmp_path, set_to_none):
+    restored_weights = [(1, 2, 4), (1,), (2,), (4,)]
+    network = torch.nn.ModuleList(spotps_torch.Embedding(f"rows{index}", 1, optimizer="add")
+                                  for index in range(len(restored_weights)))
+
+    def restore_gradients():
+        for module, weights in zip(network, restored_weights):
+            (parameter,) = module.parameters()
+            gradients = {}
+            for weight in (1, 2, 4):
+                module.zero_grad(set_to_none=set_to_none)
+                (weight * module(IDS)).sum().backward()
+                gradients[weight] = parameter.grad.clone()
+            parameter.grad = sum(gradients[weight] for weight in weights)
+
+    model = train_network(network, tmp_path / "out", restore_gradients)
+    assert [model[module.table].lookup([0]).item() for module in network] == [7, 1, 2, 4]
+
+
+def test_concurrent_backward_passes_keep_all_gradients(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def run_backward_passes():
+        losses = [(network(IDS) + network(IDS)).sum() for _ in range(2000)]
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(torch.Tensor.backward, losses))
+
+    model = train_network(network, tmp_path / "out", run_backward_passes)
+    assert model["rows"].lookup([0]) == 4000
+
+
+def test_unit_runs_in_inference_mode(tmp_path):
+    network = spotps_torch.Embedding("rows", 4)
+    outputs = []
+
+    def process_unit(unit):
+        with torch.inference_mode(), spotps_torch.train_unit(network, unit):
+            outputs.append(network(IDS))
+
+    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1),
+                              tmp_path / "out", process_unit)
+    np.testing.assert_array_equal(model["rows"].lookup(IDS.numpy()), outputs[0])
 
 
 def test_centering_all_gradients_leaves_an_embedding_trained(tmp_path):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -11,6 +12,17 @@ import torch
 
 # It adds nothing to a norm, and its own norm is not 0 in float32, so a program can divide by that.
 PLACEHOLDER_GRADIENT = 1e-18
+GradientSums = dict[int, torch.Tensor]  # By the ID of the lookup.
+
+
+def add_gradient(sums: GradientSums, lookup_id: int, gradient: torch.Tensor) -> None:
+    sums[lookup_id] = sums[lookup_id] + gradient if lookup_id in sums else gradient
+
+
+def compute_direction(generation: int, gradient: torch.Tensor) -> torch.Tensor:
+    """Returns a tensor like gradient that starts with 1 and is no mean of other generations'."""
+    angles = (generation + 1) * torch.arange(gradient.numel()).reshape(gradient.shape)
+    return ((2 + angles.cos()) / 3).to(gradient)
 
 
 class ReportGradient(torch.autograd.Function):
@@ -31,17 +43,22 @@ class ReportGradient(torch.autograd.Function):
 class RowGradients:
     """The gradients of one unit's lookups. They accumulate and are discarded with placeholder.grad.
 
+    The backward passes between two resets of placeholder.grad form a generation. Each gives
+    placeholder.grad another direction, which identifies a gradient that the program has restored.
+
     placeholder must require a gradient.
     """
 
     def __init__(self, placeholder: torch.Tensor) -> None:
         self._placeholder = placeholder
-        self._sums: dict[int, torch.Tensor] = {}  # By the ID of the lookup.
-        self._pending_gradients: dict[int, torch.Tensor] = {}  # Of the running backward pass.
+        self._lock = threading.Lock()  # Backward passes can be concurrent.
+        self._generations: list[GradientSums] = [{}]
+        # The lookup IDs of the running backward passes, by their gradients' identity.
+        self._pending_gradients: dict[torch.Tensor, int] = {}
         self._has_computed = False
         self._has_accumulated = False
         # This node runs in backward(), and not in torch.autograd.grad(). A reference retains it.
-        with torch.enable_grad():
+        with torch.inference_mode(False), torch.enable_grad():
             view_node: Any = placeholder.view_as(placeholder).grad_fn
         self._accumulator = view_node.next_functions[0][0]
         self._cleanup = contextlib.ExitStack()
@@ -57,8 +74,21 @@ class RowGradients:
             self._placeholder, rows, functools.partial(self._add_pending_gradient, lookup_id))
         return output
 
-    def get_sums(self) -> dict[int, torch.Tensor]:
-        return {} if self._placeholder.grad is None else self._sums
+    def get_sums(self) -> GradientSums:
+        """Returns the generation that placeholder.grad stems from, or else the sum of all."""
+        if self._placeholder.grad is None:
+            return {}
+        if len(self._generations) == 1 or not self._placeholder.grad.any():
+            return self._generations[-1]
+        direction = self._placeholder.grad / self._placeholder.grad.flatten()[0]
+        tolerance = max(1e-3, 4 * torch.finfo(direction.dtype).eps)
+        total_sums: GradientSums = {}
+        for generation, sums in reversed(list(enumerate(self._generations))):
+            if torch.allclose(direction, compute_direction(generation, direction), atol=tolerance):
+                return sums
+            for lookup_id, gradient in sums.items():
+                add_gradient(total_sums, lookup_id, gradient)
+        return total_sums
 
     def has_assigned_gradient(self) -> bool:
         """Whether placeholder.grad stems from torch.autograd.grad(), which returns no rows."""
@@ -67,22 +97,29 @@ class RowGradients:
 
     def _add_pending_gradient(self, lookup_id: int, gradient: torch.Tensor) -> None:
         self._has_computed = True
-        self._pending_gradients[lookup_id] = gradient.detach().clone(
-            memory_format=torch.contiguous_format)
+        gradient = gradient.detach().clone(memory_format=torch.contiguous_format)
+        with self._lock:
+            self._pending_gradients[gradient] = lookup_id
         engine: Any = torch.autograd.Variable._execution_engine
-        engine.queue_callback(self._pending_gradients.clear)  # At the end of the pass.
+        # It runs at the end of the pass.
+        engine.queue_callback(functools.partial(self._discard_pending_gradient, gradient))
+
+    def _discard_pending_gradient(self, gradient: torch.Tensor) -> None:
+        with self._lock:
+            self._pending_gradients.pop(gradient, None)
 
     def _prepare_accumulation(self, gradient: torch.Tensor) -> torch.Tensor:
-        self._sums = self.get_sums()
-        return torch.full_like(gradient, PLACEHOLDER_GRADIENT)
+        with self._lock:
+            if self._placeholder.grad is None:
+                self._start_generation()
+            return PLACEHOLDER_GRADIENT * compute_direction(len(self._generations) - 1, gradient)
 
     def _accumulate_gradients(self, *_: Any) -> None:
         self._has_accumulated = True
-        while self._pending_gradients:
-            lookup_id, gradient = self._pending_gradients.popitem()
-            if lookup_id in self._sums:
-                gradient += self._sums[lookup_id]
-            self._sums[lookup_id] = gradient
+        with self._lock:
+            for gradient, lookup_id in self._pending_gradients.items():
+                add_gradient(self._generations[-1], lookup_id, gradient)
+            self._pending_gradients.clear()
         if self._placeholder.grad is not None:
             # zero_grad() has no hook, and a value of 0 may also result from arithmetic.
             attributes = vars(self._placeholder.grad)
@@ -90,5 +127,9 @@ class RowGradients:
             self._cleanup.callback(attributes.pop, "zero_", None)
 
     def _zero_gradients(self, placeholder_gradient: torch.Tensor) -> torch.Tensor:
-        self._sums.clear()
+        self._start_generation()
         return torch.Tensor.zero_(placeholder_gradient)
+
+    def _start_generation(self) -> None:
+        if self._generations[-1]:
+            self._generations.append({})
