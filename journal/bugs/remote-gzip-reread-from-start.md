@@ -33,10 +33,11 @@ In the test, ten commits followed the loss within 3.9 s with the default memory,
 wait for its standby, since one worker with a slow link would then delay a job without any fault.
 
 **Still open:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
+With the default unit size, [a slow shared link](zstd-takeover-slow-with-default-runs.md) also still stops commits.
 
 The gzip test's first object had 21 MB of text, less than one interval; it now has 200 MB and the same limit.
 
 **Cost:** such a zstd frame is downloaded and decompressed twice, or three times if its split is cut into parts, with 32 MiB and a
 decoder on the standby. A job that a shared link limits takes longer by that factor. A compressed file of 32 MiB or more starts with a
-prefetch of 4 MiB, which costs gzip one round trip, and zstd several.
+prefetch of 4 MiB, which costs gzip one round trip, and zstd [about as much](paced-zstd-reads-reassigned.md).
 A gzip hint of some tens of KB passes twice through the coordinator for each 64 MiB of text.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 
 #include "object_store/byte_source.h"
 
@@ -26,11 +27,15 @@ class PacedSource final : public object_store::ByteSource {
   size_t get_preferred_read_size() const override { return source_.get_preferred_read_size(); }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   ByteSource& source_;
   object_store::ByteRange unrequested_bytes_;
   bool has_standby_ = false;
   uint64_t read_byte_count_ = 0;
-  std::chrono::duration<double> wait_time_{0};
+  std::map<uint64_t, Clock::time_point> request_times_;  // By the request's end offset.
+  Clock::duration latency_{0};
+  std::chrono::duration<double> transfer_time_{0};  // The waits of read_at, without latency_.
 };
 
 }  // namespace spotps::data

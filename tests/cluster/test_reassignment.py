@@ -136,6 +136,19 @@ def test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time(server, start_
     check_feature_counts(train, count_keys(rows))
 
 
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to a minute")
+def test_latency_does_not_limit_the_prefetch_of_a_zstd_file(server, start_job):  # noqa: F811
+    text, rows = make_libsvm_text(400_000)
+    server.put_object("/bucket/clicks", compress_with_zstd(text))
+    train = start_job("--order", "time")
+    record_request = server.select_request_fault
+    server.select_request_fault = lambda request: time.sleep(1.5) or record_request(request)
+    train.start_workers(1)
+    check_feature_counts(train, count_keys(rows))
+    # A prefetch that stays at its initial 4 MiB has requests of 0.5 MiB.
+    assert max(size for _, size in server.requests) > 2 * MIB
+
+
 def limit_total_rate(storage_server, bytes_per_second):
     """Makes all responses share bytes_per_second, in equal parts."""
     link_lock = threading.Lock()
@@ -172,6 +185,29 @@ def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
     target = train.wait_for_status(bool)["committed_unit_count"] + 10
     train.wait_for_status(lambda status: status["committed_unit_count"] >= target)
     assert time.monotonic() < deadline
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a read that a slow link delays is repeated from the frame's start")
+def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
+        server, start_job):  # noqa: F811
+    generator = random.Random(1)
+    server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
+        f"{row % 2} {row % 50_000}:1 # {generator.randbytes(200).hex()}\n".encode()
+        for row in range(1_000_000))))
+    train = start_job("--order", "time")
+    limit_total_rate(server, 6e6)
+    workers = {f"worker-{index}": train.start_workers(1, "--name", f"worker-{index}")[0]
+               for index in range(3)}
+    status = train.wait_for_status(lambda status: status["progress_fraction"] > 0.4)
+    reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
+    workers[reader["name"]].kill()
+    train.start_workers(1)
+    while (progress := status["progress_fraction"]) < 0.8:
+        deadline = time.monotonic() + MAX_REASSIGNMENT_SECONDS
+        status = train.wait_for_status(lambda status: status["progress_fraction"] > progress)
+        assert time.monotonic() < deadline
 
 
 @pytest.mark.parametrize("compress, lost_index, commit_count", [

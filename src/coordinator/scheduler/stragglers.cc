@@ -380,7 +380,10 @@ bool Scheduler::is_waiting_for_outage(const WorkerState& worker) const {
       worker.has_aborted_attempt ? !worker.aborted_computations.empty() : worker.is_computing();
   if (may_be_hung || worker.has_hung_reader() || !is_eligible(worker)) return false;
   if (!pause_reason_.empty()) return true;
-  if (worker.committed_unit_count == 0) return false;  // It may never have reached the servers.
+  // Without a commit, it may never have reached the servers. But a failover resets every worker's
+  // count, which then shows nothing until some worker has committed again.
+  const bool is_count_unknown = rejoin_deadline_ && servers_verified_at_ == started_at_;
+  if (worker.committed_unit_count == 0 && !is_count_unknown) return false;
   return worker.is_silent || worker.has_unresponsive_server ||
          std::ranges::any_of(worker.attempts, [this](const AttemptState& attempt) {
            return attempt.is_blocked() && now_ - attempt.blocked_since > kSuspicionTimeout;

@@ -236,6 +236,16 @@ TEST_F(SchedulerCheckpointTest, WorkerThatHasNeverReachedAServerPreventsNoPause)
   EXPECT_TRUE(hang_attempts_for(110s));
 }
 
+TEST_F(SchedulerCheckpointTest, HungWorkerPausesNoJobAfterAFailoverDuringAPartition) {
+  start_term(/*worker_count=*/2);
+  second_report_.emplace().add_unresponsive_server_ids(0);
+  // Its pull of the previous term has not returned.
+  pb::WorkerReport::Attempt& attempt = *second_report_->add_attempts();
+  attempt.set_attempt_id(2);
+  attempt.set_phase(pb::ATTEMPT_PULLING);
+  EXPECT_FALSE(continue_hang(0s, 200s));
+}
+
 TEST_F(SchedulerCheckpointTest, RepeatedFailoversDoNotPostponeThePauseForTheOnlyWorker) {
   start_term(/*worker_count=*/1, /*known_term=*/0);
   for (base::Duration elapsed_time = 80s; elapsed_time < 101s; elapsed_time += 7s) {
