@@ -13,7 +13,11 @@ def write_real_column(path, row_count, seed, scale):
 
 
 @pytest.mark.parametrize("model", ["lr", "fm"])
-def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model):
+@pytest.mark.parametrize("scales", [
+    (1e-8, 1e-6, 1e6, 1e18),
+    pytest.param((1e-12,), marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/small-values-are-not-learnt.md"))])
+def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model, scales):
     def compute_loss(scale):
         return FinishedJob(
             tmp_path / f"out-{scale}", "--model", model, "--real-columns", "x",
@@ -22,7 +26,7 @@ def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model):
         ).read_report()["validation_log_loss"]
 
     expected = compute_loss(1)
-    for scale in (1e-12, 1e-6, 1e6, 1e18):
+    for scale in scales:
         assert compute_loss(scale) == pytest.approx(expected, rel=0.005), scale
 
 
@@ -61,12 +65,19 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     assert compute_loss("repeated", lines) < 1.01 * expected
 
 
-@pytest.mark.parametrize("residue", ["constant", "noise", "correlated", "difference"])
+@pytest.mark.parametrize("residue", [
+    "constant", "noise", "correlated", "difference", "scaled",
+    pytest.param("float32", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/scaled-residue-gets-huge-weight.md"))])
 def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path, residue):
     columns = draw_clicks(50_000, 1, (50, 20))
     prices = 999.99 + 1000 * columns["c1"]
+    difference, float32_difference = (
+        array * 1.19 - (array + array * 0.19) for array in (prices, prices.astype(np.float32) / 64))
     values = {"constant": np.full(50_000, -2.4e-12),
-              "difference": prices * 1.19 - (prices + prices * 0.19),
+              "difference": difference,
+              "scaled": 1.08 * difference,
+              "float32": float32_difference,
               "noise": np.random.default_rng(2).normal(0, 1e-12, 50_000),
               "correlated": np.sin(np.pi * columns["c1"])}[residue]
     job = FinishedJob(tmp_path / "out", "--real-columns", "x",

@@ -84,7 +84,7 @@ void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& train
   constexpr size_t kMaxKeyCount = 1024;  // Bounds the size of the JobSpec.
   constexpr uint32_t kMinCount = 32;
   constexpr double kMaxScaleFraction = 1.0 / 64;
-  constexpr double kMinScale = 1e-13;  // Above the rounding errors of doubles near 1.
+  constexpr double kMinScale = 1e-8;  // Above the rounding errors of doubles up to 1e7.
   constexpr double kMinStandardScore = 4;
   constexpr double kMaxResidueFraction = 0.9;
   struct KeyValues {
