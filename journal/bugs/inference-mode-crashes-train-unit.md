@@ -9,6 +9,6 @@
 No release had this bug, which [the fix for `zero_grad()`](embedding-ignores-zero-grad.md) caused: `enable_grad()` records no graph in inference mode,
 so the placeholder's accumulator was not found.
 
-**Fix:** `RowGradients` leaves inference mode to find it.
+**Fix:** the accumulator is looked up only by a lookup that records a graph.
 
 **Cost:** none.

@@ -1,5 +1,6 @@
 """A published model has what its PyTorch network was trained with."""
 
+import copy
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -205,3 +206,45 @@ def test_new_running_statistics_outside_dense_are_refused(tmp_path):
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1), tmp_path / "out",
                    process_unit)
+
+
+def test_network_is_converted_within_a_unit(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    model = train_network(network, tmp_path / "out", lambda: network.double()(IDS).sum().backward())
+    assert model["rows"].lookup([0]) == 1
+
+
+def test_gradients_can_be_deep_copied(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def copy_gradients():
+        network(IDS).sum().backward()
+        (parameter,) = network.parameters()
+        gradient = copy.deepcopy(parameter.grad)
+        gradient.zero_()
+        assert parameter.grad.all() and not gradient.any()
+
+    assert train_network(network, tmp_path / "out", copy_gradients)["rows"].lookup([0]) == 1
+
+
+def test_saved_float16_gradients_are_restored(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add").half()
+
+    def sum_gradients():
+        totals = [torch.zeros_like(parameter) for parameter in network.parameters()]
+        for weight in (1, 2, 4):
+            network.zero_grad()
+            (weight * network(IDS)).sum().backward()
+            for total, parameter in zip(totals, network.parameters()):
+                total += parameter.grad
+        for total, parameter in zip(totals, network.parameters()):
+            parameter.grad = total
+
+    assert train_network(network, tmp_path / "out", sum_gradients)["rows"].lookup([0]) == 7
+
+
+def test_network_is_created_and_run_in_inference_mode(tmp_path):
+    with torch.inference_mode():
+        network = spotps_torch.Embedding("rows", 4)
+        model = train_network(network, tmp_path / "out", lambda: network(IDS))
+    assert model["rows"].keys.tolist() == IDS.tolist()

@@ -40,6 +40,20 @@ class ReportGradient(torch.autograd.Function):
         return torch.full_like(context.placeholder, PLACEHOLDER_GRADIENT), None, None
 
 
+class ObservedZero:
+    """Replaces tensor.zero_, and also calls callback. A copy of the tensor has no callback."""
+
+    def __init__(self, tensor: torch.Tensor, callback: Callable[[], None]) -> None:
+        self._tensor, self._callback = tensor, callback
+
+    def __call__(self) -> torch.Tensor:
+        self._callback()
+        return torch.Tensor.zero_(self._tensor)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (self._tensor.detach(), "zero_")
+
+
 class RowGradients:
     """The gradients of one unit's lookups. They accumulate and are discarded with placeholder.grad.
 
@@ -57,13 +71,9 @@ class RowGradients:
         self._pending_gradients: dict[torch.Tensor, int] = {}
         self._has_computed = False
         self._has_accumulated = False
-        # This node runs in backward(), and not in torch.autograd.grad(). A reference retains it.
-        with torch.inference_mode(False), torch.enable_grad():
-            view_node: Any = placeholder.view_as(placeholder).grad_fn
-        self._accumulator = view_node.next_functions[0][0]
+        self._accumulator: Any = None
         self._cleanup = contextlib.ExitStack()
         self._cleanup.enter_context(placeholder.register_hook(self._prepare_accumulation))
-        self._cleanup.enter_context(self._accumulator.register_hook(self._accumulate_gradients))
 
     def remove_hooks(self) -> None:
         self._cleanup.close()
@@ -72,6 +82,14 @@ class RowGradients:
         """Returns the values of rows, for the forward pass."""
         output: torch.Tensor = ReportGradient.apply(
             self._placeholder, rows, functools.partial(self._add_pending_gradient, lookup_id))
+        # This node runs in backward(), and not in torch.autograd.grad(). A reference retains it
+        # until the placeholder's dtype or device changes.
+        output_node: Any = output.grad_fn
+        accumulator = output_node.next_functions[0][0]
+        with self._lock:
+            if accumulator is not self._accumulator:
+                self._accumulator = accumulator
+                self._cleanup.enter_context(accumulator.register_hook(self._accumulate_gradients))
         return output
 
     def get_sums(self) -> GradientSums:
@@ -112,7 +130,8 @@ class RowGradients:
         with self._lock:
             if self._placeholder.grad is None:
                 self._start_generation()
-            return PLACEHOLDER_GRADIENT * compute_direction(len(self._generations) - 1, gradient)
+            scale = max(PLACEHOLDER_GRADIENT, torch.finfo(gradient.dtype).tiny)
+            return scale * compute_direction(len(self._generations) - 1, gradient)
 
     def _accumulate_gradients(self, *_: Any) -> None:
         self._has_accumulated = True
@@ -123,12 +142,8 @@ class RowGradients:
         if self._placeholder.grad is not None:
             # zero_grad() has no hook, and a value of 0 may also result from arithmetic.
             attributes = vars(self._placeholder.grad)
-            attributes["zero_"] = functools.partial(self._zero_gradients, self._placeholder.grad)
+            attributes["zero_"] = ObservedZero(self._placeholder.grad, self._start_generation)
             self._cleanup.callback(attributes.pop, "zero_", None)
-
-    def _zero_gradients(self, placeholder_gradient: torch.Tensor) -> torch.Tensor:
-        self._start_generation()
-        return torch.Tensor.zero_(placeholder_gradient)
 
     def _start_generation(self) -> None:
         if self._generations[-1]:
