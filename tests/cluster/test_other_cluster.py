@@ -97,8 +97,9 @@ def test_server_with_an_unused_address_follows_a_cluster_that_was_created_again(
         wait_until(lambda: not is_running(etcd_pid))
 
 
+@pytest.mark.parametrize("has_job", [False, True])
 def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(start_spotps,
-                                                                                tmp_path):
+                                                                                tmp_path, has_job):
     address, unused_address = (f"{allocate_loopback_host()}:7001" for _ in range(2))
     credentials = tmp_path / "credentials"
     coordinator_arguments = [address, tmp_path / "data", "--credentials",
@@ -111,16 +112,18 @@ def test_server_with_an_unused_address_exits_after_the_credentials_are_replaced(
     wait_until(lambda: json.loads(
         run_spotps("status", "--coordinators", address, "--credentials", credentials / "operator",
                    "--json", check=False).stdout or "{}").get("servers"), "the server has joined")
-    submitter = start_spotps("submit", "--coordinators", f"{address},{unused_address}",
-                             "--credentials", credentials / "operator", *make_job_arguments(5),
-                             "--output", tmp_path / "out")
-    wait_until(lambda: "staleness bound" in submitter.read_log(), "the job is submitted")
+    processes = [server]
+    if has_job:
+        processes.append(start_spotps("submit", "--coordinators", f"{address},{unused_address}",
+                                      "--credentials", credentials / "operator",
+                                      *make_job_arguments(5), "--output", tmp_path / "out"))
+        wait_until(lambda: "staleness bound" in processes[1].read_log(), "the job is submitted")
     etcd_pid = int((tmp_path / "data" / "etcd.pid").read_text())
     coordinator.kill()
     wait_until(lambda: not is_running(etcd_pid))
     shutil.rmtree(credentials)
     run_spotps("init", "--output", credentials)
     start_single_coordinator(start_spotps, *coordinator_arguments)
-    for process in (server, submitter):
+    for process in processes:
         assert process.wait_for_exit(timeout_seconds=30) == 1
         assert "certificate" in process.read_log().splitlines()[-1]
