@@ -215,7 +215,8 @@ Status adopt_equivalent_urls(const std::vector<std::string>& locations,
   return {};
 }
 
-void adopt_moved_files(const data::InputOptions& input, const std::vector<pb::InputFile*>& files) {
+void adopt_moved_files(const data::InputOptions& input, const pb::Manifest& manifest,
+                       const std::vector<pb::InputFile*>& files) {
   std::map<std::string, pb::InputFile*> unnamed_files;
   std::set<std::string> stored_identities;
   for (pb::InputFile* file : files) {
@@ -246,6 +247,8 @@ void adopt_moved_files(const data::InputOptions& input, const std::vector<pb::In
     if (match == end) return;
     moves.emplace_back(file, new_files.extract(match).mapped());
   }
+  const auto has_rows = [&](const auto& entry) { return may_have_rows(entry.second, manifest); };
+  if (moves.empty() || std::ranges::any_of(new_files, has_rows)) return;
   for (const auto& [file, moved_file] : moves) {
     file->set_location(moved_file.location());
     file->set_version(moved_file.version());

@@ -128,14 +128,14 @@ Status store_url_content_hashes(const RunOptions& run, pb::Workload& workload) {
 }
 
 Status adopt_equivalent_locations(const JobCommand& command, pb::Workload& workload) {
-  const auto adopt_locations = [&](const data::InputOptions& input,
+  const auto adopt_locations = [&](const data::InputOptions& input, const pb::Manifest& manifest,
                                    const std::vector<pb::InputFile*>& files) {
-    adopt_moved_files(input, files);
+    adopt_moved_files(input, manifest, files);
     return adopt_equivalent_urls(input.locations, files, command.run.stop_token);
   };
   RETURN_IF_ERROR(adopt_locations({.locations = command.run.validation_paths},
-                                  list_validation_files(workload)));
-  return adopt_locations(command.job.input, list_data_files(workload));
+                                  workload.validation_manifest(), list_validation_files(workload)));
+  return adopt_locations(command.job.input, workload.manifest(), list_data_files(workload));
 }
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,

@@ -175,6 +175,20 @@ def test_file_with_other_rows_or_partitions_has_not_been_moved(cluster, make_arg
     assert cluster.run_submitter(*make_arguments(tmp_path / directory_name)).wait_for_exit() == 6
 
 
+def test_listing_with_a_moved_and_a_new_file_is_other_input(cluster, make_arguments, tmp_path):
+    directory = write_parts(tmp_path / "day-1", [10], encode=bytes)
+    arguments = make_arguments(tmp_path / "day-*" / "part-*")
+    cluster.seal_job(*arguments)
+    new_path = directory.rename(tmp_path / "day-2") / "part-1"
+    new_path.write_bytes(make_rows(1))
+    submitter = cluster.run_submitter(*arguments)
+    assert submitter.wait_for_exit() == 6
+    assert "lacks 1 of its 1 files and has new ones" in submitter.read_log()
+    new_path.write_bytes(b"")
+    cluster.run_submitter(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10}
+
+
 def test_job_with_two_paths_of_a_file_finishes_with_another_output(cluster, tmp_path):
     """Release 0.3.0 has planned such jobs."""
     directory = write_parts(tmp_path / "input", [10], encode=bytes)
