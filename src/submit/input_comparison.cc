@@ -37,11 +37,16 @@ std::vector<const pb::InputFile*> list_stored_files(const pb::Workload& workload
   return files;
 }
 
+bool is_checked_by_hash(const pb::InputFile& file) {
+  return data::lacks_version(file) && file.url_content_hash() != 0;
+}
+
 // Bypasses the read buffer, which may hold the bytes that the planning has fetched.
-Status check_file_is_unchanged(const pb::InputFile& file, const std::stop_token& stop_token) {
+Status check_file_is_unchanged(const pb::InputFile& file, uint64_t hashed_byte_count,
+                               const std::stop_token& stop_token) {
   if (file.byte_count() == 0) return {};
-  if (data::lacks_version(file) && file.url_content_hash() != 0) {
-    ASSIGN_OR_RETURN(const uint64_t hash, hash_url_contents(file, stop_token));
+  if (is_checked_by_hash(file)) {
+    ASSIGN_OR_RETURN(const uint64_t hash, hash_url_contents(file, hashed_byte_count, stop_token));
     if (hash == file.url_content_hash()) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} changed during the job: it has other bytes",
@@ -96,9 +101,11 @@ bool has_same_size_and_version(const pb::InputFile& left, const pb::InputFile& r
 Result<bool> has_same_contents(const pb::InputFile& stored_file, const pb::InputFile& file,
                                const std::stop_token& stop_token) {
   if (!has_same_size_and_version(stored_file, file)) return false;
-  const Result<uint64_t> stored_hash = stored_file.url_content_hash() != 0
-                                           ? Result<uint64_t>(stored_file.url_content_hash())
-                                           : hash_url_contents(stored_file, stop_token);
+  Result<uint64_t> stored_hash = stored_file.url_content_hash();
+  if (*stored_hash == 0) {
+    log_url_hashing(stored_file.byte_count());
+    stored_hash = hash_url_contents(stored_file, stored_file.byte_count(), stop_token);
+  }
   if (stored_hash.ok()) return *stored_hash == file.url_content_hash();
   const ErrorCode code = stored_hash.status().code();
   if (code == ErrorCode::kUnavailable || code == ErrorCode::kAborted) return stored_hash.status();
@@ -166,6 +173,10 @@ uint64_t hash_file_lists(const pb::Workload& workload) {
                                file.url_content_hash());
       }
       hash = base::hash_bytes(fmt::format("{} {} {}", identity, byte_count, version), hash);
+      hash = base::mix64(hash ^ file.content_hash());
+      for (const uint64_t segment_hash : file.segment_hashes()) {
+        hash = base::mix64(hash ^ segment_hash);
+      }
     }
   }
   return hash;
@@ -354,6 +365,11 @@ Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& w
   if (files.empty()) return {};
   ASSIGN_OR_RETURN(const std::set<FileVersion> listed_versions,
                    list_object_versions(options.command_identity.input_locations));
+  uint64_t hashed_byte_count = 0;
+  for (const pb::InputFile* file : files) {
+    if (is_checked_by_hash(*file)) hashed_byte_count += file->byte_count();
+  }
+  log_url_hashing(hashed_byte_count);
   std::atomic_flag has_warned;
   return base::run_parallel_tasks(files.size(), base::kIoThreadCount, [&](uint64_t index) {
     const pb::InputFile& file = *files[index];
@@ -361,7 +377,7 @@ Status check_input_is_unchanged(const RunOptions& options, const pb::Workload& w
       return Status();
     }
     const bool has_rows = std::cmp_less(index, workload.manifest().files_size());
-    Status error = has_rows ? check_file_is_unchanged(file, options.stop_token)
+    Status error = has_rows ? check_file_is_unchanged(file, hashed_byte_count, options.stop_token)
                             : check_is_still_rowless(file, workload.manifest());
     // Servers also answer 403 or 400 for a deleted file, and HTTP has no listing that could tell.
     if (was_verified && file.location().starts_with("http") &&

@@ -18,22 +18,16 @@ struct Segment {
   uint64_t offset;
 };
 
-}  // namespace
-
-Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
-                              const std::stop_token& stop_token) {
+Status hash_files(const std::vector<pb::InputFile*>& files, int thread_count,
+                  const std::stop_token& stop_token) {
   std::vector<Segment> segments;
-  uint64_t byte_count = 0;
   for (pb::InputFile* file : files) {
     file->set_url_content_hash(base::hash_bytes(file->version(), file->byte_count()) | 1);
-    byte_count += file->byte_count();
     for (uint64_t offset = 0; offset < file->byte_count(); offset += kSegmentBytes) {
       segments.push_back({file, offset});
     }
   }
   if (segments.empty()) return {};
-  spdlog::info("hashing {} bytes of {} URLs that have a query or no version", byte_count,
-               files.size());
   const auto hash_segment = [&](uint64_t index, int) -> Result<base::Completion> {
     pb::InputFile* file = segments[index].file;
     const uint64_t offset = segments[index].offset;
@@ -46,11 +40,28 @@ Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
       return Status();
     });
   };
-  return base::run_ordered_tasks(segments.size(), base::kIoThreadCount, hash_segment);
+  return base::run_ordered_tasks(segments.size(), thread_count, hash_segment);
 }
 
-Result<uint64_t> hash_url_contents(pb::InputFile file, const std::stop_token& stop_token) {
-  RETURN_IF_ERROR(add_url_content_hashes({&file}, stop_token));
+}  // namespace
+
+void log_url_hashing(uint64_t byte_count) {
+  if (byte_count == 0) return;
+  spdlog::info("hashing {} bytes of URLs that have a query or no version", byte_count);
+}
+
+Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
+                              const std::stop_token& stop_token) {
+  uint64_t byte_count = 0;
+  for (const pb::InputFile* file : files) byte_count += file->byte_count();
+  log_url_hashing(byte_count);
+  return hash_files(files, base::kIoThreadCount, stop_token);
+}
+
+Result<uint64_t> hash_url_contents(pb::InputFile file, uint64_t total_byte_count,
+                                   const std::stop_token& stop_token) {
+  const int thread_count = 1 + base::kIoThreadCount * file.byte_count() / (total_byte_count + 1);
+  RETURN_IF_ERROR(hash_files({&file}, thread_count, stop_token));
   return file.url_content_hash();
 }
 

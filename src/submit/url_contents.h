@@ -19,8 +19,13 @@ using UrlHashes = std::map<std::string, uint64_t>;
 Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
                               const std::stop_token& stop_token);
 
-// Returns the url_content_hash of what file's URL answers now.
-Result<uint64_t> hash_url_contents(pb::InputFile file, const std::stop_token& stop_token);
+// Returns the url_content_hash of what file's URL answers now. Concurrent calls for files of
+// total_byte_count divide base::kIoThreadCount additional threads by file size.
+Result<uint64_t> hash_url_contents(pb::InputFile file, uint64_t total_byte_count,
+                                   const std::stop_token& stop_token);
+
+// Logs the start of a download of byte_count bytes for hashing, unless byte_count is 0.
+void log_url_hashing(uint64_t byte_count);
 
 // Returns the url_content_hash of each of urls, or of none if one of them cannot be read.
 UrlHashes hash_readable_urls(const std::vector<std::string>& urls,

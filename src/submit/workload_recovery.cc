@@ -134,6 +134,12 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
                                       new_workload.validation_manifest(),
                                       *workload.mutable_validation_manifest()));
   }
+  if (workload.file_list_hash() != 0 && !has_same_hash()) {
+    return make_error(kOtherJobUnfinished,
+                      "the job's file list is lost, and a file of --data or --validation has other "
+                      "bytes than when job {} was planned",
+                      spec.job_id());
+  }
   return workload;
 }
 

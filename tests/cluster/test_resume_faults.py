@@ -126,3 +126,24 @@ def test_lost_file_list_is_not_replaced_by_other_files(cluster, tmp_path):
     cluster.run_command("submit", *arguments)
     (weights,) = read_export(tmp_path / "out" / "model", float).values()
     assert set(weights) == {*range(LONG_LIST_FILE_COUNT), 2**64 - 1}
+
+
+@pytest.mark.parametrize("changed_input", ["local", "url"])
+def test_lost_file_list_is_not_replaced_by_other_bytes(storage, cluster, tmp_path, changed_input):
+    def write_keys(local=1, url=1):
+        path = tmp_path / "input" / "latest"
+        path.write_text(f"1 {local}:1\n")
+        os.utime(path, (1e9, 1e9))
+        storage.objects["/latest"] = (b"1 %d:1\n" % url, "")
+
+    write_files(tmp_path / "input", LONG_LIST_FILE_COUNT, bytes)
+    write_keys()
+    arguments = ["--model", "integer", "--data", tmp_path / "input", f"{storage.url}/latest"]
+    abandon_job(cluster, arguments, "sealed")
+    arguments += ["--output", tmp_path / "out"]
+    shutil.rmtree(tmp_path / "out")
+    write_keys(**{changed_input: 2})
+    refusal = cluster.run_command("submit", *arguments, check=False)
+    assert refusal.returncode == 6 and "file list is lost" in refusal.stderr
+    write_keys()
+    cluster.run_command("submit", *arguments)
