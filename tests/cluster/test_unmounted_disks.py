@@ -2,17 +2,20 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
 from check_integer_sums import read_commits
-from harness import read_trace_events, wait_until
+from harness import get_status, pause_processes, read_trace_events, wait_until
 from integer_job import check_job_result, make_job_arguments
 from standing_cluster import StandingCluster
 
 CLOCK_COUNT = 300
 FULL_SPEED = 1000
 PAUSED_STATUS = 4
+QUARTER_SPEED = 0.25
+RECOVERY_TIMEOUT_SECONDS = 25
 
 
 class TracedJob:
@@ -69,11 +72,19 @@ class TracedJob:
     def restart_from_stale_log(self):
         self.group.kill(2)
         self.wait_for_acknowledgements()
+        self.restart_without_disks()
+
+    def restart_without_disks(self):
+        """Requires that coordinator 2 is down."""
         self.group.kill(0, 1)
         self.kill_clients_and_servers()
         self.unmount_disks("coordinator")
         self.group.start(0, 1, 2)
         self.group.wait_for_voters()
+
+    def get_status_field(self, name):
+        """Returns None if no coordinator answers."""
+        return (get_status(self.group.address_list, "--timeout-seconds", 2) or {}).get(name)
 
     def finish_and_check(self):
         acknowledged_attempts = self.list_acknowledged_attempts()
@@ -155,3 +166,66 @@ def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_pa
     job.group.write_keys(2)
     job.restart_with_disks(0, 1)
     job.finish_and_check()
+
+
+@pytest.mark.xfail(strict=False, reason="a longer log without more commits is ignored")
+def test_returning_disks_without_more_commits_let_the_job_continue(job, tmp_path):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)  # That log then has every commit.
+    job.group.kill(2)
+    job.start_servers()  # Their registrations are log batches without commits.
+    job.cluster.wait_for_status(lambda status: status["worker_count"] == 0
+                                and status["under_replicated_shard_count"] == 0)
+    earlier_attempts = read_trace_events(tmp_path, "pull_finished").keys()
+    (tmp_path / "worker-0").write_text(f"{QUARTER_SPEED}\n")
+    job.start_worker()
+    wait_until(lambda: read_trace_events(tmp_path, "pull_finished").keys() - earlier_attempts,
+               "a pull", RECOVERY_TIMEOUT_SECONDS)
+    pause_processes([process.pid for process in job.group.processes[:2]])  # Prevents the commit.
+    pause_time = time.time()
+    wait_until(lambda: any(path.stat().st_mtime > pause_time
+                           for path in tmp_path.glob("server-?/job-*/*.wal")),
+               "a staged push", RECOVERY_TIMEOUT_SECONDS)
+    job.restart_without_disks()
+    job.restart_with_disks(0, 1)
+    acknowledged_attempts = job.list_acknowledged_attempts()
+    job.start_servers()
+    job.start_worker()
+
+    def has_new_commit():
+        for server in job.cluster.servers:
+            assert server.is_running(), server.read_log()
+        return job.list_acknowledged_attempts() - acknowledged_attempts
+    wait_until(has_new_commit, "a new commit", RECOVERY_TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(strict=False, reason="the stopped members wait for the third coordinator")
+def test_two_coordinators_continue_if_the_third_dies_during_log_comparison(job):
+    job.group.kill(2)
+    job.restart_without_disks()
+    job.group.kill(0)
+    job.mount_disk("coordinator", 0)
+    job.group.start(0)
+    wait_until(lambda: any("stopping this member" in process.read_log()
+                           for process in job.group.processes[1:]), "a stopped member")
+    job.group.processes[0].kill()
+    wait_until(lambda: job.group.run_etcdctl(2, "put", "test/0", 1, timeout_seconds=1),
+               "a quorum of coordinators 1 and 2", RECOVERY_TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(strict=False, reason="a new job without commits makes the branch final")
+def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spotps, tmp_path):
+    job = TracedJob(start_spotps, tmp_path)
+    job.group.kill(2)
+    job.start_worker()
+    job.start_submitter()
+    job.wait_for_acknowledgements()
+    job.restart_without_disks()
+    job.start_servers()
+    submitter = job.start_submitter()
+    wait_until(lambda: not submitter.is_running() or job.get_status_field("phase") == "running",
+               "a new job or a refusal")
+    job.restart_with_disks(0, 1)
+    acknowledged_count = len(job.list_acknowledged_attempts())
+    wait_until(lambda: (job.get_status_field("committed_unit_count") or 0) >= acknowledged_count,
+               f"{acknowledged_count} acknowledged commits", RECOVERY_TIMEOUT_SECONDS)
