@@ -5,8 +5,8 @@ README lists those that remain.
 
 ## What the tests of the fixes showed
 
-Three groups of three testers covered the core, the clients and the operator's tools, and found 28, 16 and 19 more bugs. Further testers
-read each batch of fixes and tried to break it. About 40 of all these finds were regressions, which had passed the project's tests.
+Four groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19 and 28 more bugs. Further testers
+read each batch of fixes and tried to break it. About 60 of all these finds were regressions, which had passed the project's tests.
 Most were of two kinds:
 
 - A new check refused legal input, or blocked a publication: JSON cells, renewed URLs, a deleted file's 410, a private file list.
@@ -18,9 +18,10 @@ on the same input before changing one.
 At c3973a5, a recorded history of 11 jobs, 31,195 saved pushes and 40,574 pulls under 240 machine faults, with power losses of ext4, EIO, and
 full and frozen disks, had no lost or repeated push and no stale read. Its checker caught seven kinds of planted violation. Four reassignments
 took 11 to 15 s, all during overlapping faults of coordinators. 112 chained nights under kills and duplicates were exact, as were 4,200 consecutive jobs.
+At 1a906c4, another tester's history of 19,991 pushes under 60 faults, over TLS, had no violation.
 
-Two tests of CI failed only now and then, and both had found a bug: [a stale error](bugs/resume-misses-rollback-report.md) and
-[idle workers](bugs/failed-readers-never-retried.md). Running 32 copies of a test at once reproduces such a failure in a minute.
+Three tests of CI failed only now and then, and each had found a bug: [a stale error](bugs/resume-misses-rollback-report.md),
+[idle workers](bugs/failed-readers-never-retried.md) and [a hang after `fork`](bugs/train-hangs-in-fork-handler.md). Running 32 copies of a test at once reproduces such a failure in a minute.
 
 ## Cost
 
@@ -31,6 +32,7 @@ Two tests of CI failed only now and then, and both had found a bug: [a stale err
 | 1757bf9 | 2.44 (2.26-2.53) | 2.35 (2.19-2.49) |
 | 2732260, which also hashes local input whole | 2.38 (2.34-2.51) | 2.26 (2.17-2.32) |
 | 8c84992 | 2.52 (2.37-2.61) | 2.43 (2.27-2.50) |
+| 160fd44 | 2.42 (2.30-2.54) | 2.27 (2.24-2.37) |
 
 Log-loss is unchanged. Single fixes and later commits were not timed. Running a small job one unit at a time is dear with a small
 `--unit-size`: 500,000 rows in units of 100 took 85 s instead of 11 s, in one run on a loaded machine.
@@ -38,22 +40,20 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 ## Not done
 
 - `tools/check-history`: 17 scenarios passed with the bound 1 only, most of them before 1d1da55. `large_updates` failed once, with a stall of 13 s at a
-  load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [still fails](bugs/paused-splits-slow-under-faults.md).
+  load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [sometimes fails](bugs/paused-splits-slow-under-faults.md).
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
   and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 49d8f65.
 - Not run since 0.3.0: the fuzzers, `tools/check-threads`, and the long night with real processes.
-- No fix was tried for [the large fleet](bugs/large-fleet-failover.md).
 
 ## Leads
 
-- A worker that misses a successful job's end exits with 1 once the next job starts.
-- A submitter that is cut off from only the active coordinator times out; the job is kept.
-- `cluster/` can reappear after a power loss that follows publication.
-- A resume with another `--output` exits with 6 for a warm start of 0.2.0 with inherited admission, for a job of 0.3.0 with linked files, and for moved input.
-- Failovers under 10 s apart may postpone the pause for a hung unit without a limit.
-- Healthy servers may be evicted in a large fleet because their periodic checkpoints coincide.
-- `convert` lists its input again for its second pass. An empty `ETag` header seems to count as a version.
-- The scan for long rows missed a burst of 5.3 million consecutive keys. `train` takes 2.6 GB to convert a burst.
-- Hive-partitioned CSV loses its partition column. One damaged Parquet page without a checksum gave 35 wrong rows, where pyarrow refuses it.
-- A `BatchNorm(affine=False)` outside `Dense` loses its buffers silently.
-- Untested: memory cgroups, NFS as `--output`, slow DNS, and a downgrade of etcd.
+- A second command that names a temporary copy of the input may redirect a running job to that copy.
+- A submitter that is suspended for a whole other job, just before it submits, misses that job's model in a wildcard `--init-model`.
+- A transient 403 during the write probe is reported as a store without conditional writes.
+- Commits once stopped for 12.6 s after one etcd member was cut off, on an overloaded machine; 20 more cuts did not repeat it.
+- A worker's name lookups of over 4 s may evict a healthy server. The counter records of a large fleet with splits were not measured.
+- `train` takes 2.6 GB to convert a burst of long rows.
+- 12 of 3,000 generated multiline CSV files that 0.3.0 scores are refused; 43 went the other way.
+- Directories `name=value/` are columns only for Parquet, as in 0.3.0.
+- `grad.data.zero_()`, and `zero_grad(set_to_none=False)` of a `foreach` optimizer, keep an embedding's gradients, as in 0.3.0.
+- Untested: memory cgroups, NFS as `--output`, and a downgrade of etcd.

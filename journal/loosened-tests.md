@@ -68,6 +68,14 @@ Testers who wrote none of them read the changes from c3973a5 to f13b4af. These w
 | `test_stopped_worker_gets_no_unit_blamed_for_a_hang` | A longer timeout and longer waits | As strict: it outlasts the deferral that follows a rejoin. |
 | `HungWorkerPausesNoJobWhileAnotherWaitsInAPush` | The waiting worker has committed before | Narrower, like the rule. The other case asserted a bug, and has its own test. |
 
+Other testers read the changes from f13b4af on:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_embedding_is_trained_only_while_it_requires_gradients` | Frozen rows must be stored unchanged, not absent | As strict. The old expectation was a bug. |
+| A server's exit after its credentials are replaced | The server had a job | **Was weaker.** Both cases now run. |
+| `test_scaling_a_real_column_does_not_change_the_loss` | The scale 1e-12 is expected to fail, and 1e-8 is added | **Weaker,** and [a known issue](bugs/small-values-are-not-learnt.md): that part of the fix ruined other models, and was undone. |
+
 ## Mutations
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed

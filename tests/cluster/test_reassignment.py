@@ -422,3 +422,43 @@ def test_train_divides_the_input_memory_among_its_workers(start_process, tmp_pat
     assert sum(budgets_mib) * MIB <= os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2
     if data_limit_mib:  # Each process has that limit for itself.
         assert min(budgets_mib) > data_limit_mib / 2 / worker_count
+
+
+# Clock 60 hangs its first two attempts. The third loses its servers, and can open no connection.
+CUT_OFF_BACKUP_SCRIPT = """
+import contextlib, os, resource, socket, sys, time
+import spotps
+with spotps.Worker(pipeline_depth=1) as worker:
+    while unit := worker.next_unit():
+        if (unit.partition, unit.clock) == (0, 60):
+            with open(sys.argv[1], "a") as attempts:
+                attempts.write("x")
+            if os.path.getsize(sys.argv[1]) < 3:
+                time.sleep(600)
+            sockets = []
+            for descriptor in map(int, os.listdir("/proc/self/fd")):
+                with contextlib.suppress(OSError):
+                    sockets.append(socket.socket(fileno=os.dup(descriptor)))
+            resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+            for connection in sockets:
+                with contextlib.suppress(OSError):
+                    if connection.getpeername()[:1] == (sys.argv[2],):
+                        connection.shutdown(socket.SHUT_RDWR)
+        unit.pull("counts", list(range(100)))
+        time.sleep(0.05)
+        unit.push()
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the backup's wait counts as an outage")
+def test_cut_off_backup_of_a_worker_with_commits_prevents_no_pause(start_spotps, start_process,
+                                                                   tmp_path):
+    cluster = start_cluster(start_spotps, tmp_path, 15000)
+    for _ in range(3):
+        start_process([sys.executable, "-c", CUT_OFF_BACKUP_SCRIPT, tmp_path / "attempts",
+                       cluster._server_host],
+                      {"SPOTPS_COORDINATORS": cluster.coordinators.address_list})
+    submitter = cluster.start_command(
+        "submit", "--model=custom", "--table=counts:int64:1:add", "--no-in-flight-limit",
+        "--partitions=4", "--clocks=100", "--output", tmp_path / "out")
+    assert submitter.wait_for_exit(timeout_seconds=65) == 4
