@@ -55,5 +55,4 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 - `train` takes 2.6 GB to convert a burst of long rows.
 - 12 of 3,000 generated multiline CSV files that 0.3.0 scores are refused; 43 went the other way.
 - Directories `name=value/` are columns only for Parquet, as in 0.3.0.
-- `grad.data.zero_()`, and `zero_grad(set_to_none=False)` of a `foreach` optimizer, keep an embedding's gradients, as in 0.3.0.
 - Untested: memory cgroups, NFS as `--output`, and a downgrade of etcd.

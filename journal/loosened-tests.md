@@ -73,6 +73,7 @@ Other testers read the changes from f13b4af on:
 | Test | Change | Verdict |
 |---|---|---|
 | `test_embedding_is_trained_only_while_it_requires_gradients` | Frozen rows must be stored unchanged, not absent | As strict. The old expectation was a bug. |
+| `test_stale_log_does_not_replace_two_unmounted_disks`, an expected failure | Replaced by `test_unmounted_disks.py`, since it required a wait that breaks unattended recovery | **Weaker:** it checks commits, but not other writes. That gap is [a known issue](bugs/returning-disks-with-equal-work-lose-job.md) with its own test. |
 | A server's exit after its credentials are replaced | The server had a job | **Was weaker.** Both cases now run. |
 | `test_scaling_a_real_column_does_not_change_the_loss` | The scale 1e-12 is expected to fail, and 1e-8 is added | **Weaker,** and [a known issue](bugs/small-values-are-not-learnt.md): that part of the fix ruined other models, and was undone. |
 

@@ -112,3 +112,16 @@ def test_state_loads_into_a_module_without_the_embedding():
     network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
     plain_network = torch.nn.Sequential(torch.nn.Identity(), torch.nn.Linear(4, 1))
     plain_network.load_state_dict(network.state_dict())
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/read-only-lookups-exceed-push-limit.md")
+def test_lookups_without_gradients_may_exceed_the_size_of_a_push(tmp_path):
+    embedding = spotps_torch.Embedding("candidates", 1024)
+
+    def read_rows(unit):
+        with spotps_torch.train_unit(embedding, unit), torch.no_grad():
+            for ids in torch.arange(70_000).split(10_000):
+                embedding(ids)
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(embedding), 1, 1), tmp_path / "out",
+                   read_rows)

@@ -83,3 +83,13 @@ def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tm
     arguments = ["predict", "--model", train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500),
                  "--data", write_rows(tmp_path / "score.svm", ["1:3 2:1", "0:2 2:1"])]
     assert len(set(run_spotps(*arguments, check=False).stdout.split())) <= 1
+
+
+def test_repeated_index_does_not_turn_first_features_into_labels(tmp_path):
+    model = train_on_text(tmp_path, "1 0:2 2:1\n0 1:2 2:1\n0 1:1 1:1 3:1\n" * 300)
+    rows = ["1:1 1:1 3:1"] + ["0:2 2:1", "1:2 2:1"] * 20
+    actual, expected = (
+        run_spotps("predict", "--model", model, "--data",
+                   write_rows(tmp_path / "score.svm", [label + row for row in rows])).stdout.split()
+        for label in ("", "0 "))
+    assert actual == expected

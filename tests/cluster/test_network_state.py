@@ -248,3 +248,49 @@ def test_network_is_created_and_run_in_inference_mode(tmp_path):
         network = spotps_torch.Embedding("rows", 4)
         model = train_network(network, tmp_path / "out", lambda: network(IDS))
     assert model["rows"].keys.tolist() == IDS.tolist()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/zero-grad-keeps-failed-backward.md")
+def test_zero_grad_discards_the_gradients_of_a_failed_backward_pass(tmp_path):
+    embedding = spotps_torch.Embedding("rows", 2, optimizer="add", initial_stddev=0)
+
+    def raise_error(gradient):
+        raise RuntimeError("out of memory")
+
+    def retry_backward():
+        output = embedding(IDS)
+        output.register_hook(raise_error)
+        with pytest.raises(RuntimeError, match="out of memory"):
+            (output.sum() + 5 * embedding(IDS).sum()).backward()
+        embedding.zero_grad()
+        embedding(IDS).sum().backward()
+
+    model = train_network(embedding, tmp_path / "out", retry_backward)
+    np.testing.assert_array_equal(model["rows"].lookup(IDS.numpy()), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/backward-after-restore-pushes-discarded-gradient.md")
+def test_backward_pass_adds_to_a_restored_gradient(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def run_backward_passes():
+        network(IDS).sum().backward()
+        gradients = [parameter.grad.clone() for parameter in network.parameters()]
+        network.zero_grad()
+        (8 * network(IDS)).sum().backward()
+        for parameter, gradient in zip(network.parameters(), gradients):
+            parameter.grad = gradient
+        (2 * network(IDS)).sum().backward()
+
+    assert train_network(network, tmp_path / "out", run_backward_passes)["rows"].lookup([0]) == 3
+
+
+def test_embedding_trains_with_the_default_dtype_float16(tmp_path):
+    torch.set_default_dtype(torch.float16)
+    try:
+        network = spotps_torch.Embedding("rows", 1, optimizer="add")
+        model = train_network(network, tmp_path / "out", lambda: network(IDS).sum().backward())
+    finally:
+        torch.set_default_dtype(torch.float32)
+    assert model["rows"].lookup([0]) == 1

@@ -54,3 +54,11 @@ def test_model_pattern_reports_an_unreadable_directory(tmp_path):
                               "--init-model", tmp_path / "night-*" / "model",
                               "--output", tmp_path / "night-2")
     assert result.returncode == 1 and "Permission denied" in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pattern-fails-on-unmatched-link.md")
+def test_pattern_ignores_an_inaccessible_link_that_it_does_not_match(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "notes.txt").symlink_to("private/web/rows.svm")
+    result = convert_pattern(tmp_path, "[0-9]/web/rows.svm", "private", 0)
+    assert result.returncode == 0, result.stderr

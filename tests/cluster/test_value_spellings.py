@@ -227,3 +227,18 @@ def test_null_token_shows_the_reading_version_of_converted_criteo(tmp_path, enco
                                 inferred_columns=[], profiles=[], label_column="")
     result = run_convert(tmp_path / "rows.spotps", "--model", model, check=not is_refused)
     assert ("has the keys of reading version 3" in result.stderr) == is_refused
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/warm-start-forgets-duration-unit.md")
+def test_warm_start_on_null_durations_keeps_their_unit(tmp_path):
+    paths = [tmp_path / "1.parquet", tmp_path / "2.parquet"]
+    write_parquet_files(*(
+        (path, {"label": [1, 0, 0, 0] * 100, "site": ["a"] * 400,
+                "value": ([value] + [None] * 99) * 4}, {"types": {"value": "duration[us]"}})
+        for path, value in zip(paths, [datetime.timedelta(seconds=10), None])))
+    first_job = FinishedJob(tmp_path / "first", "--data", paths[0])
+    job = FinishedJob(tmp_path / "second", "--data", paths[1],
+                      "--init-model", first_job.model_directory)
+    predictions = spotps.Predictor(job.model_directory).predict(
+        [{"site": "a", "value": np.timedelta64(10**10, "ns")}])
+    assert predictions[0] == pytest.approx(job.predict_rows(paths[0])[0], abs=1e-6)

@@ -22,7 +22,7 @@ def add_gradient(sums: GradientSums, lookup_id: int, gradient: torch.Tensor) -> 
 def compute_direction(generation: int, gradient: torch.Tensor) -> torch.Tensor:
     """Returns a tensor like gradient that starts with 1 and is no mean of other generations'."""
     angles = (generation + 1) * torch.arange(gradient.numel()).reshape(gradient.shape)
-    return ((2 + angles.cos()) / 3).to(gradient)
+    return ((2 + angles.double().cos()) / 3).to(gradient)
 
 
 class ReportGradient(torch.autograd.Function):

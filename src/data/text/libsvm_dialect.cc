@@ -115,10 +115,9 @@ Result<bool> detect_unexpected_weights(const std::vector<Tokens>& rows,
   const pb::WeightDetection& detection = schema.weight_detection();
   // Any index is a valid rating, so only the labels of clicks count.
   if (!detect_label_weights(rows, schema, pb::LABEL_BINARY)) return false;
-  if (absl::c_any_of(rows,
-                     [&](const Tokens& tokens) { return starts_with_label(tokens, detection); })) {
-    return true;
-  }
+  constexpr double kMinRowShare = 0.1;  // A few rows may repeat their first feature.
+  const auto has_label = [&](const Tokens& tokens) { return starts_with_label(tokens, detection); };
+  if (absl::c_count_if(rows, has_label) >= kMinRowShare * rows.size()) return true;
   // If the model lacks both indexes, both readings give the same predictions.
   const bool has_label_index = !absl::c_linear_search(detection.absent_indexes(), 0U) ||
                                !absl::c_linear_search(detection.absent_indexes(), 1U);

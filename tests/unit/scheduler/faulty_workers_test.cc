@@ -142,6 +142,36 @@ TEST(FaultyWorkersTest, UnitsOfAWorkerThatStallsBetweenUnitsMoveInTime) {
   }
 }
 
+// An expected failure: journal/bugs/stall-between-units.md.
+TEST(FaultyWorkersTest, UnitMovesInTimeAfterASecondStallBetweenUnits) {
+  FleetSimulation fleet({.worker_count = kHealthyWorkerCount,
+                         .partition_count = 8,
+                         .get_unit_time = [](protocol::UnitId) { return 4s; },
+                         .uses_cpu = false});
+  fleet.get_worker(7).speed = 0.3;
+  fleet.run_for(40s);
+  Worker& stalled_worker = fleet.get_worker(0);
+  stalled_worker.starts_attempts = false;
+  fleet.run_for(20s);
+  stalled_worker.starts_attempts = true;
+  std::map<protocol::UnitId, double> grant_seconds;  // Of its units that have not started.
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    if (&worker == &stalled_worker) worker.starts_attempts = false;
+    grant_seconds.erase(unit);
+  };
+  double max_wait_seconds = 0;
+  for (int step = 0; step < 1000; ++step) {
+    for (const Worker::Attempt& attempt : stalled_worker.attempts) {
+      if (attempt.phase == pb::ATTEMPT_QUEUED)
+        grant_seconds.try_emplace(attempt.unit, fleet.get_elapsed_seconds());
+    }
+    fleet.run_for(100ms);
+    for (const auto& [unit, seconds] : grant_seconds)
+      max_wait_seconds = std::max(max_wait_seconds, fleet.get_elapsed_seconds() - seconds);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_wait_seconds, 10), "");
+}
+
 TEST(FaultyWorkersTest, BackupThatReachesNoServerPreventsNoPauseForAHungUnit) {
   FleetSimulation fleet(
       {.worker_count = 2, .partition_count = 4, .reports_unresponsive_servers = true});
