@@ -42,8 +42,11 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 - `tools/check-history`: 17 scenarios passed with the bound 1 only, most of them before 1d1da55. `large_updates` failed once, with a stall of 13 s at a
   load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [sometimes fails](bugs/paused-splits-slow-under-faults.md).
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
-  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 49d8f65.
-- Not run since 0.3.0: the fuzzers, `tools/check-threads`, and the long night with real processes.
+  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 1fdf8bf.
+- `tools/check-threads` last ran at 3250bb1, and the fuzzers for 90 s each at d23441a, with no finding. The long night with real processes has not run since 0.3.0.
+- [One fix](bugs/nested-url-hashing-aborts-submitter.md) has no test that fails without it.
+- Testers only read 31acf10, e2dd0e8, 145727a, c220f14 and 776168b, and parts of a6ec578, b6b4014 and af86906. None has tried the fixes of
+  [a repeated index](bugs/repeated-index-drops-first-features.md) and [float16](bugs/default-float16-backward-raises.md).
 
 ## Leads
 
