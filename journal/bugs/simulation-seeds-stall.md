@@ -1,17 +1,19 @@
-# Seven of 100,000 simulation seeds fail a check of liveness
+# A job waits for a lost server although the server that its replicas came from still stores them
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the simulation
-- **Test:** `tests/cluster/test_simulation_seeds.py::test_simulated_jobs_finish_and_regain_their_replicas`
-- **Known issue:** In 7 of 100,000 simulated fault schedules, the job does not finish or does not regain two equal replicas. The cause is unknown.
+- **Test:** `tests/unit/coordinator/placement_test.cc::ALostReplicaReturnsToItsRetiredHolderIfNoServerHasRoom`, `ServersThatHeldAllReplicasTakeThemBackFromALostNewServer`, `tests/cluster/test_simulation_seeds.py::test_simulated_jobs_finish_and_regain_their_replicas`
 
-At c0ee4e6, the seeds 30528, 39894, 55439 and 66895 time out waiting for the seal. The seeds 6941, 14116 and 98305 end with "redundancy was not
-restored, or a server did not register". Each fails again when it is replayed. After the timeout, the traces of 6941, 14116, 98305 also
-report "P5: the replicas differ". Whether that only reflects the missing replica was not established.
+At c0ee4e6, the seeds 30528, 39894, 55439 and 66895 timed out waiting for the seal, and 6941, 14116 and 98305 never regained their redundancy.
+Their "P5: the replicas differ" only followed from the timeout, after which the simulation exports nothing.
 
-Seeds 1 to 100,000 passed at e1e5226, but half of them have drawn further faults since, so not every failure need be a regression. The commits were
-not bisected, no fix was tried, and real processes have not shown this.
+In all seven, a replica had moved to a server that was lost for good before it had synced, and disks were nearly full. The previous holder keeps
+its rows until that sync, but placement required room there for a second copy. It found none, and waited. The simulation first showed this
+once it renamed servers, because any other lost server returns.
 
-**Cost:** none.
+**Fix:** a retired holder of a shard needs no room to take it back, as was already the rule for a stalled replica. A server with room is still
+preferred. The simulation is unchanged.
+
+**Cost:** a retired holder that has returned with a smaller, empty disk can get a replica that does not fit. The job then pauses instead of waiting.

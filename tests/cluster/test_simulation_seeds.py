@@ -3,15 +3,11 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness import SPOTPS_BINARY
 
 LIVENESS_SEEDS = [6941, 14116, 30528, 39894, 55439, 66895, 98305]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/simulation-seeds-stall.md")
 def test_simulated_jobs_finish_and_regain_their_replicas():
     for seed in LIVENESS_SEEDS:
         result = subprocess.run(

@@ -9,6 +9,7 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "protocol/shard_map.h"
 
@@ -80,6 +81,10 @@ class Layout {
   bool has_room(protocol::ServerId server, protocol::ShardId shard) const {
     return get_stored_weight(server) + get_weight(shard) <= capacities_[server].max_replica_count;
   }
+  // A retired holder needs no room, because it still stores the rows.
+  bool can_store(protocol::ServerId server, protocol::ShardId shard) const {
+    return has_room(server, shard) || is_retired_holder(server, shard);
+  }
   bool is_below_limit(protocol::ServerId server, protocol::ShardId shard) const {
     return replica_counts_[server] < get_share_limit(server) &&
            get_stored_weight(server) + get_weight(shard) <=
@@ -104,6 +109,11 @@ class Layout {
     for (const protocol::ServerId server : pairs_[shard]) {
       if (std::ranges::count(pair, server) == 0) retained_weights_[server] += get_weight(shard);
     }
+    for (const protocol::ServerId server : pair) {
+      if (std::ranges::count(pairs_[shard], server) == 0 && is_retired_holder(server, shard)) {
+        retained_weights_[server] -= get_weight(shard);
+      }
+    }
     add_counts(shard, -1);
     pairs_[shard] = pair;
     add_counts(shard, 1);
@@ -127,9 +137,9 @@ class Layout {
   std::optional<protocol::ServerId> select_replacement(protocol::ShardId shard,
                                                        protocol::ServerId partner) const {
     return select_partner(partner, [&](protocol::ServerId server) {
-      return std::tuple(!has_room(server, shard), !is_below_limit(server, shard),
-                        get_share_limit(server) == 0, get_load(server, 1),
-                        get_shared_count(server, partner));
+      return std::tuple(!can_store(server, shard), !has_room(server, shard),
+                        !is_below_limit(server, shard), get_share_limit(server) == 0,
+                        get_load(server, 1), get_shared_count(server, partner));
     });
   }
 
@@ -140,16 +150,14 @@ class Layout {
   // Returns a partner that has room for the shard, or else one that still stores its rows.
   std::optional<protocol::ServerId> select_fitting_partner(protocol::ShardId shard,
                                                            protocol::ServerId partner) const {
-    const auto can_store = [&](protocol::ServerId server) {
-      return !is_stalled(shard, server) &&
-             (has_room(server, shard) ||
-              std::ranges::count(map_.shards(shard).retired_server_ids(), server) > 0);
+    const auto can_catch_up = [&](protocol::ServerId server) {
+      return !is_stalled(shard, server) && can_store(server, shard);
     };
     const auto best = select_partner(partner, [&](protocol::ServerId server) {
-      return std::tuple(!can_store(server), !has_room(server, shard),
+      return std::tuple(!can_catch_up(server), !has_room(server, shard),
                         !is_below_limit(server, shard), get_load(server, 1));
     });
-    return best && can_store(*best) ? best : std::nullopt;
+    return best && can_catch_up(*best) ? best : std::nullopt;
   }
 
   // Swaps read preferences until no chain of swaps narrows the difference between two servers.
@@ -177,6 +185,11 @@ class Layout {
  private:
   double get_weight(protocol::ShardId shard) const {
     return shard_weights_.empty() ? 1 : shard_weights_[shard];
+  }
+
+  bool is_retired_holder(protocol::ServerId server, protocol::ShardId shard) const {
+    return std::cmp_less(shard, map_.shards_size()) &&
+           std::ranges::count(map_.shards(shard).retired_server_ids(), server) > 0;
   }
 
   double get_stored_weight(protocol::ServerId server) const {
@@ -336,7 +349,7 @@ Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCa
     }
     if (is_lost(replaced) || layout.are_colocated(kept, replaced)) {
       const auto target = layout.select_replacement(shard, kept);
-      if (target && !layout.has_room(*target, shard)) return {.lacks_capacity = true};
+      if (target && !layout.can_store(*target, shard)) return {.lacks_capacity = true};
       if (target) layout.set_pair(shard, {kept, *target});
     } else if (layout.is_stalled(shard, replaced) &&
                protocol::find_replica(map.shards(shard), kept)->synced()) {

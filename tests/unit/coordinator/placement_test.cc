@@ -104,6 +104,41 @@ TEST(PlacementTest, AStalledReplicaReturnsToItsRetiredHolderIfNoServerHasRoom) {
   EXPECT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 0);
 }
 
+TEST(PlacementTest, ALostReplicaReturnsToItsRetiredHolderIfNoServerHasRoom) {
+  TestMap test(3, 1, 1);
+  const protocol::ServerId retired_holder = test.map.shards(0).replicas(1).server_id();
+  test.capacities[retired_holder].share = 0;
+  ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
+  for (ServerCapacity& capacity : test.capacities) capacity = {.max_replica_count = 1.5};
+
+  test.capacities[test.map.shards(0).replicas(1).server_id()].availability = Availability::kLost;
+  const Replacements replacements = plan_replacements(test.map, test.capacities);
+  EXPECT_FALSE(replacements.lacks_capacity);
+  ASSERT_EQ(test.apply(replacements.change), 1);
+  EXPECT_EQ(test.map.shards(0).replicas(1).server_id(), retired_holder);
+}
+
+TEST(PlacementTest, ServersThatHeldAllReplicasTakeThemBackFromALostNewServer) {
+  for (int server_count = 3; server_count <= 8; ++server_count) {
+    SCOPED_TRACE(server_count);
+    TestMap test(server_count, 1, 24);
+    ServerCapacity& new_server = test.capacities.back();
+    new_server.availability = Availability::kLost;
+    test.map.clear_shards();
+    test.apply(plan_first_map(test.map, test.shard_count, test.capacities));
+    const int replica_count = std::ranges::max(test.count_replicas());
+    for (ServerCapacity& capacity : test.capacities) {
+      capacity = {.max_replica_count = replica_count + 1.0};
+    }
+    ASSERT_GT(test.apply(plan_rebalancing(test.map, test.capacities, 24)), 0);
+
+    new_server.availability = Availability::kLost;
+    test.apply(plan_replacements(test.map, test.capacities).change);
+    EXPECT_EQ(test.count_replicas().back(), 0);
+    EXPECT_LE(std::ranges::max(test.count_replicas()), replica_count + 1);
+  }
+}
+
 TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
   TestMap test(24, 1, 384);
   test.capacities[23].availability = Availability::kLost;
