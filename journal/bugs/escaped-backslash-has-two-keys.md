@@ -11,4 +11,7 @@ The quote syntax is detected for each row, and RFC 4180 comes first. `"a\\b,c"` 
 
 **Tried:** Spark's escapes for all rows if a sampled row had `\"`. One row then changed the keys of all others, between
 [a model and its scored file](escaped-quote-changes-other-rows.md), in [other writers' files](spark-escapes-applied-to-other-writers.md), and in
-[converted files](converted-file-has-other-escapes.md). That was worse than this bug, so it was undone. **Cost:** none.
+[converted files](converted-file-has-other-escapes.md). That was worse than this bug, so it was undone.
+
+No detection can be right: Spark writes `a\b,c` and an RFC 4180 writer writes `a\\b,c` as the same bytes, and a file of either need have no other
+escape. A refusal would meet every RFC 4180 file with JSON or a UNC path in a quoted cell. **Cost:** none.

@@ -13,7 +13,8 @@ Of 3,000 generated unlabeled files whose lines are all rows with literal quotes,
 **Fix:** if the joined row has a quote in an unquoted cell, which no CSV writer leaves, its lines are also split with every quote literal. Doing so for all
 rows would refuse `"Lee, Ann","12 Main St` followed by `Salem, OR",US`.
 
-**Open:** one of the three files remains. Its four stray quotes form a valid row, as in that address.
+**Open:** one of the three files remains. Its four stray quotes form a valid row, as in that address. No fix is possible: Python's `csv`
+writes exactly the test's bytes for the one row `7`, `,x,lamp\n`, `x`, `red,`, and RFC 4180 is promised.
 Two lines of which one has the wrong number of columns stay one row, since only that reading parses.
 
 **Cost:** none: 3,000 generated files with multiline cells and 3,000 with Spark's escapes have the same row counts and refusals as before.

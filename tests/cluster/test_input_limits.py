@@ -37,14 +37,13 @@ def test_predict_warns_if_it_reorders_files(tmp_path):
     assert "precede" not in run_spotps(*arguments, *reversed(paths)).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an expanded pattern is read in name order, as in training")
-def test_predict_keeps_the_order_of_an_expanded_pattern(tmp_path):
+def test_predict_sorts_an_expanded_pattern(tmp_path):
     paths = [tmp_path / "part-10", tmp_path / "part-2"]
     paths[0].write_text("1 1:1\n0 2:1\n" * 100)
     paths[1].write_text("0 2:1\n1 1:1\n" * 100)
     arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
-    assert run_spotps(*arguments, *paths).stdout.startswith(run_spotps(*arguments, paths[0]).stdout)
+    expected_output = "".join(run_spotps(*arguments, path).stdout for path in reversed(paths))
+    assert run_spotps(*arguments, *paths).stdout == expected_output
 
 
 def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):

@@ -34,11 +34,14 @@ def test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escap
         assert len(predict_rows(f'"tv 27\\"",a\n{next_row}').stdout.split()) == 2, next_row
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the ID in journal/bugs/")
-@pytest.mark.parametrize("text", ['text,b,c,d\n7,",x,lamp\n",x,"red,"\n', 'text\t\n"a\nb"\t\n'],
-                         ids=["paired-stray-quotes-merge-rows",
-                              "trailing-tab-splits-multiline-row"])
+@pytest.mark.parametrize("text", [
+    pytest.param('text,b,c,d\n7,",x,lamp\n",x,"red,"\n', id="paired-stray-quotes-merge-rows",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="the lines are one valid RFC 4180 row")),
+    pytest.param('text\t\n"a\nb"\t\n', id="trailing-tab-splits-multiline-row"),
+    pytest.param('text\tb\t\nx\t"a\nb"\t\n', id="trailing-tab-after-two-columns")])
 def test_ambiguous_lines_are_refused(tmp_path, text):
     model = train_on_text(tmp_path, "label,text\n" + "1,x\n0,y\n" * 100)
     result = run_spotps("predict", "--model", model, "--data", "-", input=text, check=False)
     assert result.returncode == 1
+    assert "--multiline-rows" in result.stderr

@@ -87,8 +87,16 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::Byte
       }
       // The quote is stray if its line and the line of the next quote are rows by themselves.
       if (!splitter.accepts_unclosed_quotes() || !splitter.is_complete_row(line)) return true;
-      std::string_view rest = text;
-      if (skip_to_quoted_line(rest) && !splitter.is_complete_row(take_line(rest))) return true;
+      const bool lacks_trailing_separator =
+          std::ssize(splitter.get_cells()) < header.layout.column_names_size();
+      if (std::string_view rest = text; skip_to_quoted_line(rest)) {
+        if (!splitter.is_complete_row(take_line(rest))) return true;
+        // Only the line that closes a multiline last cell has the row's trailing separator.
+        const auto cells = splitter.get_cells();
+        if (lacks_trailing_separator && cells.front().ends_with('"') && cells.back().empty()) {
+          return true;
+        }
+      }
       has_stray_quote = true;
     }
   }
