@@ -1,14 +1,20 @@
 # A backward pass after a restore of gradients also pushes the discarded ones
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_network_state.py::test_backward_pass_adds_to_a_restored_gradient`
-- **Known issue:** If a PyTorch program restores saved gradients after `zero_grad()` and then adds to them, an embedding pushes the gradients of all the unit's backward passes.
+- **Test:** `tests/cluster/test_network_state.py::test_backward_pass_adds_to_a_restored_gradient`, `tests/cluster/test_row_gradients.py::test_random_operations_give_the_gradient_of_a_local_embedding`
 
-As in adversarial training: backward, save, `zero_grad()`, backward, restore, backward. The row got 11 instead of 3, as in 0.3.0. The placeholder's gradient
-then mixes two generations, so `get_sums` returns all. Selecting the restored generation before the next pass accumulates is left to try.
-The tester also saw this with 100 passes in float16 after one `zero_grad()`.
+As in adversarial training: backward, save, `zero_grad()`, backward, restore, backward. The row got 11 instead of 3, as in 0.3.0. The direction of the
+placeholder's gradient could name only the passes between two resets, and any mixture selected all.
 
-**Cost:** none.
+**Fix:** each backward pass sets its own element of that gradient, its flag, and is pushed if the flag is set at the unit's end. Zeroing, copying and adding
+need no hooks. The other elements are -0.0, so a flag survives an underflow; with negative flags among +0.0, the random test lost passes in a sum.
+A threshold such as `grad[grad.abs() < 1e-3] = 0` gives the bytes of a reset, so zeros that `zero_()` did not write count as one only if `Dense` has no gradient either.
+
+Scaling and clipping do not reach the rows, as in 0.3.0. Reading a flag as a coefficient was rejected: `grad /= grad.norm()` would multiply the rows by 1e18.
+The test compares with `torch.nn.Embedding`, and passes with PyTorch 1.13 and 2.10.
+
+**Cost:** the placeholder has 256 values instead of 4, and each pass over a retained graph keeps its own gradient. After 255 passes in one unit the flags
+are reused, so a restored copy may include discarded passes; resets stay exact. [Noise](noise-restores-discarded-gradient.md) sets all flags.

@@ -11,7 +11,7 @@ tensors that are not among `parameters()`.
 
 **Fix:** `RowGradients` accumulates them when the placeholder parameter's gradient does, and discards them when that is set to `None` or gets `zero_()`.
 Testing it for 0 was rejected: a loop that centers all gradients would leave the embedding untrained. Assigning the results of
-`torch.autograd.grad` to `grad`, which trained no row, raises `ValueError`. `grad.data.zero_()` is still not observed.
+`torch.autograd.grad` to `grad`, which trained no row, raises `ValueError`.
 
 **Cost:** a copy of each lookup's gradient. A program that calls `zero_grad()` after `backward()` within `train_unit` now loses that gradient, as it
 always did for `Dense`.

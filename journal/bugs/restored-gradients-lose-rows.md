@@ -9,8 +9,7 @@
 A program that summed its tasks' gradients itself, with `zero_grad()` between them, pushed only the last task's rows.
 No release had this bug, which [the fix for `zero_grad()`](embedding-ignores-zero-grad.md) caused: it dropped the rows' gradients at once.
 
-**Fix:** they are kept until the unit ends, and the placeholder's gradient has another direction after each reset. Its final direction selects the rows'
-gradients. If it matches none, as for a sum, all are pushed.
+**Fix:** they are kept until the unit ends, and the placeholder's gradient selects among them: first by a direction for each reset, now by
+[a flag for each pass](backward-after-restore-pushes-discarded-gradient.md).
 
-**Cost:** as in 0.3.0, a combination of saved gradients pushes the unweighted sum of all the unit's backward passes. So does a unit that discards a gradient and
-then changes the next one other than by scaling.
+**Cost:** as in 0.3.0, a combination of saved gradients pushes the unweighted sum of its backward passes.

@@ -220,9 +220,11 @@ def test_gradients_can_be_deep_copied(tmp_path):
     def copy_gradients():
         network(IDS).sum().backward()
         (parameter,) = network.parameters()
+        expected_gradient = parameter.grad.clone()
         gradient = copy.deepcopy(parameter.grad)
         gradient.zero_()
-        assert parameter.grad.all() and not gradient.any()
+        assert parameter.grad.any() and parameter.grad.equal(expected_gradient)
+        assert not gradient.any()
 
     assert train_network(network, tmp_path / "out", copy_gradients)["rows"].lookup([0]) == 1
 
@@ -250,7 +252,6 @@ def test_network_is_created_and_run_in_inference_mode(tmp_path):
     assert model["rows"].keys.tolist() == IDS.tolist()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/zero-grad-keeps-failed-backward.md")
 def test_zero_grad_discards_the_gradients_of_a_failed_backward_pass(tmp_path):
     embedding = spotps_torch.Embedding("rows", 2, optimizer="add", initial_stddev=0)
 
@@ -269,8 +270,6 @@ def test_zero_grad_discards_the_gradients_of_a_failed_backward_pass(tmp_path):
     np.testing.assert_array_equal(model["rows"].lookup(IDS.numpy()), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/backward-after-restore-pushes-discarded-gradient.md")
 def test_backward_pass_adds_to_a_restored_gradient(tmp_path):
     network = spotps_torch.Embedding("rows", 1, optimizer="add")
 

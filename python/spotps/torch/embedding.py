@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,7 +15,7 @@ from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.examples import Examples
 from spotps.job_info import TableInfo
-from spotps.torch.row_gradients import RowGradients
+from spotps.torch.row_gradients import PLACEHOLDER_SHAPE, RowGradients
 from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
 from spotps.unit import Unit
 
@@ -42,6 +42,7 @@ class SparseModule(TableModule):
     _optimizer = "damped-adagrad"
     _options: dict[str, Any] = {}
     _gradients: RowGradients | None = None
+    _dense_parameters: Sequence[torch.Tensor] = ()  # Of the network, during a unit.
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -71,7 +72,7 @@ class SparseModule(TableModule):
         placeholder.data.zero_()
         placeholder.grad = None
         if placeholder.requires_grad:
-            self._gradients = RowGradients(placeholder)
+            self._gradients = RowGradients(placeholder, self._dense_parameters)
 
     def detach_source(self) -> None:
         super().detach_source()
@@ -79,6 +80,7 @@ class SparseModule(TableModule):
             self._gradients.remove_hooks()
             self._gradients = None
         self._lookups = []
+        self._dense_parameters = ()
 
     def buffer_updates(self, unit: Unit) -> None:
         table = unit.job.tables[self.table]
@@ -120,12 +122,12 @@ class SparseModule(TableModule):
         placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
         if not torch.is_grad_enabled() or not placeholder.requires_grad:
             return output
-        self._gradients = self._gradients or RowGradients(placeholder)
+        self._gradients = self._gradients or RowGradients(placeholder, self._dense_parameters)
         return self._gradients.track_rows(id(lookup), output)
 
     def _add_placeholder(self) -> None:
-        # Initializers such as xavier_uniform_ require two dimensions, and std two values in each.
-        self.register_parameter(PLACEHOLDER_NAME, torch.nn.Parameter(torch.zeros(2, 2)))
+        self.register_parameter(PLACEHOLDER_NAME,
+                                torch.nn.Parameter(torch.zeros(PLACEHOLDER_SHAPE)))
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *arguments: Any) -> None:
         # The state of an earlier release has no placeholder.
